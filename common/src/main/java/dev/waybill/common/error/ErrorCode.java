@@ -1,0 +1,49 @@
+package dev.waybill.common.error;
+
+/**
+ * The cause of a failure. Names are stored in the log and returned to clients, so they are stable.
+ */
+public enum ErrorCode {
+  SYNTAX_ERROR(false),
+  INVALID_QUERY(false),
+  UNSUPPORTED_FEATURE(false),
+  TABLE_NOT_FOUND(false),
+  TABLE_ALREADY_EXISTS(false),
+  QUERY_NOT_FOUND(false),
+  INVALID_ARGUMENT(false),
+  INVALID_SETTING(false),
+  INVALID_CAST(false),
+  NUMERIC_OVERFLOW(false),
+  CARDINALITY_VIOLATION(false),
+  SCHEMA_CONFLICT(false),
+  CORRUPT_FILE(false),
+  LIMIT_EXCEEDED(false),
+  OUT_OF_MEMORY(false),
+  UNAUTHENTICATED(false),
+  CANCELED(false),
+  DEPENDENCY_FAILED(false),
+  TASK_CRASHED_WORKERS(false),
+  INTERNAL_ERROR(false),
+  QUERY_TIMEOUT(true),
+  QUEUE_FULL(true),
+  INPUT_CHANGED(true),
+  DISK_FULL(true),
+  IO_ERROR(true),
+  STORE_UNAVAILABLE(true),
+  FETCH_FAILED(true),
+  RETRIES_EXHAUSTED(true),
+  NO_WORKERS(true),
+  NOT_LEADER(true),
+  COORDINATOR_UNAVAILABLE(true);
+
+  private final boolean isRetryable;
+
+  ErrorCode(boolean isRetryable) {
+    this.isRetryable = isRetryable;
+  }
+
+  /** Returns whether submitting the same query again can succeed. */
+  public boolean isRetryable() {
+    return isRetryable;
+  }
+}

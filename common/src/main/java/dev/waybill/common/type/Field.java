@@ -1,0 +1,4 @@
+package dev.waybill.common.type;
+
+/** A named column of a table or a result. */
+public record Field(String name, Type type) {}

@@ -1,0 +1,30 @@
+package dev.waybill.common.type;
+
+/** A SQL type without its parameters. Each constant documents its encoding in a vector. */
+public enum TypeKind {
+  /** 0 or 1. */
+  BOOLEAN,
+  TINYINT,
+  SMALLINT,
+  INTEGER,
+  BIGINT,
+  /** The raw bits of the value widened to a double. */
+  REAL,
+  /** The raw bits of the value. */
+  DOUBLE,
+  /** The unscaled value: 64 bits up to precision 18, otherwise 128 bits. */
+  DECIMAL,
+  /** UTF-8 bytes. */
+  VARCHAR,
+  VARBINARY,
+  /** Days since 1970-01-01. */
+  DATE,
+  /** Microseconds since midnight. */
+  TIME,
+  /** Microseconds since 1970-01-01 00:00:00, without a time zone. */
+  TIMESTAMP,
+  /** Microseconds since 1970-01-01 00:00:00 UTC. The session time zone is always UTC. */
+  TIMESTAMPTZ,
+  /** 128 bits: microseconds in the low word, {@code months << 32 | days} in the high word. */
+  INTERVAL
+}

@@ -1,0 +1,132 @@
+package dev.waybill.common.vector;
+
+import dev.waybill.common.type.Interval;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.type.TypeKind;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between vector rows and boxed values, for literals, clients and tests.
+ *
+ * <p>The boxed classes are Boolean, Long (all integers), Double (REAL too), BigDecimal, String,
+ * byte[], LocalDate, LocalTime, LocalDateTime, Instant (TIMESTAMPTZ) and Interval.
+ */
+public final class Values {
+  private static final long MICROS_PER_SECOND = 1_000_000;
+  private static final int NANOS_PER_MICRO = 1000;
+
+  private Values() {}
+
+  public static @Nullable Object getValue(Type type, Vector vector, int rowIndex) {
+    if (vector.isNull(rowIndex)) {
+      return null;
+    }
+    return switch (vector) {
+      case LongVector longs -> decodeLong(type, longs.values()[rowIndex]);
+      case Int128Vector words ->
+          type.isDecimal()
+              ? new BigDecimal(
+                  toBigInteger(words.getHigh(rowIndex), words.low()[rowIndex]), type.scale())
+              : Interval.fromWords(words.getHigh(rowIndex), words.low()[rowIndex]);
+      case StringVector strings ->
+          type.kind() == TypeKind.VARCHAR
+              ? strings.getString(rowIndex)
+              : Arrays.copyOfRange(
+                  strings.data(), strings.getStart(rowIndex), strings.getEnd(rowIndex));
+    };
+  }
+
+  public static void appendValue(Type type, VectorBuilder builder, @Nullable Object value) {
+    switch (value) {
+      case null -> builder.appendNull();
+      case String text -> ((BytesVectorBuilder) builder).appendString(text);
+      case byte[] bytes -> ((BytesVectorBuilder) builder).appendBytes(bytes, 0, bytes.length);
+      case Interval interval ->
+          ((Int128VectorBuilder) builder).appendInt128(interval.getHighWord(), interval.micros());
+      case BigDecimal decimal when builder instanceof Int128VectorBuilder words -> {
+        BigInteger unscaled = getUnscaledValue(type, decimal);
+        words.appendInt128(unscaled.shiftRight(Long.SIZE).longValueExact(), unscaled.longValue());
+      }
+      default -> ((LongVectorBuilder) builder).appendLong(encodeLong(type, value));
+    }
+  }
+
+  public static Vector createVector(Type type, List<? extends @Nullable Object> values) {
+    VectorBuilder builder = VectorBuilder.create(type);
+    values.forEach(value -> appendValue(type, builder, value));
+    return builder.build();
+  }
+
+  /** Returns the boxed rows of {@code batch}, whose columns have {@code types}. */
+  public static List<List<@Nullable Object>> getRows(List<Type> types, Batch batch) {
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+      List<@Nullable Object> row = new ArrayList<>(types.size());
+      for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
+        row.add(getValue(types.get(columnIndex), batch.getColumn(columnIndex), rowIndex));
+      }
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  public static BigInteger toBigInteger(long high, long low) {
+    return high == low >> 63
+        ? BigInteger.valueOf(low)
+        : new BigInteger(ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array());
+  }
+
+  /** Returns the boxed form of one {@link LongVector} element. */
+  public static Object decodeLong(Type type, long value) {
+    return switch (type.kind()) {
+      case BOOLEAN -> value != 0;
+      case TINYINT, SMALLINT, INTEGER, BIGINT -> value;
+      case REAL, DOUBLE -> Double.longBitsToDouble(value);
+      case DECIMAL -> BigDecimal.valueOf(value, type.scale());
+      case DATE -> LocalDate.ofEpochDay(value);
+      case TIME -> LocalTime.MIDNIGHT.plus(value, ChronoUnit.MICROS);
+      case TIMESTAMP ->
+          LocalDateTime.ofInstant(Instant.EPOCH.plus(value, ChronoUnit.MICROS), ZoneOffset.UTC);
+      case TIMESTAMPTZ -> Instant.EPOCH.plus(value, ChronoUnit.MICROS);
+      case VARCHAR, VARBINARY, INTERVAL ->
+          throw new IllegalArgumentException("Not a 64-bit type: " + type);
+    };
+  }
+
+  /** Returns the {@link LongVector} element for a boxed {@code value}. */
+  public static long encodeLong(Type type, Object value) {
+    return switch (type.kind()) {
+      case BOOLEAN -> (Boolean) value ? 1 : 0;
+      case TINYINT, SMALLINT, INTEGER, BIGINT -> ((Number) value).longValue();
+      case REAL, DOUBLE -> Double.doubleToRawLongBits(((Number) value).doubleValue());
+      case DECIMAL -> getUnscaledValue(type, (BigDecimal) value).longValueExact();
+      case DATE -> ((LocalDate) value).toEpochDay();
+      case TIME -> ((LocalTime) value).toNanoOfDay() / NANOS_PER_MICRO;
+      case TIMESTAMP -> toEpochMicros(((LocalDateTime) value).toInstant(ZoneOffset.UTC));
+      case TIMESTAMPTZ -> toEpochMicros((Instant) value);
+      case VARCHAR, VARBINARY, INTERVAL ->
+          throw new IllegalArgumentException("Not a 64-bit type: " + type);
+    };
+  }
+
+  private static BigInteger getUnscaledValue(Type type, BigDecimal value) {
+    return value.setScale(type.scale(), RoundingMode.UNNECESSARY).unscaledValue();
+  }
+
+  private static long toEpochMicros(Instant instant) {
+    return instant.getEpochSecond() * MICROS_PER_SECOND + instant.getNano() / NANOS_PER_MICRO;
+  }
+}

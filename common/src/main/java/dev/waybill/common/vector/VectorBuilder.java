@@ -1,0 +1,133 @@
+package dev.waybill.common.vector;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Type;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A growable, reusable column. It copies, gathers and concatenates vectors of one physical type.
+ */
+public abstract sealed class VectorBuilder
+    permits LongVectorBuilder, Int128VectorBuilder, BytesVectorBuilder {
+  private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
+
+  int rowCount;
+  private int capacity;
+  private boolean[] nulls = new boolean[0];
+  private boolean hasNulls;
+
+  public static VectorBuilder create(Type type) {
+    return switch (type.getPhysicalType()) {
+      case LONG -> new LongVectorBuilder();
+      case INT128 -> new Int128VectorBuilder();
+      case BYTES -> new BytesVectorBuilder();
+    };
+  }
+
+  public final int getRowCount() {
+    return rowCount;
+  }
+
+  /** Appends the {@code count} rows of {@code source} that start at {@code startIndex}. */
+  public final void appendRange(Vector source, int startIndex, int count) {
+    reserveRows(count);
+    copyRange(source, startIndex, count);
+    boolean[] sourceNulls = source.nulls();
+    if (sourceNulls != null) {
+      System.arraycopy(sourceNulls, startIndex, getWritableNulls(), rowCount, count);
+    }
+    rowCount += count;
+  }
+
+  /** Appends the rows of {@code source} named by {@code indexes[offset, offset + count)}. */
+  public final void appendSelected(Vector source, int[] indexes, int offset, int count) {
+    reserveRows(count);
+    copySelected(source, indexes, offset, count);
+    boolean[] sourceNulls = source.nulls();
+    if (sourceNulls != null) {
+      boolean isAnyNull = hasNulls;
+      boolean[] targetNulls = getWritableNulls();
+      for (int index = 0; index < count; index++) {
+        boolean isNull = sourceNulls[indexes[offset + index]];
+        targetNulls[rowCount + index] = isNull;
+        isAnyNull |= isNull;
+      }
+      hasNulls = isAnyNull;
+    }
+    rowCount += count;
+  }
+
+  public final void appendNull() {
+    reserveRows(1);
+    writeEmptyValue();
+    getWritableNulls()[rowCount++] = true;
+  }
+
+  /** Removes all rows and keeps the arrays, which invalidates the vectors built so far. */
+  public void reset() {
+    if (hasNulls) {
+      Arrays.fill(nulls, 0, rowCount, false);
+      hasNulls = false;
+    }
+    rowCount = 0;
+  }
+
+  /** Ensures capacity for {@code count} more rows. */
+  public final void reserveRows(int count) {
+    if (count > capacity - rowCount) {
+      capacity = growLength(capacity, (long) rowCount + count);
+      resizeValues(capacity);
+      if (hasNulls) {
+        nulls = Arrays.copyOf(nulls, capacity);
+      }
+    }
+  }
+
+  /** Returns a view of the current rows without copying them. It is valid until {@link #reset}. */
+  public abstract Vector build();
+
+  public final long getRetainedBytes() {
+    return nulls.length + getValueBytes();
+  }
+
+  abstract long getValueBytes();
+
+  abstract void resizeValues(int newCapacity);
+
+  abstract void copyRange(Vector source, int startIndex, int count);
+
+  abstract void copySelected(Vector source, int[] indexes, int offset, int count);
+
+  abstract void writeEmptyValue();
+
+  final boolean @Nullable [] getNulls() {
+    return hasNulls ? nulls : null;
+  }
+
+  static int growLength(int currentLength, long requiredLength) {
+    if (requiredLength > MAX_ARRAY_LENGTH) {
+      throw new WaybillException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A column buffer requires %d elements; the limit is %d"
+              .formatted(requiredLength, MAX_ARRAY_LENGTH));
+    }
+    return Math.clamp(2L * currentLength, (int) requiredLength, MAX_ARRAY_LENGTH);
+  }
+
+  static void gatherLongs(
+      long[] source, int[] indexes, int offset, int count, long[] target, int targetOffset) {
+    for (int index = 0; index < count; index++) {
+      target[targetOffset + index] = source[indexes[offset + index]];
+    }
+  }
+
+  private boolean[] getWritableNulls() {
+    if (nulls.length < capacity) {
+      nulls = Arrays.copyOf(nulls, capacity);
+    }
+    hasNulls = true;
+    return nulls;
+  }
+}

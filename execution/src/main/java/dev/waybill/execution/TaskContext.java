@@ -1,0 +1,50 @@
+package dev.waybill.execution;
+
+import dev.waybill.common.io.FileSplit;
+import dev.waybill.common.memory.MemoryPool;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BatchSink;
+import dev.waybill.plan.node.ShuffleRead;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The inputs, outputs and resources that a worker provides to one task attempt. */
+public interface TaskContext {
+  QuerySettings getSettings();
+
+  /** Returns the splits of the stage's scan, in (file, offset) order. */
+  List<FileSplit> getSplits();
+
+  /**
+   * Returns the number of slices, at least 1. A slice is a contiguous part of the task's partition
+   * range, sized so that its hash tables fit in the processor cache. The fragment is evaluated once
+   * per slice, in ascending order, into the same output.
+   */
+  int getSliceCount();
+
+  /** Pushes one slice of {@code read} to {@code sink}. A broadcast ignores {@code sliceIndex}. */
+  void readShuffle(ShuffleRead read, int sliceIndex, BatchSink sink);
+
+  /** Writes row {@code i} of {@code batch} to the shuffle partition {@code partitionIndexes[i]}. */
+  void writeShuffle(Batch batch, int[] partitionIndexes);
+
+  /** Appends {@code batch} to the task's result file. */
+  void writeResult(Batch batch);
+
+  /**
+   * Returns the value, such as a broadcast hash table, that the tasks of this stage on this worker
+   * share under {@code key}. One task runs {@code factory} while the others wait; a failure is not
+   * cached. The worker closes the value when the stage no longer runs there.
+   */
+  <T extends AutoCloseable> T getSharedValue(int key, Class<T> valueClass, Supplier<T> factory);
+
+  MemoryPool getMemoryPool();
+
+  /** Returns the path of a new spill file, which the worker deletes when the attempt ends. */
+  Path createSpillFile();
+
+  /** Throws a CANCELED error if the attempt was canceled. */
+  void checkCanceled();
+}

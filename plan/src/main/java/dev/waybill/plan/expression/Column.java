@@ -1,0 +1,16 @@
+package dev.waybill.plan.expression;
+
+import dev.waybill.common.type.Type;
+import java.util.List;
+
+/** A column, identified by {@code id} among the outputs of a node's inputs. */
+public record Column(int id, Type type) implements Expression {
+  public static List<Type> getTypes(List<Column> columns) {
+    return columns.stream().map(Column::type).toList();
+  }
+
+  @Override
+  public String toString() {
+    return "#" + id;
+  }
+}

@@ -1,0 +1,24 @@
+package dev.waybill.plan.node;
+
+import dev.waybill.plan.expression.Column;
+import java.util.List;
+
+/**
+ * Reads the task's splits in (file, row) order. The filters directly above a scan are evaluated
+ * inside it, for pruning and late materialization.
+ *
+ * @param tableName the key of the table in the query's input snapshot
+ * @param tableUri the root below which {@code key=value} path segments are partition columns
+ * @param columnNames the table column of each element of {@code outputs}
+ */
+public record Scan(
+    String tableName, String tableUri, List<String> columnNames, List<Column> outputs)
+    implements PlanNode {
+  /** The name of a virtual BIGINT column with the value {@code fileIndex << 40 | rowIndex}. */
+  public static final String ROW_POSITION_COLUMN = "$row_position";
+
+  @Override
+  public List<PlanNode> inputs() {
+    return List.of();
+  }
+}

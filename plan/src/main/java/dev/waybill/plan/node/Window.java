@@ -1,0 +1,27 @@
+package dev.waybill.plan.node;
+
+import dev.waybill.plan.expression.Column;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Appends one column per call. {@code tieBreakers} order the peers of {@code orderBy} as in {@link
+ * Sort}, without changing which rows are peers. The output order is unspecified.
+ */
+public record Window(
+    PlanNode input,
+    List<Column> partitionBy,
+    List<SortKey> orderBy,
+    List<Column> tieBreakers,
+    List<WindowCall> calls)
+    implements PlanNode {
+  @Override
+  public List<Column> outputs() {
+    return Stream.concat(input.outputs().stream(), calls.stream().map(WindowCall::output)).toList();
+  }
+
+  @Override
+  public List<PlanNode> inputs() {
+    return List.of(input);
+  }
+}

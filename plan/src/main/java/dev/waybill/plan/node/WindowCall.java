@@ -1,0 +1,16 @@
+package dev.waybill.plan.node;
+
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A window or aggregate function over a frame. Each argument is a column or a literal. */
+public record WindowCall(
+    String name,
+    List<Expression> arguments,
+    boolean isDistinct,
+    boolean ignoresNulls,
+    @Nullable Column filter,
+    WindowFrame frame,
+    Column output) {}

@@ -1,0 +1,25 @@
+package dev.waybill.plan.stage;
+
+import dev.waybill.common.type.Field;
+import dev.waybill.plan.expression.Column;
+import java.util.List;
+
+/** The destination of the rows of a stage. */
+public sealed interface StageOutput {
+  /** Returns the number of shuffle partitions, or 0 for a result. */
+  int partitionCount();
+
+  /** A shuffle by the hash of {@code keys}. Without keys, all rows go to partition 0. */
+  record Hash(List<Column> keys, int partitionCount) implements StageOutput {}
+
+  /** A shuffle to the partition that {@code partitionIndex} holds. */
+  record Indexed(Column partitionIndex, int partitionCount) implements StageOutput {}
+
+  /** At most one Parquet file per task. The result is their concatenation in task order. */
+  record Result(List<Field> fields) implements StageOutput {
+    @Override
+    public int partitionCount() {
+      return 0;
+    }
+  }
+}
