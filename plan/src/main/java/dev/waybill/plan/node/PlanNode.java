@@ -1,6 +1,7 @@
 package dev.waybill.plan.node;
 
 import dev.waybill.plan.expression.Column;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A relational operator. The front end, the optimizer and the workers share these nodes. */
@@ -24,4 +25,20 @@ public sealed interface PlanNode
   List<Column> outputs();
 
   List<PlanNode> inputs();
+
+  /** Returns the nodes of this tree that are instances of {@code nodeClass}, in preorder. */
+  default <T extends PlanNode> List<T> findNodes(Class<T> nodeClass) {
+    List<T> nodes = new ArrayList<>();
+    collectNodes(nodeClass, nodes);
+    return nodes;
+  }
+
+  private <T extends PlanNode> void collectNodes(Class<T> nodeClass, List<T> nodes) {
+    if (nodeClass.isInstance(this)) {
+      nodes.add(nodeClass.cast(this));
+    }
+    for (PlanNode input : inputs()) {
+      input.collectNodes(nodeClass, nodes);
+    }
+  }
 }

@@ -1,6 +1,7 @@
 package dev.waybill.plan.stage;
 
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.ShuffleRead;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -12,20 +13,38 @@ import java.util.stream.Stream;
  * broadcast reads. Tasks cover every partition, including the empty ones.
  *
  * @param awaitedStageIds stages that must be sealed first, in addition to those that it reads
- * @param triggersReplan whether the planner revises unstarted stages when this one is sealed
+ * @param triggersReplan whether the planner revises unstarted stages when this one is sealed,
+ *     before any stage that depends on it starts
+ * @param isSingleTask whether exactly one task reads all splits of the scan, even if there are none
  */
 public record Stage(
     int id,
     PlanNode root,
     StageOutput output,
     List<Integer> awaitedStageIds,
-    boolean triggersReplan) {
-  /** Returns the nodes of the fragment that are instances of {@code nodeClass}, in preorder. */
-  public <T extends PlanNode> List<T> findNodes(Class<T> nodeClass) {
-    return streamNodes(root).filter(nodeClass::isInstance).map(nodeClass::cast).toList();
+    boolean triggersReplan,
+    boolean isSingleTask) {
+  /** Creates a stage whose task count the scheduler chooses. */
+  public Stage(
+      int id,
+      PlanNode root,
+      StageOutput output,
+      List<Integer> awaitedStageIds,
+      boolean triggersReplan) {
+    this(id, root, output, awaitedStageIds, triggersReplan, false);
   }
 
-  private static Stream<PlanNode> streamNodes(PlanNode node) {
-    return Stream.concat(Stream.of(node), node.inputs().stream().flatMap(Stage::streamNodes));
+  /** Returns the nodes of the fragment that are instances of {@code nodeClass}, in preorder. */
+  public <T extends PlanNode> List<T> findNodes(Class<T> nodeClass) {
+    return root.findNodes(nodeClass);
+  }
+
+  /** Returns the distinct ids of the stages that this stage reads or awaits. */
+  public List<Integer> getDependencyIds() {
+    return Stream.concat(
+            findNodes(ShuffleRead.class).stream().map(ShuffleRead::stageId),
+            awaitedStageIds.stream())
+        .distinct()
+        .toList();
   }
 }
