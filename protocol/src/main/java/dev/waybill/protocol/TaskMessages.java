@@ -1,0 +1,74 @@
+package dev.waybill.protocol;
+
+import dev.waybill.common.io.FileSplit;
+import dev.waybill.protocol.message.Split;
+import dev.waybill.protocol.message.TaskLaunch;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Converts task inputs to and from launch messages. */
+public final class TaskMessages {
+  private TaskMessages() {}
+
+  public static TaskLaunch encodeLaunch(int taskIndex, int attempt, TaskInput input) {
+    var launch =
+        TaskLaunch.newBuilder()
+            .setTaskIndex(taskIndex)
+            .setAttempt(attempt)
+            .setPartitionStart(input.partitionStart())
+            .setPartitionCount(input.partitionEnd() - input.partitionStart())
+            .setPartitionsPerSlice(input.partitionsPerSlice())
+            .setMapStart(input.mapStart())
+            .setMapEnd(input.mapEnd());
+    String previousUri = "";
+    for (FileSplit split : input.splits()) {
+      int prefixLength = computeSharedPrefixLength(previousUri, split.uri());
+      launch.addSplits(
+          Split.newBuilder()
+              .setSharedPrefixLength(prefixLength)
+              .setUriSuffix(split.uri().substring(prefixLength))
+              .setFileSize(split.fileSize())
+              .setVersion(split.version())
+              .setFileIndex(split.fileIndex())
+              .setOffset(split.offset())
+              .setLength(split.length()));
+      previousUri = split.uri();
+    }
+    return launch.build();
+  }
+
+  public static TaskInput decodeInput(TaskLaunch launch) {
+    List<FileSplit> splits = new ArrayList<>(launch.getSplitsCount());
+    String uri = "";
+    for (Split split : launch.getSplitsList()) {
+      uri = uri.substring(0, split.getSharedPrefixLength()) + split.getUriSuffix();
+      splits.add(
+          new FileSplit(
+              uri,
+              split.getFileSize(),
+              split.getVersion(),
+              split.getFileIndex(),
+              split.getOffset(),
+              split.getLength()));
+    }
+    return new TaskInput(
+        splits,
+        launch.getPartitionStart(),
+        launch.getPartitionStart() + launch.getPartitionCount(),
+        launch.getPartitionsPerSlice(),
+        launch.getMapStart(),
+        launch.getMapEnd());
+  }
+
+  /** The prefix ends before any surrogate, because UTF-8 cannot encode half of a pair. */
+  private static int computeSharedPrefixLength(String left, String right) {
+    int limit = Math.min(left.length(), right.length());
+    int length = 0;
+    while (length < limit
+        && left.charAt(length) == right.charAt(length)
+        && !Character.isSurrogate(left.charAt(length))) {
+      length++;
+    }
+    return length;
+  }
+}

@@ -1,0 +1,66 @@
+package dev.waybill.protocol.worker;
+
+import dev.waybill.protocol.transport.ControlConnector;
+import dev.waybill.protocol.transport.TransportSecurity;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Runs a {@link WorkerSession} on its own thread, over connections to all coordinators. */
+public final class CoordinatorClient implements AutoCloseable {
+  private final EventLoop eventLoop =
+      new MultiThreadIoEventLoopGroup(
+              1, new DefaultThreadFactory("control-client", true), NioIoHandler.newFactory())
+          .next();
+  private final WorkerSession session;
+  private final List<ControlConnector> connectors;
+
+  /** Starts connecting, and follows the leader until closed. */
+  public CoordinatorClient(
+      List<InetSocketAddress> coordinatorAddresses,
+      TransportSecurity security,
+      WorkerProperties properties,
+      WorkerBackend backend) {
+    session = new WorkerSession(properties, backend, eventLoop);
+    connectors =
+        coordinatorAddresses.stream()
+            .map(address -> new ControlConnector(eventLoop, address, security, session))
+            .toList();
+    var _ =
+        eventLoop.scheduleWithFixedDelay(
+            session::sendHeartbeat,
+            0,
+            WorkerSession.HEARTBEAT_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** Completes at the first accepted registration. */
+  public CompletableFuture<Void> getRegistration() {
+    return session.getRegistration();
+  }
+
+  /** Completes with the reason if a leader refuses the build or the store. The worker must exit. */
+  public CompletableFuture<String> getRefusal() {
+    return session.getRefusal();
+  }
+
+  /** Stops receiving tasks. The result completes when no query needs this worker's outputs. */
+  public CompletableFuture<Void> startDraining() {
+    return CompletableFuture.supplyAsync(session::startDraining, eventLoop)
+        .thenCompose(Function.identity());
+  }
+
+  @Override
+  public void close() {
+    if (!eventLoop.isShuttingDown()) {
+      connectors.forEach(ControlConnector::close);
+      eventLoop.parent().shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package dev.waybill.protocol.worker;
+
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.plan.stage.Stage;
+
+/**
+ * What the tasks of one stage share on a worker. A result stage writes each task's file to {@code
+ * StoreKeys.getResultKey(queryId, attemptId)}.
+ *
+ * @param stageId the cluster-wide id of the stage and its shuffle, unlike {@code stage.id()}
+ */
+public record StageContext(long stageId, String queryId, Stage stage, QuerySettings settings) {}

@@ -1,0 +1,253 @@
+package dev.waybill.protocol.worker;
+
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.metadata.LocationTable;
+import dev.waybill.metadata.MetadataCache;
+import dev.waybill.plan.PlanCodec;
+import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.MetadataMessages;
+import dev.waybill.protocol.TaskMessages;
+import dev.waybill.protocol.message.CancelTask;
+import dev.waybill.protocol.message.LaunchTasks;
+import dev.waybill.protocol.message.SealReply;
+import dev.waybill.protocol.message.SealRequest;
+import dev.waybill.protocol.message.StageDefinition;
+import dev.waybill.protocol.message.TaskLaunch;
+import dev.waybill.protocol.message.TaskReport;
+import dev.waybill.protocol.message.WorkerMessage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Executes the task commands of one connection and reports their outcomes on it. */
+final class TaskCommandHandler implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskCommandHandler.class);
+  private static final int MAX_ERROR_LENGTH = 4096;
+
+  private record DefinedStage(StageDefinition definition, StageContext context) {}
+
+  private final WorkerBackend backend;
+  private final MetadataCache metadata;
+  private final Executor controlThread;
+  private final Consumer<WorkerMessage.Builder> sender;
+  private final Map<Long, DefinedStage> stages = new LinkedHashMap<>();
+  private final Set<AttemptId> activeAttempts = new LinkedHashSet<>();
+  private long lastLaunchSequence;
+  private boolean isClosed;
+
+  TaskCommandHandler(
+      WorkerBackend backend,
+      MetadataCache metadata,
+      Executor controlThread,
+      Consumer<WorkerMessage.Builder> sender) {
+    this.backend = backend;
+    this.metadata = metadata;
+    this.controlThread = controlThread;
+    this.sender = sender;
+  }
+
+  void defineStage(StageDefinition definition) {
+    stages.computeIfAbsent(
+        definition.getStageId(),
+        stageId ->
+            new DefinedStage(
+                definition,
+                new StageContext(
+                    stageId,
+                    definition.getQueryId(),
+                    PlanCodec.decodeStage(definition.getPlan().toByteArray()),
+                    new QuerySettings(definition.getSettingsMap()))));
+  }
+
+  void launchTasks(LaunchTasks launch) {
+    if (launch.getSequence() <= lastLaunchSequence) {
+      return;
+    }
+    lastLaunchSequence = launch.getSequence();
+    DefinedStage stage = stages.get(launch.getStageId());
+    Map<Integer, LocationTable> tables =
+        stage == null ? null : findTables(stage.definition(), launch);
+    if (stage == null || tables == null) {
+      for (TaskLaunch task : launch.getTasksList()) {
+        sendReport(getAttemptId(launch, task), TaskReport.newBuilder().setIsMetadataMissing(true));
+      }
+      return;
+    }
+    List<TaskAssignment> assignments = new ArrayList<>(launch.getTasksCount());
+    for (TaskLaunch task : launch.getTasksList()) {
+      AttemptId id = getAttemptId(launch, task);
+      activeAttempts.add(id);
+      assignments.add(
+          new TaskAssignment(
+              id,
+              TaskMessages.decodeInput(task),
+              outcome -> runOnControlThread(() -> reportOutcome(id, outcome, tables.values()))));
+    }
+    backend.launchTasks(stage.context(), tables, assignments);
+  }
+
+  void cancelTask(CancelTask command) {
+    cancelAttempt(
+        new AttemptId(command.getStageId(), command.getTaskIndex(), command.getAttempt()));
+  }
+
+  void sealShuffle(SealRequest request) {
+    long shuffleId = request.getShuffleId();
+    var _ =
+        backend
+            .sealShuffle(
+                shuffleId,
+                MetadataMessages.toIntArray(request.getMapIndexesList()),
+                MetadataMessages.toIntArray(request.getAttemptsList()))
+            .whenComplete((totals, failure) -> {
+              if (failure != null) {
+                LOGGER.debug("Sealing shuffle {} failed", shuffleId, failure);
+              }
+              if (request.getIsReplyExpected()) {
+                SealReply.Builder reply =
+                    failure == null ? encodeTotals(totals) : SealReply.newBuilder();
+                runOnControlThread(() ->
+                    sender.accept(
+                        WorkerMessage.newBuilder().setSealReply(reply.setShuffleId(shuffleId))));
+              }
+            });
+  }
+
+  void finishStage(long stageId) {
+    if (stages.remove(stageId) != null) {
+      activeAttempts.stream()
+          .filter(id -> id.stageId() == stageId)
+          .toList()
+          .forEach(this::cancelAttempt);
+      backend.finishStage(stageId);
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    List.copyOf(stages.keySet()).forEach(this::finishStage);
+  }
+
+  private void cancelAttempt(AttemptId id) {
+    if (activeAttempts.remove(id)) {
+      backend.cancelTask(id);
+    }
+  }
+
+  /** Returns null unless every input has a table with the required version and map count. */
+  private @Nullable Map<Integer, LocationTable> findTables(
+      StageDefinition definition, LaunchTasks launch) {
+    Map<Integer, LocationTable> tables = new LinkedHashMap<>();
+    for (int inputIndex = 0; inputIndex < definition.getInputsCount(); inputIndex++) {
+      StageDefinition.Input input = definition.getInputs(inputIndex);
+      LocationTable table =
+          metadata.findTable(input.getShuffleId(), launch.getTableVersions(inputIndex));
+      if (table == null || table.getMapCount() != input.getMapCount()) {
+        metadata.removeTable(input.getShuffleId());
+        return null;
+      }
+      tables.put(input.getPlanStageId(), table);
+    }
+    return tables;
+  }
+
+  private void runOnControlThread(Runnable action) {
+    try {
+      controlThread.execute(() -> {
+        if (!isClosed) {
+          action.run();
+        }
+      });
+    } catch (RejectedExecutionException e) {
+      LOGGER.debug("Dropped a report because the worker is shutting down", e);
+    }
+  }
+
+  private void reportOutcome(AttemptId id, TaskOutcome outcome, Collection<LocationTable> tables) {
+    if (!activeAttempts.remove(id)) {
+      return;
+    }
+    var report = TaskReport.newBuilder();
+    switch (outcome) {
+      case TaskOutcome.Succeeded success ->
+          report.setSuccess(
+              TaskReport.Success.newBuilder()
+                  .setOutputRowCount(success.outputRowCount())
+                  .setOutputBytes(success.outputBytes())
+                  .setShuffleReadBytes(success.shuffleReadBytes())
+                  .setSpilledBytes(success.spilledBytes())
+                  .setElapsedNanos(success.elapsedNanos())
+                  .setCpuNanos(success.cpuNanos())
+                  .setHasResultFile(success.hasResultFile()));
+      case TaskOutcome.FetchFailed failure ->
+          report.setFetchFailure(
+              TaskReport.FetchFailure.newBuilder()
+                  .setShuffleId(failure.shuffleId())
+                  .setTableVersion(getTableVersion(tables, failure.shuffleId()))
+                  .setSourceWorkerId(failure.sourceWorkerId())
+                  .setIsOutputLost(failure.isOutputLost())
+                  .addAllMapIndexes(failure.mapIndexes())
+                  .setMessage(truncateMessage(failure.message())));
+      case TaskOutcome.Failed(var error) ->
+          report.setFailure(
+              TaskReport.Failure.newBuilder()
+                  .setErrorCode(error.getCode().name())
+                  .setMessage(truncateMessage(error.getMessage())));
+    }
+    sendReport(id, report);
+  }
+
+  private void sendReport(AttemptId id, TaskReport.Builder report) {
+    sender.accept(
+        WorkerMessage.newBuilder()
+            .setTaskReport(
+                report
+                    .setStageId(id.stageId())
+                    .setTaskIndex(id.taskIndex())
+                    .setAttempt(id.attempt())));
+  }
+
+  private static AttemptId getAttemptId(LaunchTasks launch, TaskLaunch task) {
+    return new AttemptId(launch.getStageId(), task.getTaskIndex(), task.getAttempt());
+  }
+
+  private static int getTableVersion(Collection<LocationTable> tables, long shuffleId) {
+    return tables.stream()
+        .filter(table -> table.getShuffleId() == shuffleId)
+        .mapToInt(LocationTable::getVersion)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private static String truncateMessage(String message) {
+    return message.length() <= MAX_ERROR_LENGTH
+        ? message
+        : message.substring(0, MAX_ERROR_LENGTH) + "...";
+  }
+
+  private static SealReply.Builder encodeTotals(PartitionTotals totals) {
+    var reply = SealReply.newBuilder();
+    int previousIndex = 0;
+    for (int partitionIndex = 0; partitionIndex < totals.rowCounts().length; partitionIndex++) {
+      if (totals.rowCounts()[partitionIndex] > 0) {
+        reply
+            .addPartitionGaps(partitionIndex - previousIndex)
+            .addRowCounts(totals.rowCounts()[partitionIndex])
+            .addByteCounts(totals.byteCounts()[partitionIndex]);
+        previousIndex = partitionIndex;
+      }
+    }
+    return reply;
+  }
+}

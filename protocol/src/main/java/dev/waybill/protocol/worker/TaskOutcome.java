@@ -1,0 +1,43 @@
+package dev.waybill.protocol.worker;
+
+import dev.waybill.common.error.WaybillException;
+import java.util.List;
+
+/** How an attempt ended. */
+public sealed interface TaskOutcome {
+  /**
+   * The shuffle output can be fetched, or the result file is durable.
+   *
+   * @param outputBytes the encoded shuffle bytes, or the exact size of the result file
+   * @param elapsedNanos the running time, without the time in the queue
+   * @param hasResultFile false for a shuffle, and for a result task that wrote no file. Task 0 of a
+   *     result stage always writes a file, so that an empty result has a schema
+   */
+  record Succeeded(
+      long outputRowCount,
+      long outputBytes,
+      long shuffleReadBytes,
+      long spilledBytes,
+      long elapsedNanos,
+      long cpuNanos,
+      boolean hasResultFile)
+      implements TaskOutcome {}
+
+  /**
+   * An input could not be read from {@code sourceWorkerId}, which may be this worker.
+   *
+   * @param isOutputLost true if the source is another incarnation or has missing or persistently
+   *     corrupt outputs; false if it is unreachable
+   * @param mapIndexes the lost outputs, or empty for all outputs of the shuffle on the source
+   */
+  record FetchFailed(
+      long shuffleId,
+      int sourceWorkerId,
+      boolean isOutputLost,
+      List<Integer> mapIndexes,
+      String message)
+      implements TaskOutcome {}
+
+  /** Any other failure. The coordinator decides from the error code whether to retry. */
+  record Failed(WaybillException error) implements TaskOutcome {}
+}

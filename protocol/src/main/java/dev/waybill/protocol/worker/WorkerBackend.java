@@ -1,0 +1,61 @@
+package dev.waybill.protocol.worker;
+
+import dev.waybill.metadata.LocationTable;
+import dev.waybill.metadata.WorkerEntry;
+import dev.waybill.protocol.AttemptId;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The task runner and shuffle storage that a {@link WorkerSession} controls. All calls come from
+ * one control thread, which also sends heartbeats, so they must not wait for tasks.
+ */
+public interface WorkerBackend {
+  /** Returns the random id of the current incarnation. */
+  UUID getIncarnation();
+
+  /** Discards all outputs and chooses a new incarnation id. All tasks are already canceled. */
+  void restartIncarnation();
+
+  /** Reads {@code StoreKeys.CLUSTER_ID} from the store; returns "" if absent. May block. */
+  String readClusterId();
+
+  /**
+   * Queues {@code tasks}. Tasks start in arrival order, one per slot. Consecutive elements usually
+   * have adjacent partition ranges and can share a fetch.
+   *
+   * @param inputTables the table of each {@code ShuffleRead.stageId()} of the stage. One version is
+   *     always the same instance
+   */
+  void launchTasks(
+      StageContext stage, Map<Integer, LocationTable> inputTables, List<TaskAssignment> tasks);
+
+  /** Cancels the attempt if it is queued or running. */
+  void cancelTask(AttemptId id);
+
+  /**
+   * Computes the totals of the accepted outputs, and merges them if their blocks are small. The
+   * call repeats, possibly with other outputs, after a recomputation or a failover. A failure only
+   * costs statistics.
+   */
+  CompletableFuture<PartitionTotals> sealShuffle(long shuffleId, int[] mapIndexes, int[] attempts);
+
+  /**
+   * Closes the values that the stage's tasks share, once its canceled tasks have stopped. Outputs
+   * stay. A recomputation may launch tasks of the stage again.
+   */
+  void finishStage(long stageId);
+
+  /**
+   * Deletes the outputs of the shuffle, if any, and what readers cached about it. A recomputation
+   * may write to the same shuffle again, with new attempt numbers.
+   */
+  void releaseShuffle(long shuffleId);
+
+  /** Fails the pending fetches from a removed worker and closes the connections to it. */
+  void disconnectWorker(WorkerEntry worker);
+
+  ResourceUsage getResourceUsage();
+}

@@ -1,0 +1,16 @@
+package dev.waybill.protocol.worker;
+
+/**
+ * The fixed properties of a worker process.
+ *
+ * @param host the advertised host of the shuffle port
+ * @param memoryBytes the memory available to the operators of all tasks
+ */
+public record WorkerProperties(
+    String host,
+    int shufflePort,
+    int slotCount,
+    long memoryBytes,
+    String buildId,
+    long processId,
+    String dataDirectory) {}

@@ -1,0 +1,263 @@
+package dev.waybill.protocol.worker;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.metadata.DirectoryUpdate;
+import dev.waybill.metadata.MetadataCache;
+import dev.waybill.protocol.MetadataMessages;
+import dev.waybill.protocol.message.CoordinatorMessage;
+import dev.waybill.protocol.message.Heartbeat;
+import dev.waybill.protocol.message.HeartbeatReply;
+import dev.waybill.protocol.message.Registration;
+import dev.waybill.protocol.message.RegistrationReply;
+import dev.waybill.protocol.message.WorkerMessage;
+import dev.waybill.protocol.transport.Connection;
+import dev.waybill.protocol.transport.ConnectionListener;
+import dev.waybill.protocol.transport.StreamDigest;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The worker's end of the control protocol: follows the leader with the highest epoch, registers
+ * and sends heartbeats. It has no thread, clock or socket, so the simulation runs it unchanged. All
+ * methods must be called on the control thread.
+ */
+public final class WorkerSession implements ConnectionListener {
+  public static final long HEARTBEAT_INTERVAL_MILLIS = 500;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerSession.class);
+
+  /** The state that ends with the connection to the leader. */
+  private static final class LeaderConnection {
+    final Connection connection;
+    final StreamDigest sentDigest = new StreamDigest();
+    final StreamDigest receivedDigest = new StreamDigest();
+
+    LeaderConnection(Connection connection) {
+      this.connection = connection;
+    }
+
+    void send(WorkerMessage.Builder message) {
+      byte[] frame = message.build().toByteArray();
+      sentDigest.addFrame(frame);
+      connection.send(frame);
+      connection.flush();
+    }
+  }
+
+  private final WorkerProperties properties;
+  private final WorkerBackend backend;
+  private final Executor controlThread;
+  private final MetadataCache metadata = new MetadataCache();
+  private final Set<Long> heldStageIds = new LinkedHashSet<>();
+  private final CompletableFuture<Void> registration = new CompletableFuture<>();
+  private final CompletableFuture<String> refusal = new CompletableFuture<>();
+  private final CompletableFuture<Void> drainCompletion = new CompletableFuture<>();
+  private @Nullable LeaderConnection leader;
+  private @Nullable TaskCommandHandler taskCommands;
+  private long highestEpoch;
+  private int workerId;
+  private String clusterId = "";
+  private boolean isDraining;
+
+  public WorkerSession(WorkerProperties properties, WorkerBackend backend, Executor controlThread) {
+    this.properties = properties;
+    this.backend = backend;
+    this.controlThread = controlThread;
+  }
+
+  public CompletableFuture<Void> getRegistration() {
+    return registration;
+  }
+
+  public CompletableFuture<String> getRefusal() {
+    return refusal;
+  }
+
+  /** Asks for no further tasks. The result completes when no query needs this worker. */
+  public CompletableFuture<Void> startDraining() {
+    isDraining = true;
+    sendHeartbeat();
+    return drainCompletion;
+  }
+
+  public void sendHeartbeat() {
+    if (leader != null) {
+      ResourceUsage usage = backend.getResourceUsage();
+      leader.send(
+          WorkerMessage.newBuilder()
+              .setHeartbeat(
+                  Heartbeat.newBuilder()
+                      .setStreamDigest(leader.sentDigest.getValue())
+                      .setDirectoryVersion(metadata.getDirectoryVersion())
+                      .setIsDraining(isDraining)
+                      .setReservedMemoryBytes(usage.reservedMemoryBytes())
+                      .setDiskBytes(usage.diskBytes())
+                      .setIsDiskLow(usage.isDiskLow())));
+    }
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    // The coordinator sends the first message, once it is the leader.
+  }
+
+  @Override
+  public void onFrame(Connection connection, byte[] frame) {
+    CoordinatorMessage message;
+    try {
+      message = CoordinatorMessage.parseFrom(frame);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+    LeaderConnection current = leader;
+    if (current != null && current.connection.equals(connection)) {
+      handleMessage(current, message);
+      current.receivedDigest.addFrame(frame);
+    } else if (message.hasLeaderAnnouncement()
+        && message.getLeaderAnnouncement().getEpoch() >= highestEpoch) {
+      highestEpoch = message.getLeaderAnnouncement().getEpoch();
+      registerWithLeader(connection);
+    } else {
+      connection.close();
+    }
+  }
+
+  @Override
+  public void onClosed(Connection connection) {
+    if (leader != null && leader.connection.equals(connection)) {
+      LOGGER.info(
+          "Worker {} lost the connection to the leader of epoch {}", workerId, highestEpoch);
+      disconnectLeader();
+    }
+  }
+
+  private void registerWithLeader(Connection connection) {
+    disconnectLeader();
+    if (clusterId.isEmpty()) {
+      clusterId = backend.readClusterId();
+    }
+    leader = new LeaderConnection(connection);
+    leader.send(
+        WorkerMessage.newBuilder()
+            .setRegistration(
+                Registration.newBuilder()
+                    .setWorker(
+                        MetadataMessages.describeWorker(
+                            backend.getIncarnation(),
+                            properties.host(),
+                            properties.shufflePort(),
+                            properties.slotCount()))
+                    .setWorkerId(workerId)
+                    .setBuildId(properties.buildId())
+                    .setClusterId(clusterId)
+                    .setMemoryBytes(properties.memoryBytes())
+                    .setProcessId(properties.processId())
+                    .setDataDirectory(properties.dataDirectory())
+                    .addAllHeldStageIds(heldStageIds)));
+  }
+
+  private void disconnectLeader() {
+    if (taskCommands != null) {
+      taskCommands.close();
+      taskCommands = null;
+    }
+    if (leader != null) {
+      Connection connection = leader.connection;
+      leader = null;
+      connection.close();
+    }
+  }
+
+  private void handleMessage(LeaderConnection current, CoordinatorMessage message) {
+    if (taskCommands == null) {
+      if (message.hasRegistrationReply()) {
+        handleRegistrationReply(current, message.getRegistrationReply());
+      } else {
+        disconnectLeader();
+      }
+      return;
+    }
+    switch (message.getBodyCase()) {
+      case HEARTBEAT_REPLY -> handleHeartbeatReply(current, message.getHeartbeatReply());
+      case STAGE_DEFINITION -> taskCommands.defineStage(message.getStageDefinition());
+      case TABLE_SNAPSHOT -> {
+        heldStageIds.add(message.getTableSnapshot().getShuffleId());
+        metadata.putTable(
+            MetadataMessages.decodeTable(message.getTableSnapshot(), metadata::internEntry));
+      }
+      case TABLE_DELTA ->
+          metadata.applyDelta(
+              MetadataMessages.decodeDelta(message.getTableDelta(), metadata::internEntry));
+      case LAUNCH_TASKS -> {
+        heldStageIds.add(message.getLaunchTasks().getStageId());
+        taskCommands.launchTasks(message.getLaunchTasks());
+      }
+      case CANCEL_TASK -> taskCommands.cancelTask(message.getCancelTask());
+      case SEAL_REQUEST -> taskCommands.sealShuffle(message.getSealRequest());
+      case FINISHED_STAGE_ID -> taskCommands.finishStage(message.getFinishedStageId());
+      case RELEASED_STAGE_ID -> {
+        taskCommands.finishStage(message.getReleasedStageId());
+        releaseShuffle(message.getReleasedStageId());
+      }
+      case LEADER_ANNOUNCEMENT, REGISTRATION_REPLY, BODY_NOT_SET -> disconnectLeader();
+    }
+  }
+
+  private void handleRegistrationReply(LeaderConnection current, RegistrationReply reply) {
+    switch (reply.getStatus()) {
+      case ACCEPTED -> {
+        workerId = reply.getWorkerId();
+        taskCommands = new TaskCommandHandler(backend, metadata, controlThread, current::send);
+        reply.getReleasedStageIdsList().forEach(this::releaseShuffle);
+        LOGGER.info("Registered as worker {} in epoch {}", workerId, highestEpoch);
+        registration.complete(null);
+      }
+      case REMOVED -> {
+        LOGGER.info("Worker {} was removed; starting a new incarnation", workerId);
+        disconnectLeader();
+        List.copyOf(heldStageIds).forEach(this::releaseShuffle);
+        backend.restartIncarnation();
+        workerId = 0;
+      }
+      case REFUSED, UNRECOGNIZED -> {
+        disconnectLeader();
+        registration.completeExceptionally(
+            new WaybillException(ErrorCode.INVALID_ARGUMENT, reply.getRefusalReason()));
+        refusal.complete(reply.getRefusalReason());
+      }
+    }
+  }
+
+  private void handleHeartbeatReply(LeaderConnection current, HeartbeatReply reply) {
+    if (reply.getStreamDigest() != current.receivedDigest.getValue()) {
+      LOGGER.info("Worker {} reconnects because a control message was lost or repeated", workerId);
+      disconnectLeader();
+      return;
+    }
+    metadata
+        .applyUpdate(
+            new DirectoryUpdate(
+                reply.getDirectoryVersion(),
+                reply.getIsDirectorySnapshot(),
+                reply.getWorkerIdsList()))
+        .forEach(backend::disconnectWorker);
+    if (reply.getIsDrained()) {
+      drainCompletion.complete(null);
+    }
+  }
+
+  private void releaseShuffle(long shuffleId) {
+    heldStageIds.remove(shuffleId);
+    metadata.removeTable(shuffleId);
+    backend.releaseShuffle(shuffleId);
+  }
+}
