@@ -1,0 +1,40 @@
+package dev.waybill.common.vector;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** Operations on the row indexes and flags of one batch. */
+public final class Selections {
+  private static final int[] ALL_ROWS = IntStream.range(0, Batch.MAX_ROW_COUNT).toArray();
+  private static final boolean[] ALL_FALSE = new boolean[Batch.MAX_ROW_COUNT];
+
+  private Selections() {}
+
+  /** Returns the shared array 0, 1, 2, ..., which the caller must not modify. */
+  public static int[] getAllRows() {
+    return ALL_ROWS;
+  }
+
+  public static boolean containsTrue(boolean[] flags, int rowCount) {
+    return !Arrays.equals(flags, 0, rowCount, ALL_FALSE, 0, rowCount);
+  }
+
+  /** Writes the rows whose flag equals {@code expected} to {@code rows} and returns their count. */
+  public static int selectRows(boolean[] flags, int rowCount, boolean expected, int[] rows) {
+    int selectedCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      rows[selectedCount] = row;
+      selectedCount += flags[row] == expected ? 1 : 0;
+    }
+    return selectedCount;
+  }
+
+  /**
+   * Sets {@code target[i] = source[indexes[i]]}. Ascending indexes permit {@code target == source}.
+   */
+  public static void gatherInts(int[] source, int[] indexes, int count, int[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = source[indexes[index]];
+    }
+  }
+}

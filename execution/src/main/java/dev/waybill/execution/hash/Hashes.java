@@ -1,0 +1,65 @@
+package dev.waybill.execution.hash;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Scalar hash functions. Shuffle partitioning depends on them, so they are not randomized. */
+public final class Hashes {
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final long SECOND_MULTIPLIER = 0xD6E8FEB86659FD93L;
+
+  private Hashes() {}
+
+  /** Returns a bijective hash of {@code value}, whose high bits are the best distributed. */
+  public static long hashLong(long value) {
+    long product = value * FIRST_MULTIPLIER;
+    return (product ^ (product >>> 32)) * SECOND_MULTIPLIER;
+  }
+
+  /** Returns the hash of a sequence that has {@code hash} and is extended by {@code value}. */
+  public static long combineHash(long hash, long value) {
+    return hashLong(Long.rotateLeft(hash, 32) + value);
+  }
+
+  public static long hashBytes(byte[] data, int start, int length) {
+    if (length < Long.BYTES) {
+      return hashLong(readPartialWord(data, start, length) | (long) length << 56);
+    }
+    long hash = length * SECOND_MULTIPLIER;
+    int lastOffset = start + length - Long.BYTES;
+    for (int offset = start; offset < lastOffset; offset += Long.BYTES) {
+      long operand = hash ^ readWord(data, offset);
+      hash = (operand * FIRST_MULTIPLIER) ^ Math.multiplyHigh(operand, FIRST_MULTIPLIER);
+    }
+    return hashLong(hash ^ readWord(data, lastOffset));
+  }
+
+  /** Maps the high bits of {@code hash} to {@code [0, bucketCount)}. */
+  public static int getBucket(long hash, int bucketCount) {
+    return (int) (((hash >>> 32) * bucketCount) >>> 32);
+  }
+
+  /** Maps the raw bits of -0.0 to those of 0.0, and of every NaN to those of one NaN. */
+  public static long normalizeDouble(long bits) {
+    return Double.doubleToLongBits(Double.longBitsToDouble(bits) + 0.0);
+  }
+
+  static long readWord(byte[] data, int offset) {
+    return (long) LONG_VIEW.get(data, offset);
+  }
+
+  /** Returns {@code length} bytes, at most 7, as a zero-extended little-endian word. */
+  static long readPartialWord(byte[] data, int offset, int length) {
+    if (offset <= data.length - Long.BYTES) {
+      return readWord(data, offset) & ((1L << (length * Byte.SIZE)) - 1);
+    }
+    long word = 0;
+    for (int index = 0; index < length; index++) {
+      word |= (data[offset + index] & 0xFFL) << (index * Byte.SIZE);
+    }
+    return word;
+  }
+}

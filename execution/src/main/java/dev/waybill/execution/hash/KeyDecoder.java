@@ -1,0 +1,135 @@
+package dev.waybill.execution.hash;
+
+import dev.waybill.common.type.Interval;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.Int128Vector;
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.Selections;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.common.vector.VectorSelector;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Converts stored keys back to fields and to vectors. */
+final class KeyDecoder {
+  private final Type[] keyTypes;
+  private final @Nullable StringTable[] stringTables;
+  private final KeyFields fields;
+  private final boolean[][] nulls;
+  private final VectorSelector[] stringSelectors;
+  private int[] stringIds = new int[0];
+
+  KeyDecoder(Type[] keyTypes, @Nullable StringTable[] stringTables) {
+    this.keyTypes = keyTypes;
+    this.stringTables = stringTables;
+    this.fields = new KeyFields(keyTypes.length);
+    this.nulls = new boolean[keyTypes.length][0];
+    this.stringSelectors = new VectorSelector[keyTypes.length];
+    Arrays.setAll(stringSelectors, columnIndex -> new VectorSelector(keyTypes[columnIndex]));
+  }
+
+  /** Returns the fields of {@code count} consecutive keys, valid until the next call. */
+  KeyFields readFields(WordTable table, KeyLayout layout, int startId, int count) {
+    layout.unpackFields(table, startId, count, fields);
+    for (int columnIndex = 0; columnIndex < keyTypes.length; columnIndex++) {
+      long[] flags =
+          fields.values[columnIndex * KeyFields.FIELDS_PER_COLUMN + KeyFields.NULL_FLAG_OFFSET];
+      fields.setIgnoredRows(
+          columnIndex, flags == null ? null : decodeNulls(columnIndex, flags, count));
+    }
+    return fields;
+  }
+
+  /** Returns the columns of {@code count} consecutive keys, valid until the next call. */
+  Vector[] readKeys(WordTable table, KeyLayout layout, int startId, int count) {
+    readFields(table, layout, startId, count);
+    var keys = new Vector[keyTypes.length];
+    for (int columnIndex = 0; columnIndex < keys.length; columnIndex++) {
+      keys[columnIndex] = decodeColumn(columnIndex, count);
+    }
+    return keys;
+  }
+
+  private boolean @Nullable [] decodeNulls(int columnIndex, long[] flags, int count) {
+    if (nulls[columnIndex].length < count) {
+      nulls[columnIndex] = new boolean[Batch.getScratchLength(count)];
+    }
+    boolean[] columnNulls = nulls[columnIndex];
+    for (int row = 0; row < count; row++) {
+      columnNulls[row] = flags[row] != 0;
+    }
+    return Selections.containsTrue(columnNulls, count) ? columnNulls : null;
+  }
+
+  private Vector decodeColumn(int columnIndex, int count) {
+    int fieldIndex = columnIndex * KeyFields.FIELDS_PER_COLUMN;
+    int highIndex = fieldIndex + KeyFields.HIGH_WORD_OFFSET;
+    long[] values = materializeField(fieldIndex, count);
+    boolean[] columnNulls = fields.ignoredRows[fieldIndex];
+    return switch (keyTypes[columnIndex].getPhysicalType()) {
+      case LONG -> new LongVector(values, columnNulls);
+      case BYTES -> decodeStrings(columnIndex, values, columnNulls, count);
+      case INT128 ->
+          keyTypes[columnIndex].isDecimal()
+              ? decodeDecimals(fields.values[highIndex], values, columnNulls, count)
+              : decodeIntervals(materializeField(highIndex, count), values, columnNulls, count);
+    };
+  }
+
+  private long[] materializeField(int fieldIndex, int count) {
+    long[] values = fields.values[fieldIndex];
+    if (values == null) {
+      values = fields.allocateValues(fieldIndex, count);
+      Arrays.fill(values, 0, count, 0);
+    }
+    return values;
+  }
+
+  private Vector decodeStrings(
+      int columnIndex, long[] codes, boolean @Nullable [] columnNulls, int count) {
+    if (stringIds.length < count) {
+      stringIds = new int[Batch.getScratchLength(count)];
+    }
+    // The table holds the bytes of NULL rows too, so the id 0 exists.
+    for (int row = 0; row < count; row++) {
+      stringIds[row] = columnNulls != null && columnNulls[row] ? 0 : (int) codes[row];
+    }
+    BytesVector stored = Objects.requireNonNull(stringTables[columnIndex]).getStrings();
+    var strings =
+        (BytesVector) stringSelectors[columnIndex].selectRows(stored, stringIds, 0, count);
+    return new BytesVector(strings.data(), strings.offsets(), columnNulls);
+  }
+
+  private static Vector decodeDecimals(
+      long @Nullable [] high, long[] low, boolean @Nullable [] columnNulls, int count) {
+    if (high != null) {
+      for (int row = 0; row < count; row++) {
+        high[row] += low[row] >> 63;
+      }
+    }
+    return new Int128Vector(high, low, columnNulls);
+  }
+
+  /** Chooses the representation whose parts have one sign and that has months only if it must. */
+  private static Vector decodeIntervals(
+      long[] days, long[] micros, boolean @Nullable [] columnNulls, int count) {
+    for (int row = 0; row < count; row++) {
+      long dayCount = days[row];
+      if (dayCount < 0 && micros[row] > 0) {
+        dayCount++;
+        micros[row] -= Interval.MICROS_PER_DAY;
+      }
+      long months =
+          dayCount == (int) dayCount
+              ? 0
+              : Math.clamp(
+                  dayCount / Interval.DAYS_PER_MONTH, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      dayCount -= months * Interval.DAYS_PER_MONTH;
+      days[row] = new Interval((int) months, (int) dayCount, micros[row]).getHighWord();
+    }
+    return new Int128Vector(days, micros, columnNulls);
+  }
+}

@@ -1,0 +1,169 @@
+package dev.waybill.execution.hash;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs {@link KeyFields} into as few words as their ranges permit. A field is stored as its
+ * difference from a base, modulo 2^64; a constant field takes no bits. Immutable.
+ */
+final class KeyLayout {
+  private final long[] bases;
+  private final int[] widths;
+  private final int[] wordIndexes;
+  private final int[] shifts;
+  private final int[] wordWidths;
+  private final int wordCount;
+  private final boolean isDirect;
+
+  /** Creates a direct layout if {@code ranges} fit in {@code maxDirectBits}. */
+  KeyLayout(FieldRanges ranges, int maxDirectBits) {
+    int fieldCount = ranges.getFieldCount();
+    bases = new long[fieldCount];
+    widths = new int[fieldCount];
+    wordIndexes = new int[fieldCount];
+    shifts = new int[fieldCount];
+    wordWidths = new int[fieldCount + 1];
+    wordCount = assignWords(ranges);
+    isDirect = wordCount == 1 && wordWidths[0] <= maxDirectBits;
+    if (!isDirect) {
+      distributeUnusedBits();
+    }
+    Arrays.fill(wordWidths, 0);
+    for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
+      bases[fieldIndex] = ranges.computeBase(fieldIndex, widths[fieldIndex]);
+      shifts[fieldIndex] = wordWidths[wordIndexes[fieldIndex]];
+      wordWidths[wordIndexes[fieldIndex]] += widths[fieldIndex];
+    }
+  }
+
+  int getWordCount() {
+    return wordCount;
+  }
+
+  /** Returns whether a packed key is small enough to be an array index. */
+  boolean isDirect() {
+    return isDirect;
+  }
+
+  int getDirectBits() {
+    return wordWidths[0];
+  }
+
+  /** Packs the rows into {@code batch}, and returns false if any field is out of its range. */
+  boolean packFields(KeyFields fields, int rowCount, WordBatch batch) {
+    batch.ensureCapacity(wordCount, rowCount);
+    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+      Arrays.fill(batch.words[wordIndex], 0, rowCount, 0);
+    }
+    long excessBits = 0;
+    for (int fieldIndex = 0; fieldIndex < bases.length; fieldIndex++) {
+      long[] values = resolveValues(fields, fieldIndex, rowCount, batch.hashes);
+      if (values != null) {
+        long mask = getMask(fieldIndex);
+        long[] words = batch.words[wordIndexes[fieldIndex]];
+        excessBits |=
+            packValues(values, rowCount, bases[fieldIndex], shifts[fieldIndex], words) & ~mask;
+      }
+    }
+    return excessBits == 0;
+  }
+
+  /** Sets the id of each row that has a field out of its range to -1. */
+  void rejectOutOfRangeRows(KeyFields fields, int rowCount, WordBatch batch, int[] ids) {
+    for (int fieldIndex = 0; fieldIndex < bases.length; fieldIndex++) {
+      long[] values = resolveValues(fields, fieldIndex, rowCount, batch.hashes);
+      if (values != null) {
+        rejectValues(values, rowCount, bases[fieldIndex], ~getMask(fieldIndex), ids);
+      }
+    }
+  }
+
+  void unpackFields(WordTable table, int startId, int count, KeyFields fields) {
+    for (int fieldIndex = 0; fieldIndex < bases.length; fieldIndex++) {
+      if (widths[fieldIndex] == 0 && bases[fieldIndex] == 0) {
+        fields.values[fieldIndex] = null;
+      } else {
+        long[] values = fields.allocateValues(fieldIndex, count);
+        table.readWords(wordIndexes[fieldIndex], startId, count, values);
+        unpackValues(values, count, bases[fieldIndex], shifts[fieldIndex], getMask(fieldIndex));
+      }
+    }
+  }
+
+  /** Assigns each field to the first word with enough unused bits, and returns the word count. */
+  private int assignWords(FieldRanges ranges) {
+    int count = 1;
+    for (int fieldIndex = 0; fieldIndex < widths.length; fieldIndex++) {
+      widths[fieldIndex] = ranges.computeWidth(fieldIndex);
+      int wordIndex = 0;
+      while (wordWidths[wordIndex] + widths[fieldIndex] > Long.SIZE) {
+        wordIndex++;
+      }
+      wordIndexes[fieldIndex] = wordIndex;
+      wordWidths[wordIndex] += widths[fieldIndex];
+      count = Math.max(count, wordIndex + 1);
+    }
+    return count;
+  }
+
+  /** Widens the value fields of each word, so that later keys rarely require another layout. */
+  private void distributeUnusedBits() {
+    int[] fieldCounts = new int[wordCount];
+    for (int index = 0; index < widths.length; index += KeyFields.FIELDS_PER_COLUMN) {
+      fieldCounts[wordIndexes[index]]++;
+    }
+    for (int index = 0; index < widths.length; index += KeyFields.FIELDS_PER_COLUMN) {
+      int wordIndex = wordIndexes[index];
+      widths[index] += (Long.SIZE - wordWidths[wordIndex]) / fieldCounts[wordIndex];
+    }
+  }
+
+  private long getMask(int fieldIndex) {
+    return widths[fieldIndex] == Long.SIZE ? -1 : (1L << widths[fieldIndex]) - 1;
+  }
+
+  /** Returns a field's values with the base in its ignored rows, or null if all equal the base. */
+  private long @Nullable [] resolveValues(
+      KeyFields fields, int fieldIndex, int rowCount, long[] scratch) {
+    long[] values = fields.values[fieldIndex];
+    if (values == null) {
+      if (bases[fieldIndex] == 0) {
+        return null;
+      }
+      Arrays.fill(scratch, 0, rowCount, 0);
+      values = scratch;
+    }
+    boolean[] ignoredRows = fields.ignoredRows[fieldIndex];
+    if (ignoredRows == null) {
+      return values;
+    }
+    RowHasher.replaceNulls(values, ignoredRows, rowCount, bases[fieldIndex], scratch);
+    return scratch;
+  }
+
+  /** Returns the bitwise OR of the differences from {@code base}. */
+  private static long packValues(long[] values, int rowCount, long base, int shift, long[] words) {
+    long differenceBits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      long difference = values[row] - base;
+      differenceBits |= difference;
+      words[row] |= difference << shift;
+    }
+    return differenceBits;
+  }
+
+  private static void unpackValues(long[] values, int count, long base, int shift, long mask) {
+    for (int row = 0; row < count; row++) {
+      values[row] = ((values[row] >>> shift) & mask) + base;
+    }
+  }
+
+  private static void rejectValues(
+      long[] values, int rowCount, long base, long excessMask, int[] ids) {
+    for (int row = 0; row < rowCount; row++) {
+      long excessBits = (values[row] - base) & excessMask;
+      ids[row] |= (int) ((excessBits | -excessBits) >> 63);
+    }
+  }
+}

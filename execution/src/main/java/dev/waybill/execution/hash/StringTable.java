@@ -1,0 +1,132 @@
+package dev.waybill.execution.hash;
+
+import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.BytesVectorBuilder;
+import java.util.Arrays;
+
+/**
+ * Maps strings to dense ids through two-word keys. A string of at most 15 bytes is its own key. The
+ * key of a longer string is its hash, its length and a collision number, and its bytes are
+ * compared.
+ */
+final class StringTable {
+  private static final int WORD_COUNT = 2;
+  private static final int MAX_INLINE_LENGTH = 15;
+  private static final long LONG_STRING_FLAG = Long.MIN_VALUE;
+  private static final long COLLISION_INCREMENT = 1L << Integer.SIZE;
+
+  private final WordTable table = new WordTable(WORD_COUNT);
+  private final BytesVectorBuilder strings = new BytesVectorBuilder();
+
+  /** Returns the strings by id. */
+  BytesVector getStrings() {
+    return strings.build();
+  }
+
+  long getRetainedBytes() {
+    return table.getRetainedBytes() + strings.getRetainedBytes();
+  }
+
+  void reset() {
+    table.reset();
+    strings.reset();
+  }
+
+  /**
+   * Writes the id of row {@code rows[i]} of {@code source} to {@code ids[i]}. An absent string is
+   * added if {@code addsKeys}, and otherwise has the id -1.
+   */
+  void mapStrings(
+      BytesVector source, int[] rows, int count, boolean addsKeys, WordBatch batch, int[] ids) {
+    batch.ensureCapacity(WORD_COUNT, count);
+    boolean hasLongStrings = encodeStrings(source, rows, count, batch.words[0], batch.words[1]);
+    mapWords(source, rows, count, addsKeys, batch, ids);
+    if (hasLongStrings) {
+      verifyLongStrings(source, rows, count, addsKeys, batch, ids);
+    }
+  }
+
+  private static boolean encodeStrings(
+      BytesVector source, int[] rows, int count, long[] firstWords, long[] secondWords) {
+    byte[] data = source.data();
+    int[] offsets = source.offsets();
+    boolean hasLongStrings = false;
+    for (int index = 0; index < count; index++) {
+      int start = offsets[rows[index]];
+      int length = offsets[rows[index] + 1] - start;
+      if (length < Long.BYTES) {
+        firstWords[index] = Hashes.readPartialWord(data, start, length);
+        secondWords[index] = (long) length << 56;
+      } else if (length <= MAX_INLINE_LENGTH) {
+        firstWords[index] = Hashes.readWord(data, start);
+        secondWords[index] =
+            Hashes.readPartialWord(data, start + Long.BYTES, length - Long.BYTES)
+                | (long) length << 56;
+      } else {
+        firstWords[index] = Hashes.hashBytes(data, start, length);
+        secondWords[index] = LONG_STRING_FLAG | length;
+        hasLongStrings = true;
+      }
+    }
+    return hasLongStrings;
+  }
+
+  private void mapWords(
+      BytesVector source, int[] rows, int count, boolean addsKeys, WordBatch batch, int[] ids) {
+    if (!addsKeys) {
+      table.findKeys(batch, count, ids);
+      return;
+    }
+    if (!table.hasCapacity(count)) {
+      table.rebuildSlots(false, WordTable.computeSlotBits(table.getKeyCount() + count));
+    }
+    int firstNewId = table.getKeyCount();
+    table.addKeys(batch, count, ids);
+    int newCount = table.getKeyCount() - firstNewId;
+    int[] newRows = batch.pendingRows;
+    for (int index = 0, foundCount = 0; foundCount < newCount; index++) {
+      newRows[foundCount] = rows[index];
+      foundCount += ids[index] == firstNewId + foundCount ? 1 : 0;
+    }
+    strings.appendSelected(
+        new BytesVector(source.data(), source.offsets(), null), newRows, 0, newCount);
+  }
+
+  private void verifyLongStrings(
+      BytesVector source, int[] rows, int count, boolean addsKeys, WordBatch batch, int[] ids) {
+    BytesVector stored = strings.build();
+    long[] secondWords = batch.words[1];
+    for (int index = 0; index < count; index++) {
+      if (secondWords[index] < 0 && isCollision(stored, ids[index], source, rows[index])) {
+        ids[index] =
+            resolveCollision(
+                source, rows[index], batch.words[0][index], secondWords[index], addsKeys);
+      }
+    }
+  }
+
+  private int resolveCollision(
+      BytesVector source, int row, long hash, long secondWord, boolean addsKeys) {
+    var batch = new WordBatch();
+    batch.ensureCapacity(WORD_COUNT, 1);
+    batch.words[0][0] = hash;
+    batch.words[1][0] = secondWord;
+    int[] id = new int[1];
+    do {
+      batch.words[1][0] += COLLISION_INCREMENT;
+      mapWords(source, new int[] {row}, 1, addsKeys, batch, id);
+    } while (isCollision(strings.build(), id[0], source, row));
+    return id[0];
+  }
+
+  private static boolean isCollision(BytesVector stored, int id, BytesVector source, int row) {
+    return id >= 0
+        && !Arrays.equals(
+            stored.data(),
+            stored.getStart(id),
+            stored.getEnd(id),
+            source.data(),
+            source.getStart(row),
+            source.getEnd(row));
+  }
+}
