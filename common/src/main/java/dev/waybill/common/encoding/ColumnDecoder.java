@@ -1,0 +1,132 @@
+package dev.waybill.common.encoding;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Int128Vector;
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.Vector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes one column of consecutive pages into one vector. */
+abstract class ColumnDecoder {
+  private static final byte[] NO_DATA = {};
+
+  byte[] data = NO_DATA;
+  int flags;
+  int pageRowCount;
+  int valuesOffset;
+  int endOffset;
+
+  private int nullsOffset;
+  private boolean[] nulls = {};
+  private boolean hasNulls;
+
+  static ColumnDecoder create(Type type) {
+    return switch (type.getPhysicalType()) {
+      case LONG -> new LongDecoder();
+      case INT128 -> new Int128Decoder();
+      case BYTES -> new StringColumnDecoder();
+    };
+  }
+
+  /** Selects the encoded column {@code pageData[offset, end)}, which has {@code rowCount} rows. */
+  final void openColumn(byte[] pageData, int offset, int end, int rowCount) {
+    if (data != pageData) {
+      data = pageData;
+    }
+    flags = pageData[offset];
+    pageRowCount = rowCount;
+    nullsOffset = offset + 1;
+    valuesOffset = nullsOffset;
+    endOffset = end;
+    if ((flags & ColumnFlags.HAS_NULLS) != 0) {
+      valuesOffset += Math.ceilDiv(rowCount, Long.SIZE) * Long.BYTES;
+    }
+  }
+
+  /** Decodes rows of the selected column. A {@code targetIndex} of 0 starts a new vector. */
+  final void decodeRows(int start, int count, int targetIndex) {
+    if (targetIndex == 0 && hasNulls) {
+      Arrays.fill(nulls, false);
+      hasNulls = false;
+    }
+    if ((flags & ColumnFlags.HAS_NULLS) != 0) {
+      decodeNulls(start, start + count, targetIndex - start);
+    }
+    decodeValues(start, count, targetIndex);
+  }
+
+  abstract void decodeValues(int start, int count, int targetIndex);
+
+  abstract Vector buildVector();
+
+  final boolean @Nullable [] getNulls() {
+    return hasNulls ? nulls : null;
+  }
+
+  private void decodeNulls(int start, int end, int indexShift) {
+    if (nulls.length == 0) {
+      nulls = new boolean[Batch.MAX_ROW_COUNT];
+    }
+    for (int firstIndex = start & -Long.SIZE; firstIndex < end; firstIndex += Long.SIZE) {
+      long word = LittleEndian.getLong(data, nullsOffset + (firstIndex >>> 3));
+      word &= -1L << Math.max(0, start - firstIndex);
+      word &= -1L >>> Math.max(0, firstIndex + Long.SIZE - end);
+      hasNulls |= word != 0;
+      for (; word != 0; word &= word - 1) {
+        nulls[indexShift + firstIndex + Long.numberOfTrailingZeros(word)] = true;
+      }
+    }
+  }
+
+  private static final class LongDecoder extends ColumnDecoder {
+    private final long[] values = new long[Batch.MAX_ROW_COUNT];
+
+    @Override
+    void decodeValues(int start, int count, int targetIndex) {
+      BitPacking.unpackValues(data, valuesOffset, start, count, values, targetIndex);
+    }
+
+    @Override
+    Vector buildVector() {
+      return new LongVector(values, getNulls());
+    }
+  }
+
+  private static final class Int128Decoder extends ColumnDecoder {
+    private final long[] low = new long[Batch.MAX_ROW_COUNT];
+    private long[] high = {};
+    private boolean hasHighWords;
+
+    @Override
+    void decodeValues(int start, int count, int targetIndex) {
+      hasHighWords &= targetIndex > 0;
+      BitPacking.unpackValues(data, valuesOffset, start, count, low, targetIndex);
+      if ((flags & ColumnFlags.HAS_HIGH_WORDS) != 0) {
+        if (!hasHighWords) {
+          extendSigns(0, targetIndex);
+          hasHighWords = true;
+        }
+        int highOffset = BitPacking.skipBlock(data, valuesOffset, pageRowCount);
+        BitPacking.unpackValues(data, highOffset, start, count, high, targetIndex);
+      } else if (hasHighWords) {
+        extendSigns(targetIndex, targetIndex + count);
+      }
+    }
+
+    @Override
+    Vector buildVector() {
+      return new Int128Vector(hasHighWords ? high : null, low, getNulls());
+    }
+
+    private void extendSigns(int start, int end) {
+      if (high.length == 0) {
+        high = new long[Batch.MAX_ROW_COUNT];
+      }
+      for (int index = start; index < end; index++) {
+        high[index] = low[index] >> 63;
+      }
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package dev.waybill.common.encoding;
+
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.Int128Vector;
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.StringVector;
+import dev.waybill.common.vector.Vector;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes rows as columnar pages, which {@link PageDecoder} reads. Not thread-safe.
+ *
+ * <p>A page is its row count, then each column as a byte length, {@link ColumnFlags} and values.
+ * Integers are {@link BitPacking} blocks. Plain strings are a block of lengths, then the bytes. The
+ * container of a page adds its length and checksum.
+ */
+public final class PageEncoder {
+  private static final int SHORT_STRING_BYTES = 3 * Long.BYTES;
+
+  private final long[] scratchValues = new long[Batch.MAX_ROW_COUNT];
+  private final int[] stringStarts = new int[Batch.MAX_ROW_COUNT];
+  private final long[] nullWords = new long[Batch.MAX_ROW_COUNT / Long.SIZE];
+
+  /** The number of valid {@link #nullWords}, or 0 if the current column has no NULL. */
+  private int nullWordCount;
+
+  /**
+   * Appends the rows {@code [start, start + rowCount)} of {@code columns} to {@code output} as one
+   * page. {@code rowCount} is between 1 and {@link Batch#MAX_ROW_COUNT}.
+   */
+  public void encodePage(Vector[] columns, int start, int rowCount, ByteOutput output) {
+    Objects.checkIndex(rowCount - 1, Batch.MAX_ROW_COUNT);
+    output.writeInt(rowCount);
+    for (Vector column : columns) {
+      int headerOffset = output.getSize();
+      output.writeInt(0);
+      output.writeByte(0);
+      int flags = encodeNulls(column.nulls(), start, rowCount, output);
+      if (column instanceof LongVector longs) {
+        encodeLongs(longs.values(), start, rowCount, output);
+      } else if (column instanceof Int128Vector words) {
+        flags |= encodeInt128(words, start, rowCount, output);
+      } else {
+        flags |= encodeStrings((StringVector) column, start, rowCount, output);
+      }
+      LittleEndian.putInt(output.getArray(), headerOffset, output.getSize() - headerOffset);
+      output.getArray()[headerOffset + Integer.BYTES] = (byte) flags;
+    }
+  }
+
+  private int encodeNulls(boolean @Nullable [] nulls, int start, int count, ByteOutput output) {
+    nullWordCount = 0;
+    if (nulls == null) {
+      return 0;
+    }
+    int wordCount = Math.ceilDiv(count, Long.SIZE);
+    long union = 0;
+    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+      int firstIndex = wordIndex * Long.SIZE;
+      nullWords[wordIndex] =
+          packFlags(nulls, start + firstIndex, Math.min(Long.SIZE, count - firstIndex));
+      union |= nullWords[wordIndex];
+    }
+    if (union == 0) {
+      return 0;
+    }
+    nullWordCount = wordCount;
+    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+      output.writeLong(nullWords[wordIndex]);
+    }
+    return ColumnFlags.HAS_NULLS;
+  }
+
+  private static long packFlags(boolean[] flags, int start, int count) {
+    long word = 0;
+    for (int index = 0; index < count; index++) {
+      word |= (long) (flags[start + index] ? 1 : 0) << index;
+    }
+    return word;
+  }
+
+  private void encodeLongs(long[] values, int start, int count, ByteOutput output) {
+    if (nullWordCount == 0) {
+      BitPacking.packValues(values, start, count, output);
+      return;
+    }
+    // The unspecified values of NULL rows must not widen the block.
+    System.arraycopy(values, start, scratchValues, 0, count);
+    replaceNullValues(scratchValues[Math.min(findFirstNonNull(), count - 1)]);
+    BitPacking.packValues(scratchValues, 0, count, output);
+  }
+
+  private int findFirstNonNull() {
+    int wordIndex = 0;
+    while (wordIndex < nullWordCount - 1 && nullWords[wordIndex] == -1) {
+      wordIndex++;
+    }
+    return wordIndex * Long.SIZE + Long.numberOfTrailingZeros(~nullWords[wordIndex]);
+  }
+
+  private void replaceNullValues(long replacement) {
+    for (int wordIndex = 0; wordIndex < nullWordCount; wordIndex++) {
+      for (long word = nullWords[wordIndex]; word != 0; word &= word - 1) {
+        scratchValues[wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word)] = replacement;
+      }
+    }
+  }
+
+  private int encodeInt128(Int128Vector vector, int start, int count, ByteOutput output) {
+    long[] low = vector.low();
+    long[] high = vector.high();
+    encodeLongs(low, start, count, output);
+    if (high == null) {
+      return 0;
+    }
+    long significantBits = 0;
+    for (int index = start; index < start + count; index++) {
+      significantBits |= high[index] ^ (low[index] >> 63);
+    }
+    if (significantBits == 0) {
+      return 0;
+    }
+    encodeLongs(high, start, count, output);
+    return ColumnFlags.HAS_HIGH_WORDS;
+  }
+
+  private int encodeStrings(StringVector vector, int start, int count, ByteOutput output) {
+    if (!(vector instanceof DictionaryVector encoded)) {
+      encodeContiguousStrings((BytesVector) vector, start, count, output);
+      return 0;
+    }
+    if (2 * encoded.entryCount() > count) {
+      encodeGatheredStrings(encoded, start, count, output);
+      return 0;
+    }
+    int[] ids = encoded.ids();
+    for (int index = 0; index < count; index++) {
+      scratchValues[index] = ids[start + index];
+    }
+    BitPacking.packValues(scratchValues, 0, count, output);
+    output.writeInt(encoded.entryCount());
+    encodeContiguousStrings(encoded.dictionary(), 0, encoded.entryCount(), output);
+    return ColumnFlags.HAS_DICTIONARY;
+  }
+
+  private void encodeContiguousStrings(
+      BytesVector vector, int start, int count, ByteOutput output) {
+    int[] offsets = vector.offsets();
+    for (int index = 0; index < count; index++) {
+      scratchValues[index] = offsets[start + index + 1] - offsets[start + index];
+    }
+    BitPacking.packValues(scratchValues, 0, count, output);
+    output.writeBytes(vector.data(), offsets[start], offsets[start + count] - offsets[start]);
+  }
+
+  private void encodeGatheredStrings(
+      DictionaryVector vector, int start, int count, ByteOutput output) {
+    int[] ids = vector.ids();
+    int[] offsets = vector.dictionary().offsets();
+    long maxByteCount = 0;
+    for (int index = 0; index < count; index++) {
+      int id = ids[start + index];
+      int length = offsets[id + 1] - offsets[id];
+      stringStarts[index] = offsets[id];
+      scratchValues[index] = length;
+      maxByteCount += length;
+    }
+    replaceNullValues(0);
+    BitPacking.packValues(scratchValues, 0, count, output);
+    byte[] target = output.reserveBytes(maxByteCount);
+    output.setSize(gatherBytes(vector.data(), count, target, output.getSize()));
+  }
+
+  private int gatherBytes(byte[] source, int count, byte[] target, int targetOffset) {
+    for (int index = 0; index < count; index++) {
+      int sourceOffset = stringStarts[index];
+      int length = (int) scratchValues[index];
+      if (length <= SHORT_STRING_BYTES && sourceOffset <= source.length - SHORT_STRING_BYTES) {
+        // A fixed-size copy has no length-dependent branch. The next string overwrites the excess.
+        LittleEndian.putLong(target, targetOffset, LittleEndian.getLong(source, sourceOffset));
+        LittleEndian.putLong(
+            target, targetOffset + 8, LittleEndian.getLong(source, sourceOffset + 8));
+        LittleEndian.putLong(
+            target, targetOffset + 16, LittleEndian.getLong(source, sourceOffset + 16));
+      } else {
+        System.arraycopy(source, sourceOffset, target, targetOffset, length);
+      }
+      targetOffset += length;
+    }
+    return targetOffset;
+  }
+}

@@ -1,0 +1,151 @@
+package dev.waybill.common.encoding;
+
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.Vector;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Decodes a string column. It merges the dictionaries of all pages into one, so consumers that
+ * cache results by dictionary keep them across batches. One plain page makes its batch plain.
+ */
+final class StringColumnDecoder extends ColumnDecoder {
+  private static final int MAX_DICTIONARY_ENTRIES = 4096;
+  private static final int MAX_DICTIONARY_BYTES = 256 * 1024;
+
+  private final StringDictionary dictionary =
+      new StringDictionary(MAX_DICTIONARY_ENTRIES, MAX_DICTIONARY_BYTES);
+  private final long[] scratchValues = new long[Batch.MAX_ROW_COUNT];
+  private final int[] ids = new int[Batch.MAX_ROW_COUNT];
+  private final int[] offsets = new int[Batch.MAX_ROW_COUNT + 1];
+  private final ByteOutput bytes = new ByteOutput();
+  private boolean isPlain;
+
+  /** The encoded page dictionary that {@link #idsByPageId} translates. */
+  private final ByteOutput translatedDictionary = new ByteOutput();
+
+  private int[] idsByPageId = {};
+  private int[] pageEntryOffsets = {};
+
+  @Override
+  void decodeValues(int start, int count, int targetIndex) {
+    isPlain &= targetIndex > 0;
+    int blockEnd = BitPacking.skipBlock(data, valuesOffset, pageRowCount);
+    Objects.checkFromToIndex(blockEnd, endOffset, data.length);
+    if ((flags & ColumnFlags.HAS_DICTIONARY) == 0) {
+      convertToPlain(targetIndex);
+      decodePlain(blockEnd, start, count, targetIndex);
+    } else if (!isPlain && tryTranslateDictionary(blockEnd)) {
+      BitPacking.unpackValues(data, valuesOffset, start, count, scratchValues, 0);
+      for (int index = 0; index < count; index++) {
+        ids[targetIndex + index] = idsByPageId[(int) scratchValues[index]];
+      }
+    } else {
+      convertToPlain(targetIndex);
+      expandDictionary(blockEnd, start, count, targetIndex);
+    }
+  }
+
+  @Override
+  Vector buildVector() {
+    return isPlain
+        ? new BytesVector(bytes.getArray(), offsets, getNulls())
+        : new DictionaryVector(
+            dictionary.getEntries(), dictionary.getEntryCount(), ids, getNulls());
+  }
+
+  private void decodePlain(int bytesOffset, int start, int count, int targetIndex) {
+    BitPacking.unpackValues(data, valuesOffset, 0, start + count, scratchValues, 0);
+    int firstOffset = bytesOffset;
+    for (int index = 0; index < start; index++) {
+      firstOffset += (int) scratchValues[index];
+    }
+    int byteCount = accumulateOffsets(start, count, offsets, targetIndex);
+    Objects.checkFromIndexSize(firstOffset, byteCount, endOffset);
+    bytes.writeBytes(data, firstOffset, byteCount);
+  }
+
+  /**
+   * Continues {@code target} after {@code targetIndex} with unpacked lengths; returns their sum.
+   */
+  private int accumulateOffsets(int start, int count, int[] target, int targetIndex) {
+    int offset = target[targetIndex];
+    int signBits = 0;
+    for (int index = 0; index < count; index++) {
+      int length = (int) scratchValues[start + index];
+      offset += length;
+      signBits |= length | offset;
+      target[targetIndex + index + 1] = offset;
+    }
+    if (signBits < 0) {
+      throw new CorruptPageException("Malformed page: a string length is negative");
+    }
+    return offset - target[targetIndex];
+  }
+
+  /** Fills {@link #idsByPageId}, or returns false if the merged dictionary is full. */
+  private boolean tryTranslateDictionary(int offset) {
+    if (translatedDictionary.getSize() > 0
+        && Arrays.equals(
+            data,
+            offset,
+            endOffset,
+            translatedDictionary.getArray(),
+            0,
+            translatedDictionary.getSize())) {
+      return true;
+    }
+    translatedDictionary.setSize(0);
+    int entryCount = readPageDictionary(offset);
+    for (int pageId = 0; pageId < entryCount; pageId++) {
+      int id = dictionary.internValue(data, pageEntryOffsets[pageId], pageEntryOffsets[pageId + 1]);
+      if (id == StringDictionary.FULL) {
+        return false;
+      }
+      idsByPageId[pageId] = id;
+    }
+    translatedDictionary.writeBytes(data, offset, endOffset - offset);
+    return true;
+  }
+
+  /** Fills {@link #pageEntryOffsets} and returns the entry count. */
+  private int readPageDictionary(int offset) {
+    int entryCount = Objects.checkIndex(LittleEndian.getInt(data, offset), pageRowCount);
+    if (pageEntryOffsets.length != entryCount + 1) {
+      pageEntryOffsets = new int[entryCount + 1];
+      idsByPageId = new int[entryCount];
+    }
+    int lengthsOffset = offset + Integer.BYTES;
+    BitPacking.unpackValues(data, lengthsOffset, 0, entryCount, scratchValues, 0);
+    pageEntryOffsets[0] = BitPacking.skipBlock(data, lengthsOffset, entryCount);
+    int byteCount = accumulateOffsets(0, entryCount, pageEntryOffsets, 0);
+    Objects.checkFromIndexSize(pageEntryOffsets[0], byteCount, endOffset);
+    return entryCount;
+  }
+
+  private void expandDictionary(int offset, int start, int count, int targetIndex) {
+    readPageDictionary(offset);
+    var entries = new BytesVector(data, pageEntryOffsets, null);
+    BitPacking.unpackValues(data, valuesOffset, start, count, scratchValues, 0);
+    for (int index = 0; index < count; index++) {
+      copyEntry(entries, (int) scratchValues[index], targetIndex + index);
+    }
+  }
+
+  private void convertToPlain(int rowCount) {
+    if (!isPlain) {
+      isPlain = true;
+      bytes.setSize(0);
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        copyEntry(dictionary.getEntries(), ids[rowIndex], rowIndex);
+      }
+    }
+  }
+
+  private void copyEntry(BytesVector entries, int id, int rowIndex) {
+    bytes.writeBytes(entries.data(), entries.getStart(id), entries.getLength(id));
+    offsets[rowIndex + 1] = bytes.getSize();
+  }
+}

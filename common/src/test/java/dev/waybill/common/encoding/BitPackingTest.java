@@ -1,0 +1,31 @@
+package dev.waybill.common.encoding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class BitPackingTest {
+  @Test
+  void unpacksEveryRangeAtEveryWidth() {
+    var random = new SplittableRandom(1);
+    for (int width = 0; width <= Long.SIZE; width++) {
+      for (int count = 1; count <= 40; count++) {
+        long base = random.nextLong();
+        long mask = width == 0 ? 0 : -1L >>> -width;
+        long[] values = random.longs(count + 3).map(value -> base + (value & mask)).toArray();
+        var output = new ByteOutput();
+        BitPacking.packValues(values, 3, count, output);
+        int start = random.nextInt(count);
+        int end = random.nextInt(start, count) + 1;
+        long[] actual = new long[end - start];
+
+        BitPacking.unpackValues(output.getArray(), 0, start, end - start, actual, 0);
+
+        assertThat(actual).isEqualTo(Arrays.copyOfRange(values, 3 + start, 3 + end));
+        assertThat(BitPacking.skipBlock(output.getArray(), 0, count)).isEqualTo(output.getSize());
+      }
+    }
+  }
+}

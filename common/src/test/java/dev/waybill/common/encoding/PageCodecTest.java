@@ -1,0 +1,128 @@
+package dev.waybill.common.encoding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.Values;
+import dev.waybill.common.vector.Vector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class PageCodecTest {
+  private static final List<Type> TYPES =
+      List.of(Type.BIGINT, Type.ofDecimal(38, 0), Type.VARCHAR, Type.DOUBLE);
+
+  private final Random random = new Random(1);
+  private final PageEncoder encoder = new PageEncoder();
+
+  @Test
+  void combinesRowRangesOfPagesWithDifferentEncodings() {
+    var decoder = new PageDecoder(TYPES);
+    for (int iteration = 0; iteration < 500; iteration++) {
+      List<List<Object>> expectedRows = new ArrayList<>();
+      for (int pageCount = random.nextInt(1, 4); pageCount > 0; pageCount--) {
+        Batch batch = createBatch(random.nextInt(1, 300));
+        int start = random.nextInt(batch.rowCount());
+        int end = random.nextInt(start, batch.rowCount()) + 1;
+        decoder.appendRows(encodeBatch(batch).getArray(), 0, start, end - start);
+        expectedRows.addAll(Values.getRows(TYPES, batch).subList(start, end));
+      }
+      assertThat(Values.getRows(TYPES, decoder.takeBatch())).isEqualTo(expectedRows);
+    }
+  }
+
+  @Test
+  void decodesColumnSubsetInRequestedOrder() {
+    Batch batch = createBatch(Batch.MAX_ROW_COUNT);
+    List<Type> types = List.of(Type.DOUBLE, Type.BIGINT);
+
+    Batch actual =
+        new PageDecoder(types, List.of(3, 0)).decodePage(encodeBatch(batch).getArray(), 0);
+
+    var expected = new Batch(batch.rowCount(), batch.getColumn(3), batch.getColumn(0));
+    assertThat(Values.getRows(types, actual)).isEqualTo(Values.getRows(types, expected));
+  }
+
+  @Test
+  void keepsDictionaryInstanceAcrossPages() {
+    var decoder = new PageDecoder(List.of(Type.VARCHAR));
+    List<BytesVector> dictionaries = new ArrayList<>();
+    for (List<String> entries : List.of(List.of("a", "b"), List.of("b", "a"))) {
+      var dictionary = (BytesVector) Values.createVector(Type.VARCHAR, entries);
+      var batch = new Batch(4, new DictionaryVector(dictionary, 2, new int[] {0, 1, 1, 0}, null));
+      Vector column = decoder.decodePage(encodeBatch(batch).getArray(), 0).getColumn(0);
+      dictionaries.add(((DictionaryVector) column).dictionary());
+    }
+    assertThat(dictionaries.get(1)).isSameAs(dictionaries.get(0));
+  }
+
+  @Test
+  void rejectsCorruptPagesOrReturnsReadableVectors() {
+    int rejectedCount = 0;
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      ByteOutput page = encodeBatch(createBatch(random.nextInt(1, 20)));
+      for (int changeCount = random.nextInt(1, 4); changeCount > 0; changeCount--) {
+        page.getArray()[random.nextInt(page.getSize())] = (byte) random.nextInt();
+      }
+      try {
+        Batch batch = new PageDecoder(TYPES).decodePage(page.getArray(), 0);
+        assertThat(Values.getRows(TYPES, batch)).hasSizeBetween(1, Batch.MAX_ROW_COUNT);
+      } catch (CorruptPageException e) {
+        rejectedCount++;
+      }
+    }
+    assertThat(rejectedCount).isPositive();
+  }
+
+  private ByteOutput encodeBatch(Batch batch) {
+    var output = new ByteOutput();
+    encoder.encodePage(batch.columns(), 0, batch.rowCount(), output);
+    return output;
+  }
+
+  private Batch createBatch(int rowCount) {
+    int shift = random.nextInt(Long.SIZE);
+    int decimalBits = random.nextInt(120);
+    return new Batch(
+        rowCount,
+        createVector(Type.BIGINT, rowCount, () -> random.nextLong() >> shift),
+        createVector(
+            TYPES.get(1),
+            rowCount,
+            () -> new BigDecimal(new BigInteger(decimalBits, random).negate())),
+        createStrings(rowCount),
+        createVector(Type.DOUBLE, rowCount, random::nextGaussian));
+  }
+
+  private Vector createStrings(int rowCount) {
+    Supplier<Object> supplier = () -> ("é" + random.nextInt(100_000)).repeat(random.nextInt(6));
+    Vector plain = createVector(Type.VARCHAR, rowCount, supplier);
+    if (random.nextInt(3) == 0) {
+      return plain;
+    }
+    int entryCount = random.nextInt(1, rowCount + 1);
+    var entries =
+        (BytesVector)
+            Values.createVector(Type.VARCHAR, Stream.generate(supplier).limit(entryCount).toList());
+    return new DictionaryVector(
+        entries, entryCount, random.ints(rowCount, 0, entryCount).toArray(), plain.nulls());
+  }
+
+  private Vector createVector(Type type, int rowCount, Supplier<Object> supplier) {
+    double nullFraction = new double[] {0, 0, 0.02, 0.5, 1}[random.nextInt(5)];
+    List<Object> values = new ArrayList<>();
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      values.add(random.nextDouble() < nullFraction ? null : supplier.get());
+    }
+    return Values.createVector(type, values);
+  }
+}
