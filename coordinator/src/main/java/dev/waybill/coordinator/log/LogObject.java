@@ -1,0 +1,58 @@
+package dev.waybill.coordinator.log;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.io.ByteReader;
+import dev.waybill.common.io.ByteWriter;
+import dev.waybill.common.io.LittleEndian;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** A stored log entry or snapshot: format version, epoch, index, records and a CRC-32C. */
+record LogObject(long epoch, long index, List<byte[]> records) {
+  private static final int FORMAT_VERSION = 1;
+
+  byte[] encode() {
+    var output = new ByteWriter();
+    output.writeInt(FORMAT_VERSION);
+    output.writeLong(epoch);
+    output.writeLong(index);
+    records.forEach(output::writeSizedBytes);
+    output.writeInt(computeChecksum(output.getBuffer(), output.getSize()));
+    return output.toByteArray();
+  }
+
+  static LogObject decode(byte[] bytes, long expectedIndex, String uri) {
+    int length = bytes.length - Integer.BYTES;
+    if (length <= 0 || LittleEndian.getInt(bytes, length) != computeChecksum(bytes, length)) {
+      throw createCorruptionError(uri, "has a wrong checksum");
+    }
+    var input = new ByteReader(bytes, 0, length);
+    int formatVersion = input.readInt();
+    if (formatVersion != FORMAT_VERSION) {
+      throw createCorruptionError(
+          uri, "has format version %d; expected %d".formatted(formatVersion, FORMAT_VERSION));
+    }
+    long epoch = input.readLong();
+    long index = input.readLong();
+    if (index != expectedIndex) {
+      throw createCorruptionError(uri, "has index %d; expected %d".formatted(index, expectedIndex));
+    }
+    List<byte[]> records = new ArrayList<>();
+    while (input.getRemainingBytes() > 0) {
+      records.add(input.readSizedBytes());
+    }
+    return new LogObject(epoch, index, records);
+  }
+
+  static WaybillException createCorruptionError(String uri, String problem) {
+    return new WaybillException(ErrorCode.CORRUPT_FILE, "Log object " + uri + " " + problem);
+  }
+
+  private static int computeChecksum(byte[] bytes, int length) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+}

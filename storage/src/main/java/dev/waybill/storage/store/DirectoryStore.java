@@ -1,0 +1,385 @@
+package dev.waybill.storage.store;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * A store in a local or shared directory. A write goes to a temporary file that is synchronized and
+ * then renamed or hard-linked; the parent directories are synchronized too.
+ */
+final class DirectoryStore implements ObjectStore {
+  private static final String TEMPORARY_PREFIX = ".waybill-tmp-";
+
+  /** Bounds the native buffer that the JDK caches per thread for I/O on heap arrays. */
+  private static final int MAX_TRANSFER_BYTES = 128 << 10;
+
+  private final Path root;
+
+  DirectoryStore(Path root) {
+    this.root = root.toAbsolutePath().normalize();
+  }
+
+  @Override
+  public String getUri() {
+    return root.toString();
+  }
+
+  @Override
+  public Optional<ObjectInfo> findObject(String key) {
+    return readAttributes(resolvePath(key))
+        .filter(BasicFileAttributes::isRegularFile)
+        .map(attributes -> describeFile(key, attributes));
+  }
+
+  @Override
+  public Optional<byte[]> readObject(String key) {
+    Path path = resolvePath(key);
+    try (FileChannel channel = FileChannel.open(path)) {
+      byte[] content = new byte[Math.toIntExact(channel.size())];
+      readChannel(channel, path, 0, content, 0, content.length);
+      return Optional.of(content);
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw translateFailure("read", path, e);
+    }
+  }
+
+  @Override
+  public ObjectReader openReader(ObjectInfo object) {
+    Path path = resolvePath(object.key());
+    verifyVersion(object);
+    try {
+      return new FileReader(object, path, FileChannel.open(path));
+    } catch (NoSuchFileException _) {
+      throw ObjectStores.createInputChangedError(path.toString(), "deleted");
+    } catch (IOException e) {
+      throw translateFailure("open", path, e);
+    }
+  }
+
+  @Override
+  public void putObject(String key, byte[] content) {
+    try (ObjectWriter writer = createObject(key)) {
+      writer.write(content, 0, content.length);
+      writer.commit();
+    }
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, byte[] content) {
+    try (var writer = new FileWriter(key)) {
+      writer.write(content, 0, content.length);
+      return writer.commitIfAbsent();
+    }
+  }
+
+  @Override
+  public ObjectWriter createObject(String key) {
+    return new FileWriter(key);
+  }
+
+  @Override
+  public void visitObjects(String directory, Consumer<ObjectInfo> visitor) {
+    for (DirectoryEntry entry : readEntries(resolvePath(directory))) {
+      String key = ObjectStores.joinPath(directory, entry.name());
+      if (key.endsWith("/")) {
+        visitObjects(key, visitor);
+      } else {
+        visitor.accept(new ObjectInfo(key, entry.size(), Long.toString(entry.modifiedNanos())));
+      }
+    }
+  }
+
+  @Override
+  public List<String> listChildren(String directory) {
+    return readEntries(resolvePath(directory)).stream().map(DirectoryEntry::name).toList();
+  }
+
+  @Override
+  public void deleteObject(String key) {
+    Path path = resolvePath(key);
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      throw translateFailure("delete", path, e);
+    }
+  }
+
+  @Override
+  public void deleteDirectory(String directory) {
+    deleteRecursively(resolvePath(directory));
+  }
+
+  private static void deleteRecursively(Path path) {
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      visitChildren(path, DirectoryStore::deleteRecursively);
+    }
+    try {
+      Files.deleteIfExists(path);
+    } catch (DirectoryNotEmptyException _) {
+      // A concurrent write is ordered after this deletion.
+    } catch (IOException e) {
+      throw translateFailure("delete", path, e);
+    }
+  }
+
+  private Path resolvePath(String key) {
+    Path path = root.resolve(key).normalize();
+    if (!path.startsWith(root)) {
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT, "Key '%s' is outside the store %s".formatted(key, root));
+    }
+    return path;
+  }
+
+  private void verifyVersion(ObjectInfo expected) {
+    Optional<ObjectInfo> actual = findObject(expected.key());
+    if (!actual.equals(Optional.of(expected))) {
+      throw ObjectStores.createInputChangedError(
+          resolveUri(expected.key()), actual.isEmpty() ? "deleted" : "modified");
+    }
+  }
+
+  /** The {@code name} of a directory ends with a slash, so that entries sort like full keys. */
+  private record DirectoryEntry(String name, long size, long modifiedNanos) {}
+
+  private static List<DirectoryEntry> readEntries(Path directory) {
+    List<DirectoryEntry> entries = new ArrayList<>();
+    visitChildren(directory, child -> readEntry(child).ifPresent(entries::add));
+    entries.sort((left, right) -> ObjectStores.compareKeys(left.name(), right.name()));
+    return entries;
+  }
+
+  private static Optional<DirectoryEntry> readEntry(Path path) {
+    String name = path.getFileName().toString();
+    if (name.startsWith(TEMPORARY_PREFIX)) {
+      return Optional.empty();
+    }
+    return readAttributes(path)
+        .filter(attributes -> !attributes.isOther())
+        .map(attributes ->
+            new DirectoryEntry(
+                attributes.isDirectory() ? name + "/" : name,
+                attributes.size(),
+                getModifiedNanos(attributes)));
+  }
+
+  private static void visitChildren(Path directory, Consumer<Path> visitor) {
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
+      children.forEach(visitor);
+    } catch (NoSuchFileException | NotDirectoryException _) {
+      // As in an object store, a prefix without objects is empty.
+    } catch (IOException | DirectoryIteratorException e) {
+      throw translateFailure("list", directory, e);
+    }
+  }
+
+  private static Optional<BasicFileAttributes> readAttributes(Path path) {
+    try {
+      return Optional.of(Files.readAttributes(path, BasicFileAttributes.class));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw translateFailure("access", path, e);
+    }
+  }
+
+  private static ObjectInfo describeFile(String key, BasicFileAttributes attributes) {
+    return new ObjectInfo(key, attributes.size(), Long.toString(getModifiedNanos(attributes)));
+  }
+
+  private static long getModifiedNanos(BasicFileAttributes attributes) {
+    return attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
+  }
+
+  private static void readChannel(
+      FileChannel channel, Path path, long position, byte[] target, int targetOffset, int length)
+      throws IOException {
+    int readBytes = 0;
+    while (readBytes < length) {
+      int transferBytes = Math.min(length - readBytes, MAX_TRANSFER_BYTES);
+      int count =
+          channel.read(
+              ByteBuffer.wrap(target, targetOffset + readBytes, transferBytes),
+              position + readBytes);
+      if (count < 0) {
+        throw ObjectStores.createInputChangedError(path.toString(), "truncated");
+      }
+      readBytes += count;
+    }
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  /** Creates the root, and any missing ancestor, durably. */
+  private static void createRootDirectory(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createRootDirectory(parent);
+      Files.createDirectories(directory);
+      syncDirectory(parent);
+    }
+  }
+
+  /** Covers every level, because another process may have created one without synchronizing it. */
+  private void syncAncestors(Path path) throws IOException {
+    Path directory = path;
+    do {
+      directory = Objects.requireNonNull(directory.getParent());
+      syncDirectory(directory);
+    } while (directory.getNameCount() > root.getNameCount());
+  }
+
+  private static WaybillException translateFailure(String operation, Path path, Exception cause) {
+    String reason = cause.toString();
+    boolean isDiskFull = reason.contains("No space left") || reason.contains("quota exceeded");
+    return new WaybillException(
+        isDiskFull ? ErrorCode.DISK_FULL : ErrorCode.IO_ERROR,
+        "Cannot %s %s: %s".formatted(operation, path, reason),
+        cause);
+  }
+
+  private final class FileReader implements ObjectReader {
+    private final ObjectInfo object;
+    private final Path path;
+    private final FileChannel channel;
+
+    FileReader(ObjectInfo object, Path path, FileChannel channel) {
+      this.object = object;
+      this.path = path;
+      this.channel = channel;
+    }
+
+    @Override
+    public void readFully(long position, byte[] target, int targetOffset, int length) {
+      try {
+        readChannel(channel, path, position, target, targetOffset, length);
+      } catch (IOException e) {
+        throw translateFailure("read", path, e);
+      }
+    }
+
+    @Override
+    public void verifyUnchanged() {
+      verifyVersion(object);
+    }
+
+    @Override
+    public void close() {
+      try {
+        channel.close();
+      } catch (IOException e) {
+        throw translateFailure("close", path, e);
+      }
+    }
+  }
+
+  private final class FileWriter extends ObjectWriter {
+    private final String key;
+    private final Path path;
+    private final Path temporaryPath;
+    private final FileChannel channel;
+
+    FileWriter(String key) {
+      this.key = key;
+      path = resolvePath(key);
+      temporaryPath = path.resolveSibling(TEMPORARY_PREFIX + UUID.randomUUID());
+      try {
+        createRootDirectory(root);
+        Files.createDirectories(path.getParent());
+        channel =
+            FileChannel.open(
+                temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      } catch (IOException e) {
+        throw translateFailure("create", path, e);
+      }
+    }
+
+    @Override
+    public void write(byte[] source, int offset, int length) {
+      try {
+        int writtenBytes = 0;
+        while (writtenBytes < length) {
+          int transferBytes = Math.min(length - writtenBytes, MAX_TRANSFER_BYTES);
+          writtenBytes +=
+              channel.write(ByteBuffer.wrap(source, offset + writtenBytes, transferBytes));
+        }
+      } catch (IOException e) {
+        throw translateFailure("write", path, e);
+      }
+    }
+
+    @Override
+    public ObjectInfo commit() {
+      try {
+        channel.force(true);
+        channel.close();
+        var attributes = Files.readAttributes(temporaryPath, BasicFileAttributes.class);
+        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+        syncAncestors(path);
+        return describeFile(key, attributes);
+      } catch (IOException e) {
+        throw translateFailure("commit", path, e);
+      }
+    }
+
+    boolean commitIfAbsent() {
+      try {
+        channel.force(true);
+        channel.close();
+        boolean isCreated = tryCreateLink();
+        // An existing link may come from a try that failed before it synchronized the directory.
+        syncAncestors(path);
+        return isCreated;
+      } catch (IOException e) {
+        throw translateFailure("commit", path, e);
+      }
+    }
+
+    private boolean tryCreateLink() throws IOException {
+      try {
+        Files.createLink(path, temporaryPath);
+        return true;
+      } catch (FileAlreadyExistsException _) {
+        return false;
+      }
+    }
+
+    @Override
+    public void close() {
+      try {
+        channel.close();
+        Files.deleteIfExists(temporaryPath);
+      } catch (IOException e) {
+        throw translateFailure("delete", temporaryPath, e);
+      }
+    }
+  }
+}

@@ -1,0 +1,9 @@
+package dev.waybill.storage.store;
+
+/**
+ * One version of an object.
+ *
+ * @param key the path relative to the root of the store, with {@code /} as the separator
+ * @param version the modification time or ETag
+ */
+public record ObjectInfo(String key, long size, String version) {}

@@ -1,0 +1,66 @@
+package dev.waybill.storage.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Durable objects below one root. Every write is atomic, and durable when it returns. Thread-safe.
+ *
+ * <p>A failed operation throws a {@code WaybillException} with the code STORE_UNAVAILABLE, IO_ERROR
+ * or DISK_FULL. The outcome of a failed write is unknown: it may still take effect.
+ */
+public interface ObjectStore {
+  /** Returns the root: an absolute path or {@code s3://bucket/prefix}, never percent-encoded. */
+  String getUri();
+
+  /** Returns the absolute URI of {@code key}. The empty key names the root itself. */
+  default String resolveUri(String key) {
+    return ObjectStores.joinPath(getUri(), key);
+  }
+
+  Optional<ObjectInfo> findObject(String key);
+
+  /** Returns the whole content of a small object, or empty if it does not exist. */
+  Optional<byte[]> readObject(String key);
+
+  /** Opens one version of an object for ranged reads. */
+  ObjectReader openReader(ObjectInfo object);
+
+  /** Creates or replaces an object. */
+  void putObject(String key, byte[] content);
+
+  /**
+   * Creates an object, or returns false if {@code key} exists. The existing object may come from an
+   * earlier try of the same write, so a caller that receives false compares the content.
+   */
+  boolean putIfAbsent(String key, byte[] content);
+
+  /** Starts a streaming write that creates or replaces {@code key} when it is committed. */
+  ObjectWriter createObject(String key);
+
+  /**
+   * Visits the objects at any depth below {@code directory} ("" for the root), in the order of the
+   * UTF-8 bytes of their keys. A missing directory is empty.
+   */
+  void visitObjects(String directory, Consumer<ObjectInfo> visitor);
+
+  /** Returns the objects of {@link #visitObjects} for a directory that is known to be small. */
+  default List<ObjectInfo> listObjects(String directory) {
+    List<ObjectInfo> objects = new ArrayList<>();
+    visitObjects(directory, objects::add);
+    return objects;
+  }
+
+  /** Returns the names directly in {@code directory}. Those of directories end with a slash. */
+  List<String> listChildren(String directory);
+
+  /** Deletes an object if it exists. */
+  void deleteObject(String key);
+
+  /** Deletes every object and unfinished write below {@code directory}. */
+  default void deleteDirectory(String directory) {
+    visitObjects(directory, object -> deleteObject(object.key()));
+  }
+}

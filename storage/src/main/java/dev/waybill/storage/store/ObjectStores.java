@@ -1,0 +1,72 @@
+package dev.waybill.storage.store;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Opens stores by URI. Opening is cheap and performs no I/O. */
+public final class ObjectStores {
+  private static final Pattern URI_SCHEME = Pattern.compile("^([A-Za-z][A-Za-z0-9+.-]*)://");
+
+  private ObjectStores() {}
+
+  /** Opens the store at a path, a {@code file://} URI or {@code s3://bucket/prefix}. */
+  public static ObjectStore open(String uri) {
+    Matcher scheme = URI_SCHEME.matcher(uri);
+    if (!scheme.lookingAt()) {
+      return new DirectoryStore(Path.of(uri));
+    }
+    String location = uri.substring(scheme.end());
+    return switch (scheme.group(1).toLowerCase(Locale.ROOT)) {
+      case "file" -> new DirectoryStore(Path.of(location));
+      default ->
+          throw new WaybillException(
+              ErrorCode.INVALID_ARGUMENT,
+              "Unsupported URI '%s'; expected a path, file:// or s3://".formatted(uri));
+    };
+  }
+
+  /** Joins two paths, of which either may be empty, with one slash. */
+  public static String joinPath(String parent, String child) {
+    boolean needsSeparator = !parent.isEmpty() && !child.isEmpty() && !parent.endsWith("/");
+    return needsSeparator ? parent + "/" + child : parent + child;
+  }
+
+  /** Compares keys in the order of their UTF-8 bytes, which is the order of a listing. */
+  public static int compareKeys(String left, String right) {
+    int commonLength = Math.min(left.length(), right.length());
+    for (int index = 0; index < commonLength; index++) {
+      if (left.charAt(index) != right.charAt(index)) {
+        return Integer.compare(left.codePointAt(index), right.codePointAt(index));
+      }
+    }
+    return left.length() - right.length();
+  }
+
+  /** Fails unless {@code store} is writable and enforces put-if-absent, which fencing requires. */
+  public static void verifyConditionalWrites(ObjectStore store) {
+    String key = "probes/" + UUID.randomUUID();
+    byte[] content = {1};
+    boolean _ = store.putIfAbsent(key, content);
+    boolean isEnforced =
+        !store.putIfAbsent(key, new byte[] {2})
+            && Arrays.equals(content, store.readObject(key).orElse(null));
+    store.deleteObject(key);
+    if (!isEnforced) {
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The store %s does not enforce conditional writes (If-None-Match: *)"
+              .formatted(store.getUri()));
+    }
+  }
+
+  static WaybillException createInputChangedError(String uri, String change) {
+    return new WaybillException(
+        ErrorCode.INPUT_CHANGED, "File %s was %s after the query listed it".formatted(uri, change));
+  }
+}

@@ -1,0 +1,22 @@
+package dev.waybill.storage.table;
+
+import dev.waybill.common.type.Field;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The columns of a table. Names keep their letter case and are unique when case is ignored.
+ *
+ * @param fields the readable columns, of which the last {@code partitionFieldCount} come from paths
+ * @param unsupportedColumns for each unreadable column, the error message for a reference to it
+ */
+public record TableSchema(
+    List<Field> fields, int partitionFieldCount, Map<String, String> unsupportedColumns) {
+  public static TableSchema of(List<Field> fields) {
+    return new TableSchema(fields, 0, Map.of());
+  }
+
+  public List<Field> getPartitionFields() {
+    return fields.subList(fields.size() - partitionFieldCount, fields.size());
+  }
+}
