@@ -1,0 +1,225 @@
+// The SQL dialect: PostgreSQL's query syntax and operator precedence, with DuckDB's extensions.
+grammar Sql;
+
+options { caseInsensitive = true; }
+
+script: ';'* statement ';'* EOF;
+
+statement
+    : query                                                                    # queryStatement
+    | EXPLAIN ANALYZE? query                                                   # explain
+    | CREATE (OR REPLACE)? (TABLE | VIEW) (IF NOT EXISTS)? name columnNames? AS query # create
+    | DROP (TABLE | VIEW) (IF EXISTS)? name                                    # drop
+    | SHOW TABLES                                                              # showTables
+    | (DESCRIBE | DESC) (name | query)                                         # describe
+    ;
+
+// Queries
+
+query: with? intersection (setOperator intersection)* orderBy? (limit offset? | offset limit?)?;
+with: WITH RECURSIVE? commonTable (',' commonTable)*;
+commonTable: identifier columnNames? AS (NOT? MATERIALIZED)? '(' query ')';
+setOperator: (UNION | EXCEPT) (ALL | DISTINCT)? (BY NAME)?;
+intersection: queryTerm (intersectOperator queryTerm)*;
+intersectOperator: INTERSECT (ALL | DISTINCT)?;
+
+queryTerm
+    : (selectClause from? | from selectClause?)
+      (WHERE where=expression)? groupBy? (HAVING having=expression)?
+      (WINDOW namedWindow (',' namedWindow)*)? (QUALIFY qualify=expression)?   # select
+    | VALUES '(' expressions ')' (',' '(' expressions ')')*                    # valuesQuery
+    | TABLE name                                                               # tableQuery
+    | '(' query ')'                                                            # nestedQuery
+    ;
+
+selectClause: SELECT (ALL | DISTINCT (ON '(' expressions ')')?)? selectItem (',' selectItem)* ','?;
+
+selectItem
+    : (name '.')? '*' exclude? replace? rename?                                # starItem
+    | expression (AS label | identifier)?                                      # expressionItem
+    ;
+exclude: EXCLUDE (name | '(' name (',' name)* ')') | EXCEPT '(' name (',' name)* ')';
+replace: REPLACE (replacement | '(' replacement (',' replacement)* ')');
+replacement: expression AS label;
+rename: RENAME (renaming | '(' renaming (',' renaming)* ')');
+renaming: name AS label;
+
+groupBy: GROUP BY (ALL | groupingElement (',' groupingElement)* ','?);
+groupingElement
+    : '(' ')'                                                                  # emptyGrouping
+    | ROLLUP '(' expressions ')'                                               # rollup
+    | CUBE '(' expressions ')'                                                 # cube
+    | GROUPING SETS '(' groupingElement (',' groupingElement)* ')'             # groupingSets
+    | expression                                                               # simpleGrouping
+    ;
+
+orderBy: ORDER BY (ALL sortOrder | sortItem (',' sortItem)*);
+sortItem: expression sortOrder;
+sortOrder: (ASC | DESC)? (NULLS (FIRST | LAST))?;
+limit: LIMIT (ALL | expression) | FETCH (FIRST | NEXT) expression? (ROW | ROWS) (ONLY | WITH TIES);
+offset: OFFSET expression (ROW | ROWS)?;
+
+// FROM
+
+from: FROM joinedTable (',' joinedTable)*;
+joinedTable: table joinClause*;
+joinClause
+    : CROSS JOIN table
+    | NATURAL joinKind JOIN table
+    | joinKind JOIN joinedTable (ON expression | USING columnNames)
+    ;
+joinKind: INNER? | (LEFT | RIGHT | FULL) OUTER? | LEFT? (SEMI | ANTI);
+
+table
+    : name tableAlias?                                                         # namedTable
+    | identifier '(' expressions? ')' tableAlias?                              # functionTable
+    | LATERAL? '(' query ')' tableAlias?                                       # derivedTable
+    | '(' joinedTable ')' tableAlias?                                          # nestedTable
+    ;
+tableAlias: AS? identifier columnNames?;
+columnNames: '(' identifier (',' identifier)* ')';
+
+// Expressions. AND and OR are lists, so that a long chain does not nest.
+
+expressions: expression (',' expression)* ','?;
+expression: conjunction (OR conjunction)*;
+conjunction: predicate (AND predicate)*;
+
+predicate
+    : value                                                                    # valuePredicate
+    | predicate NOT? BETWEEN SYMMETRIC? value AND value                        # between
+    | predicate NOT? IN '(' (query | expressions) ')'                          # in
+    | predicate NOT? (LIKE | ILIKE | SIMILAR TO) value (ESCAPE value)?         # like
+    | predicate comparator (ANY | SOME | ALL) '(' (query | ARRAY? '[' expressions ']') ')' # quantified
+    | predicate comparator predicate                                           # comparison
+    | predicate IS NOT? DISTINCT FROM predicate                                # distinctFrom
+    | predicate (IS NOT? (NULL | UNKNOWN) | ISNULL | NOTNULL | NOT NULL)       # nullTest
+    | predicate IS NOT? (TRUE | FALSE)                                         # truthTest
+    | NOT predicate                                                            # negation
+    ;
+comparator: '=' | '==' | '<>' | '!=' | '<' | '<=' | '>' | '>=';
+
+value
+    : NUMBER                                                                   # numberLiteral
+    | string                                                                   # stringLiteral
+    | (TRUE | FALSE)                                                           # booleanLiteral
+    | NULL                                                                     # nullLiteral
+    | INTERVAL (string TIME_UNIT? | ('-'? NUMBER | PARAMETER | '(' expression ')') TIME_UNIT) # intervalLiteral
+    | typeName string                                                          # typedLiteral
+    | PARAMETER                                                                # parameter
+    | '(' query ')'                                                            # scalarSubquery
+    | ROW? '(' expressions ')'                                                 # parenthesized
+    | EXISTS '(' query ')'                                                     # exists
+    | CASE operand=expression? whenClause+ (ELSE otherwise=expression)? END    # case
+    | (CAST | TRY_CAST) '(' expression AS dataType ')'                         # cast
+    | EXTRACT '(' label FROM expression ')'                                    # extract
+    | POSITION '(' value IN value ')'                                          # position
+    | TRIM '(' side=(BOTH | LEADING | TRAILING)? (characters=expression? FROM)? expressions ')' # trim
+    | (SUBSTRING | OVERLAY) '(' input=expression (PLACING placing=expression)?
+      (FROM first=expression (FOR length=expression)? | FOR length=expression) ')' # substring
+    | functionName '(' ('*' | (ALL | DISTINCT)? expressions)? orderBy? nullTreatment? ')'
+      withinGroup? filterClause? nullTreatment? over?                          # functionCall
+    | name                                                                     # columnReference
+    | value '::' dataType                                                      # postfixCast
+    | operator=('-' | '+' | '~' | '@') value                                   # unary
+    | value AT TIME ZONE value                                                 # atTimeZone
+    | value operator=('^' | '**') value                                        # binary
+    | value operator=('*' | '/' | '//' | '%') value                            # binary
+    | value operator=('+' | '-') value                                         # binary
+    | value operator=('||' | '&' | '|' | '<<' | '>>' | '^@' | '~' | MATCH_OPERATOR) value # binary
+    ;
+
+whenClause: WHEN expression THEN expression;
+functionName: identifier | LEFT | RIGHT;
+nullTreatment: (IGNORE | RESPECT) NULLS;
+withinGroup: WITHIN GROUP '(' orderBy ')';
+filterClause: FILTER '(' WHERE? expression ')';
+
+over: OVER (identifier | windowDefinition);
+namedWindow: identifier AS windowDefinition;
+windowDefinition: '(' identifier?? (PARTITION BY expressions)? orderBy? frame? ')';
+frame
+    : unit=(ROWS | RANGE | GROUPS) (BETWEEN frameBound AND frameBound | frameBound)
+      (EXCLUDE (CURRENT ROW | GROUP | TIES | NO OTHERS))?
+    ;
+frameBound: CURRENT ROW | (UNBOUNDED | value) (PRECEDING | FOLLOWING);
+
+dataType: typeName ('(' NUMBER (',' NUMBER)? ')' timeZone?)?;
+typeName: identifier (PRECISION | VARYING | timeZone)?;
+timeZone: (WITH | WITHOUT) TIME ZONE;
+
+// Names
+
+string: STRING | ESCAPE_STRING | DOLLAR_STRING;
+name: identifier ('.' label)*;
+label: identifier | reservedWord | STRING;
+
+identifier
+    : IDENTIFIER | QUOTED_IDENTIFIER | TIME_UNIT
+    | ANALYZE | ARRAY | AT | BY | CUBE | CURRENT | DROP | ESCAPE | EXCLUDE | EXPLAIN | EXTRACT
+    | FILTER | FIRST | FOLLOWING | GROUPING | GROUPS | IF | IGNORE | INTERVAL | LAST | MATERIALIZED
+    | NAME | NEXT | NO | NULLS | OTHERS | OVER | OVERLAY | PARTITION | POSITION | PRECEDING
+    | PRECISION | RANGE | RECURSIVE | RENAME | REPLACE | RESPECT | ROLLUP | ROW | ROWS | SETS
+    | SHOW | SUBSTRING | TABLES | TIES | TIME | TRIM | UNBOUNDED | UNKNOWN | VALUES | VARYING | VIEW
+    | WITHIN | WITHOUT | ZONE
+    ;
+
+reservedWord
+    : ALL | AND | ANTI | ANY | AS | ASC | BETWEEN | BOTH | CASE | CAST | CREATE | CROSS | DESC
+    | DESCRIBE | DISTINCT | ELSE | END | EXCEPT | EXISTS | FALSE | FETCH | FOR | FROM | FULL | GROUP
+    | HAVING | ILIKE | IN | INNER | INTERSECT | IS | ISNULL | JOIN | LATERAL | LEADING | LEFT | LIKE
+    | LIMIT | NATURAL | NOT | NOTNULL | NULL | OFFSET | ON | ONLY | OR | ORDER | OUTER | PLACING
+    | QUALIFY | RIGHT | SELECT | SEMI | SIMILAR | SOME | SYMMETRIC | TABLE | THEN | TO | TRAILING
+    | TRUE | TRY_CAST | UNION | USING | WHEN | WHERE | WINDOW | WITH | UNSUPPORTED_KEYWORD
+    ;
+
+// Tokens
+
+ALL: 'ALL'; ANALYZE: 'ANALYZE'; AND: 'AND'; ANTI: 'ANTI'; ANY: 'ANY'; ARRAY: 'ARRAY'; AS: 'AS';
+ASC: 'ASC'; AT: 'AT'; BETWEEN: 'BETWEEN'; BOTH: 'BOTH'; BY: 'BY'; CASE: 'CASE'; CAST: 'CAST';
+CREATE: 'CREATE'; CROSS: 'CROSS'; CUBE: 'CUBE'; CURRENT: 'CURRENT'; DESC: 'DESC';
+DESCRIBE: 'DESCRIBE'; DISTINCT: 'DISTINCT'; DROP: 'DROP'; ELSE: 'ELSE'; END: 'END';
+ESCAPE: 'ESCAPE'; EXCEPT: 'EXCEPT'; EXCLUDE: 'EXCLUDE'; EXISTS: 'EXISTS'; EXPLAIN: 'EXPLAIN';
+EXTRACT: 'EXTRACT'; FALSE: 'FALSE'; FETCH: 'FETCH'; FILTER: 'FILTER'; FIRST: 'FIRST';
+FOLLOWING: 'FOLLOWING'; FOR: 'FOR'; FROM: 'FROM'; FULL: 'FULL'; GROUP: 'GROUP';
+GROUPING: 'GROUPING'; GROUPS: 'GROUPS'; HAVING: 'HAVING'; IF: 'IF'; IGNORE: 'IGNORE';
+ILIKE: 'ILIKE'; IN: 'IN'; INNER: 'INNER'; INTERSECT: 'INTERSECT'; INTERVAL: 'INTERVAL'; IS: 'IS';
+ISNULL: 'ISNULL'; JOIN: 'JOIN'; LAST: 'LAST'; LATERAL: 'LATERAL'; LEADING: 'LEADING'; LEFT: 'LEFT';
+LIKE: 'LIKE'; LIMIT: 'LIMIT'; MATERIALIZED: 'MATERIALIZED'; NAME: 'NAME'; NATURAL: 'NATURAL';
+NEXT: 'NEXT'; NO: 'NO'; NOT: 'NOT'; NOTNULL: 'NOTNULL'; NULL: 'NULL'; NULLS: 'NULLS';
+OFFSET: 'OFFSET'; ON: 'ON'; ONLY: 'ONLY'; OR: 'OR'; ORDER: 'ORDER'; OTHERS: 'OTHERS';
+OUTER: 'OUTER'; OVER: 'OVER'; OVERLAY: 'OVERLAY'; PARTITION: 'PARTITION'; PLACING: 'PLACING';
+POSITION: 'POSITION'; PRECEDING: 'PRECEDING'; PRECISION: 'PRECISION'; QUALIFY: 'QUALIFY';
+RANGE: 'RANGE'; RECURSIVE: 'RECURSIVE'; RENAME: 'RENAME'; REPLACE: 'REPLACE'; RESPECT: 'RESPECT';
+RIGHT: 'RIGHT'; ROLLUP: 'ROLLUP'; ROW: 'ROW'; ROWS: 'ROWS'; SELECT: 'SELECT'; SEMI: 'SEMI';
+SETS: 'SETS'; SHOW: 'SHOW'; SIMILAR: 'SIMILAR'; SOME: 'SOME'; SUBSTRING: 'SUBSTRING';
+SYMMETRIC: 'SYMMETRIC'; TABLE: 'TABLE'; TABLES: 'TABLES'; THEN: 'THEN'; TIES: 'TIES'; TIME: 'TIME';
+TO: 'TO'; TRAILING: 'TRAILING'; TRIM: 'TRIM'; TRUE: 'TRUE'; TRY_CAST: 'TRY_CAST';
+UNBOUNDED: 'UNBOUNDED'; UNION: 'UNION'; UNKNOWN: 'UNKNOWN'; USING: 'USING'; VALUES: 'VALUES';
+VARYING: 'VARYING'; VIEW: 'VIEW'; WHEN: 'WHEN'; WHERE: 'WHERE'; WINDOW: 'WINDOW'; WITH: 'WITH';
+WITHIN: 'WITHIN'; WITHOUT: 'WITHOUT'; ZONE: 'ZONE';
+
+// Reserved, so that they are refused by name instead of being read as aliases.
+UNSUPPORTED_KEYWORD: 'ASOF' | 'COLLATE' | 'INTO' | 'PIVOT' | 'POSITIONAL' | 'TABLESAMPLE' | 'UNPIVOT';
+
+TIME_UNIT
+    : ('DECADE' | 'YEAR' | 'QUARTER' | 'MONTH' | 'WEEK' | 'DAY' | 'HOUR' | 'MINUTE'
+      | ('MILLI' | 'MICRO')? 'SECOND') 'S'?
+    ;
+
+MATCH_OPERATOR: '!'? '~' '~'? '*'?;
+NUMBER: (DIGITS ('.' DIGITS?)? | '.' DIGITS) ('E' [+-]? DIGITS)?;
+STRING: '\'' (~'\'' | '\'\'')* '\'';
+ESCAPE_STRING: 'E\'' (~['\\] | '\\' . | '\'\'')* '\'';
+DOLLAR_STRING: '$$' .*? '$$';
+QUOTED_IDENTIFIER: '"' (~'"' | '""')+ '"';
+IDENTIFIER: WORD;
+PARAMETER: [:$] WORD | '$' [0-9]+ | '?';
+
+LINE_COMMENT: '--' ~[\r\n]* -> skip;
+BLOCK_COMMENT: '/*' (BLOCK_COMMENT | .)*? '*/' -> skip;
+WHITESPACE: [\p{White_Space}\uFEFF\u200B]+ -> skip;
+UNEXPECTED_TEXT: '/*' | .;
+
+fragment DIGITS: [0-9]+ ('_' [0-9]+)*;
+fragment WORD options { caseInsensitive = false; }: [\p{L}_] [\p{L}\p{M}\p{N}_$]*;

@@ -1,0 +1,46 @@
+package dev.waybill.sql.frontend;
+
+import dev.waybill.storage.table.TableSnapshot;
+import dev.waybill.common.type.Field;
+import dev.waybill.plan.node.PlanNode;
+import java.util.List;
+import java.util.Map;
+
+/** A statement whose names and types are resolved. Table and view names are in lower case. */
+public sealed interface AnalyzedStatement {
+  /**
+   * A query.
+   *
+   * @param root a logical plan without correlation, whose outputs correspond to {@code fields}
+   * @param fields the result columns, whose names are unique without regard to letter case
+   * @param tables the snapshot of each scanned table, by {@code Scan.tableName()}
+   */
+  record Query(PlanNode root, List<Field> fields, Map<String, TableSnapshot> tables)
+      implements AnalyzedStatement {}
+
+  /** {@code EXPLAIN [ANALYZE] query}. */
+  record Explain(Query query, boolean isAnalyze) implements AnalyzedStatement {}
+
+  /** {@code CREATE TABLE name AS query}. */
+  record CreateTable(String name, CreateMode mode, Query query) implements AnalyzedStatement {}
+
+  /** {@code CREATE VIEW}. {@code queryText} is the value for {@link AnalysisContext#views()}. */
+  record CreateView(String name, CreateMode mode, String queryText, List<Field> fields)
+      implements AnalyzedStatement {}
+
+  /** {@code DROP TABLE} or {@code DROP VIEW}. The caller checks that the object exists. */
+  record Drop(String name, boolean isView, boolean ignoresMissing) implements AnalyzedStatement {}
+
+  /** {@code SHOW TABLES}, as a constant query with the column {@code name}. */
+  record ShowTables(Query query) implements AnalyzedStatement {}
+
+  /** {@code DESCRIBE}, as a constant query with {@code column_name} and {@code column_type}. */
+  record Describe(Query query) implements AnalyzedStatement {}
+
+  /** What the caller does if the name of a CREATE statement exists. */
+  enum CreateMode {
+    FAIL_IF_EXISTS,
+    REPLACE,
+    SKIP_IF_EXISTS
+  }
+}

@@ -1,0 +1,41 @@
+package dev.waybill.sql.frontend.parser;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+
+/** The documented limits on one statement, which bound the time, heap and stack of planning. */
+public final class SqlLimits {
+  public static final int MAX_TEXT_LENGTH = 4_000_000;
+  public static final int MAX_TOKEN_COUNT = 300_000;
+  public static final int MAX_PARENTHESIS_DEPTH = 100;
+
+  /** The depth of the parse tree or of an expression. Each operand of {@code a + b + c} adds 1. */
+  public static final int MAX_TREE_DEPTH = 600;
+
+  /** The nodes of one expression, after aliases are expanded. */
+  public static final int MAX_EXPRESSION_SIZE = 500_000;
+
+  /** The columns of all operators, after views and common table expressions are expanded. */
+  public static final int MAX_PLAN_COLUMN_COUNT = 200_000;
+
+  /** The nesting of queries, after views and common table expressions are expanded. */
+  public static final int MAX_QUERY_DEPTH = 100;
+
+  /** The operators between the root of the logical plan and a leaf. */
+  public static final int MAX_PLAN_DEPTH = 500;
+
+  public static final int MAX_GROUPING_SET_COUNT = 4096;
+
+  private SqlLimits() {}
+
+  /** Throws LIMIT_EXCEEDED if {@code value} is above {@code limit}. */
+  public static void checkLimit(String quantity, long value, int limit) {
+    if (value > limit) {
+      throw new WaybillException(ErrorCode.LIMIT_EXCEEDED, describeViolation(quantity, limit));
+    }
+  }
+
+  static String describeViolation(String quantity, int limit) {
+    return "The %s exceeds the limit of %d".formatted(quantity, limit);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.waybill.sql.frontend.parser;
+
+import dev.waybill.sql.frontend.parser.SqlParser.ColumnNamesContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ParenthesizedContext;
+import dev.waybill.sql.frontend.parser.SqlParser.StringContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ValueContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.misc.Interval;
+import org.apache.commons.text.StringEscapeUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Reads names, strings and other elements of parse trees. */
+public final class Syntax {
+  private Syntax() {}
+
+  /** Returns an identifier or label without quotes, in its original letter case. */
+  public static String getIdentifier(ParserRuleContext identifier) {
+    String text = identifier.getText();
+    return text.startsWith("\"") || text.startsWith("'") ? removeQuotes(text) : text;
+  }
+
+  public static String getLowerCaseIdentifier(ParserRuleContext identifier) {
+    return foldCase(getIdentifier(identifier));
+  }
+
+  /** Returns the form in which names are compared. */
+  public static String foldCase(String name) {
+    return name.toLowerCase(Locale.ROOT);
+  }
+
+  public static List<String> getNameParts(NameContext name) {
+    return name.getRuleContexts(ParserRuleContext.class).stream()
+        .map(Syntax::getIdentifier)
+        .toList();
+  }
+
+  /** Returns the dotted, lower-case name of a table or view. */
+  public static String getObjectName(NameContext name) {
+    return foldCase(String.join(".", getNameParts(name)));
+  }
+
+  public static List<String> getColumnNames(@Nullable ColumnNamesContext names) {
+    return names == null
+        ? List.of()
+        : names.identifier().stream().map(Syntax::getIdentifier).toList();
+  }
+
+  public static String getStringValue(StringContext string) {
+    String text = string.getText();
+    if (string.DOLLAR_STRING() != null) {
+      return text.substring(2, text.length() - 2);
+    }
+    if (string.ESCAPE_STRING() == null) {
+      return removeQuotes(text);
+    }
+    // Java has the same escapes, except for a doubled quote and the hexadecimal form.
+    String body =
+        Pattern.compile("''|\\\\x(\\p{XDigit}{1,2})|\\\\.")
+            .matcher(text.substring(2, text.length() - 1))
+            .replaceAll(match -> {
+              if (match.group(1) != null) {
+                return "\\\\%03o".formatted(Integer.parseInt(match.group(1), 16));
+              }
+              return match.group().equals("''") ? "'" : "$0";
+            });
+    try {
+      return StringEscapeUtils.unescapeJava(body);
+    } catch (IllegalArgumentException _) {
+      throw SqlException.createInvalid(string, "Invalid Unicode escape in " + text);
+    }
+  }
+
+  /** Returns the text of {@code syntax} as written, with its white space and comments. */
+  public static String getSourceText(ParserRuleContext syntax) {
+    return syntax
+        .getStart()
+        .getInputStream()
+        .getText(Interval.of(syntax.getStart().getStartIndex(), syntax.getStop().getStopIndex()));
+  }
+
+  /** Returns the first node of an expression that is not just parentheses or a precedence level. */
+  public static ParserRuleContext unwrapExpression(ParserRuleContext expression) {
+    ParserRuleContext node = expression;
+    while (true) {
+      if (node instanceof ParenthesizedContext list
+          && list.expressions().expression().size() == 1) {
+        node = list.expressions().expression(0);
+      } else if (!(node instanceof ValueContext) && node.getChildCount() == 1) {
+        node = (ParserRuleContext) node.getChild(0);
+      } else {
+        return node;
+      }
+    }
+  }
+
+  /** Returns the fields of a row constructor, or any other expression as a single field. */
+  public static List<? extends ParserRuleContext> getRowFields(ParserRuleContext expression) {
+    return unwrapExpression(expression) instanceof ParenthesizedContext row
+        ? row.expressions().expression()
+        : List.of(expression);
+  }
+
+  /** Returns the nodes of {@code nodeClass} at or below {@code root}, in text order. */
+  public static <T> List<T> findNodes(ParserRuleContext root, Class<T> nodeClass) {
+    List<T> nodes = new ArrayList<>();
+    collectNodes(root, nodeClass, nodes);
+    return nodes;
+  }
+
+  private static <T> void collectNodes(ParserRuleContext node, Class<T> nodeClass, List<T> nodes) {
+    if (nodeClass.isInstance(node)) {
+      nodes.add(nodeClass.cast(node));
+    }
+    for (ParserRuleContext child : node.getRuleContexts(ParserRuleContext.class)) {
+      collectNodes(child, nodeClass, nodes);
+    }
+  }
+
+  private static String removeQuotes(String text) {
+    String quote = text.substring(0, 1);
+    return text.substring(1, text.length() - 1).replace(quote + quote, quote);
+  }
+}

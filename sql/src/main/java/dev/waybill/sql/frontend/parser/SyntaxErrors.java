@@ -1,0 +1,98 @@
+package dev.waybill.sql.frontend.parser;
+
+import dev.waybill.common.error.ErrorCode;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.antlr.v4.runtime.InputMismatchException;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.Token;
+
+/** Explains parse failures, by the name of the feature if it is known SQL outside the dialect. */
+final class SyntaxErrors {
+  private static final int MAX_LISTED_TOKEN_COUNT = 4;
+  private static final int CONTEXT_TOKEN_COUNT = 3;
+
+  /**
+   * An unsupported feature. {@code pattern} is searched in the upper-case tokens around the error,
+   * which are separated by spaces, with {@code ¦} before the offending token.
+   */
+  private record Feature(String name, Pattern pattern) {
+    Feature(String name, String pattern) {
+      this(name, Pattern.compile(pattern));
+    }
+  }
+
+  private static final List<Feature> FEATURES =
+      List.of(
+          new Feature("More than one statement", "\\S ; ¦"),
+          new Feature(
+              "The $1 statement",
+              "^¦(INSERT|UPDATE|DELETE|MERGE|ALTER|TRUNCATE|COPY|SET|USE|BEGIN|COMMIT|ROLLBACK)\\b"),
+          new Feature(
+              "The $1 statement",
+              "^¦(GRANT|REVOKE|CALL|PRAGMA|ATTACH|INSTALL|LOAD|PREPARE|EXECUTE|VACUUM|SUMMARIZE)\\b"),
+          new Feature("$1 $2", "^(CREATE|DROP|SHOW) (?:OR REPLACE )?¦(\\w+)"),
+          new Feature("CREATE TABLE with column definitions", "^CREATE .*TABLE [^(]*\\( \\S+ ¦\\w"),
+          new Feature("$1 JOIN", "¦(ASOF|POSITIONAL)\\b"),
+          new Feature(
+              "$1",
+              "¦(COLLATE|PIVOT|UNPIVOT|TABLESAMPLE|USING SAMPLE|WITH ROLLUP|WITH CUBE|WITH ORDINALITY|FOR UPDATE)\\b"),
+          new Feature("SELECT INTO", "¦INTO\\b"),
+          new Feature("LATERAL VIEW", "LATERAL ¦?VIEW"),
+          new Feature("An array or list (square brackets)", "¦\\["),
+          new Feature("A struct or map literal", "¦\\{"),
+          new Feature("A JSON operator or lambda (->)", "- ¦>"),
+          new Feature("A named argument", "¦: =|= ¦>"),
+          new Feature("An interval with a range of units", "(YEAR|DAY|HOUR|MINUTE) ¦TO\\b"),
+          new Feature("Quoting a name with backticks instead of double quotes", "¦`"));
+
+  private SyntaxErrors() {}
+
+  static SqlException describeError(RecognitionException failure, List<Token> tokens) {
+    Token offendingToken = failure.getOffendingToken();
+    String context = formatContext(tokens, offendingToken.getTokenIndex());
+    for (Feature feature : FEATURES) {
+      Matcher matcher = feature.pattern().matcher(context);
+      if (matcher.find()) {
+        String name = feature.pattern().matcher(matcher.group()).replaceFirst(feature.name());
+        return SqlException.createUnsupported(offendingToken, name);
+      }
+    }
+    String cause =
+        switch (offendingToken.getText()) {
+          case "'" -> "unterminated string literal";
+          case "\"" -> "empty or unterminated quoted name";
+          case "/*" -> "unterminated comment";
+          case "<EOF>" -> "unexpected end of the text" + describeExpectedTokens(failure);
+          default ->
+              "unexpected \"" + offendingToken.getText() + "\"" + describeExpectedTokens(failure);
+        };
+    return new SqlException(ErrorCode.SYNTAX_ERROR, offendingToken, "Syntax error: " + cause);
+  }
+
+  /** Includes the start of the statement if the error is near it. */
+  private static String formatContext(List<Token> tokens, int errorIndex) {
+    int startIndex = errorIndex < 4 * CONTEXT_TOKEN_COUNT ? 0 : errorIndex - CONTEXT_TOKEN_COUNT;
+    return IntStream.range(startIndex, Math.min(tokens.size(), errorIndex + CONTEXT_TOKEN_COUNT))
+        .mapToObj(index -> (index == errorIndex ? "¦" : "") + tokens.get(index).getText())
+        .collect(Collectors.joining(" "))
+        .toUpperCase(Locale.ROOT);
+  }
+
+  private static String describeExpectedTokens(RecognitionException failure) {
+    if (!(failure instanceof InputMismatchException)) {
+      return "";
+    }
+    List<Integer> types = failure.getExpectedTokens().toList();
+    if (types.size() > MAX_LISTED_TOKEN_COUNT || types.contains(Token.EOF)) {
+      return "";
+    }
+    return types.stream()
+        .map(SqlParser.VOCABULARY::getDisplayName)
+        .collect(Collectors.joining(" or ", "; expected ", ""));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.waybill.sql.frontend.parser;
+
+import dev.waybill.sql.frontend.parser.SqlParser.CommonTableContext;
+import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NamedTableContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
+import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.antlr.v4.runtime.ParserRuleContext;
+
+/** Distinguishes references to common table expressions from references to the catalog. */
+public final class TableReferences {
+  private TableReferences() {}
+
+  /** Returns the names of the catalog tables and views that {@code statement} reads. */
+  public static Set<String> findReadNames(ParserRuleContext statement) {
+    return Syntax.findNodes(statement, NameContext.class).stream()
+        .filter(name -> isTableReference(name) && findCommonTable(name).isEmpty())
+        .map(Syntax::getObjectName)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** Returns the innermost definition of {@code reference} that is visible at its position. */
+  public static Optional<CommonTableContext> findCommonTable(NameContext reference) {
+    String name = Syntax.getObjectName(reference);
+    CommonTableContext enclosingDefinition = null;
+    for (ParserRuleContext node = reference; node != null; node = node.getParent()) {
+      if (node instanceof CommonTableContext definition) {
+        enclosingDefinition = definition;
+      } else if (node instanceof QueryContext query && query.with() != null) {
+        for (CommonTableContext definition : query.with().commonTable()) {
+          if (definition.equals(enclosingDefinition) && query.with().RECURSIVE() == null) {
+            break;
+          }
+          if (Syntax.getLowerCaseIdentifier(definition.identifier()).equals(name)) {
+            return Optional.of(definition);
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isTableReference(NameContext name) {
+    ParserRuleContext parent = name.getParent();
+    return parent instanceof NamedTableContext
+        || parent instanceof TableQueryContext
+        || parent instanceof DescribeContext;
+  }
+}
