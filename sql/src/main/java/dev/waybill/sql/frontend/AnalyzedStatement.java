@@ -1,8 +1,8 @@
 package dev.waybill.sql.frontend;
 
-import dev.waybill.storage.table.TableSnapshot;
 import dev.waybill.common.type.Field;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.storage.table.TableSnapshot;
 import java.util.List;
 import java.util.Map;
 
