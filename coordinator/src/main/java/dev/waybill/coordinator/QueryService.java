@@ -1,0 +1,61 @@
+package dev.waybill.coordinator;
+
+import dev.waybill.common.type.Field;
+import dev.waybill.coordinator.cluster.ClusterStatus;
+import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.query.QueryInfo;
+import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.coordinator.query.TableInfo;
+import dev.waybill.storage.store.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What client APIs can ask of a coordinator. Methods are thread-safe, block, and throw {@code
+ * WaybillException}. On a standby, or if leadership ends during the call, the code is NOT_LEADER
+ * and the call can be repeated on the leader. An unknown or deleted query is QUERY_NOT_FOUND.
+ */
+public interface QueryService {
+  /**
+   * Returns once the submission is durable. Invalid SQL yields a FAILED query, not an exception.
+   */
+  QueryInfo submitQuery(QueryRequest request);
+
+  QueryInfo getQuery(String queryId);
+
+  /** Returns as soon as the query is terminal, or its current state after {@code timeout}. */
+  QueryInfo awaitQuery(String queryId, Duration timeout);
+
+  /** Returns the unfinished and recent queries, newest first, without their result files. */
+  List<QueryInfo> listQueries();
+
+  /** Cancels the query unless it has finished, and returns its terminal state. */
+  QueryInfo cancelQuery(String queryId);
+
+  /** Deletes a finished query and its saved result. */
+  void deleteQuery(String queryId);
+
+  /** Plans the statement without running it and returns its result columns. */
+  default List<Field> checkQuery(QueryRequest request) {
+    return checkQuery(request, List.of());
+  }
+
+  /**
+   * Plans the statement as if the CREATE statements among {@code precedingStatements} had run, in
+   * that order. Errors in those statements are ignored.
+   */
+  List<Field> checkQuery(QueryRequest request, List<String> precedingStatements);
+
+  /** Returns the source tables, created tables and views, sorted by name. */
+  List<TableInfo> listTables();
+
+  /** Also works on a standby. */
+  ClusterStatus getClusterStatus();
+
+  /** Returns a value for every metric; all are 0 on a standby. */
+  Map<Metric, Long> getMetrics();
+
+  /** Returns the store that holds the result files. */
+  ObjectStore getStore();
+}

@@ -1,0 +1,47 @@
+package dev.waybill.coordinator.cluster;
+
+/** A measurement of the coordinator. Counters start at 0 with each leadership. */
+public enum Metric {
+  QUERIES_SUCCEEDED(true, "Queries that committed a result"),
+  QUERIES_FAILED(true, "Queries that failed or were canceled"),
+  TASKS_LAUNCHED(true, "Task attempts sent to workers"),
+  TASKS_FAILED(true, "Task attempts that failed or were lost with their worker"),
+  TASKS_SPECULATED(true, "Additional attempts of slow tasks"),
+  TASKS_REBALANCED(true, "Queued attempts moved to an idle worker"),
+  FETCH_FAILURES(true, "Task attempts that could not read a shuffle"),
+  OUTPUTS_LOST(true, "Map outputs lost with a worker or to corruption"),
+  WORKERS_REMOVED(true, "Worker incarnations removed from the directory"),
+  REDUCE_TASKS_LAUNCHED(true, "Attempts of tasks that read only shuffles"),
+  REDUCE_LAUNCH_BYTES(true, "Launch message bytes of tasks that read only shuffles"),
+  SCAN_LAUNCH_BYTES(true, "Launch message bytes of scan tasks"),
+  TABLE_SERIALIZATIONS(true, "Location table versions serialized"),
+  TABLE_SENT_BYTES(true, "Bytes of location tables and deltas sent"),
+  DIRECTORY_ENTRIES_SENT(true, "Directory entries sent with location tables and deltas"),
+  CONTROL_SENT_BYTES(true, "Bytes of all messages to workers"),
+  CONTROL_RECEIVED_BYTES(true, "Bytes of all messages from workers"),
+  WORKERS(false, "Workers in the directory"),
+  RUNNING_QUERIES(false, "Admitted queries"),
+  QUEUED_QUERIES(false, "Queries that await admission"),
+  LIVE_SHUFFLES(false, "Shuffles that have outputs on workers"),
+  LIVE_SHUFFLE_BYTES(false, "Bytes of those shuffles"),
+  SHUFFLE_LOCATIONS(false, "(map, reduce) pairs of the shuffles of running queries"),
+  SHUFFLE_METADATA_BYTES(
+      false, "Coordinator memory for the locations and totals of those shuffles");
+
+  private final boolean isCounter;
+  private final String description;
+
+  Metric(boolean isCounter, String description) {
+    this.isCounter = isCounter;
+    this.description = description;
+  }
+
+  /** Returns true for a counter and false for a gauge. */
+  public boolean isCounter() {
+    return isCounter;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}

@@ -1,0 +1,23 @@
+package dev.waybill.coordinator.query;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a query at one time.
+ *
+ * @param error present if the query failed or was canceled
+ * @param result present if the query succeeded
+ */
+public record QueryInfo(
+    String queryId,
+    String name,
+    String sql,
+    QueryState state,
+    Instant submissionTime,
+    Duration elapsedTime,
+    @Nullable QueryError error,
+    @Nullable QueryResult result,
+    List<StageInfo> stages) {}

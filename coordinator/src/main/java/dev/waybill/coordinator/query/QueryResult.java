@@ -1,0 +1,13 @@
+package dev.waybill.coordinator.query;
+
+import dev.waybill.common.type.Field;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A saved result: the concatenation of {@code files}, of which there is at least one.
+ *
+ * @param createdTable the name of the table that consists of these files, for CREATE TABLE AS
+ */
+public record QueryResult(
+    List<Field> fields, long rowCount, List<ResultFile> files, @Nullable String createdTable) {}
