@@ -1,58 +1,85 @@
 package dev.waybill.function.aggregate;
 
 import dev.waybill.common.type.Type;
+import dev.waybill.function.aggregate.AggregateDefinition.Trait;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 
-/**
- * One overload of an aggregate function.
- *
- * @param name the canonical name, which resolves to this overload with {@code argumentTypes}
- * @param argumentTypes the types to which the caller casts the arguments
- * @param stateTypes the columns of the partial state; empty if the function is not decomposable
- */
-public record AggregateFunction(
-    String name,
-    List<Type> argumentTypes,
-    Type resultType,
-    List<Type> stateTypes,
-    Set<Trait> traits) {
-  /** A property that the planner relies on. */
-  public enum Trait {
-    ORDER_SENSITIVE,
-    IGNORES_DUPLICATES,
-    ZERO_ON_EMPTY_INPUT,
-    READS_NULLS,
-    CONSTANT_PARAMETER
+/** One overload of an aggregate function. */
+public final class AggregateFunction {
+  private final AggregateDefinition definition;
+  private final AggregateOverload overload;
+
+  AggregateFunction(AggregateDefinition definition, AggregateOverload overload) {
+    this.definition = definition;
+    this.overload = overload;
+  }
+
+  /** Returns the canonical name, which resolves to this overload with {@link #argumentTypes}. */
+  public String name() {
+    return definition.description().getName();
+  }
+
+  /** Returns the types to which the caller casts the arguments. */
+  public List<Type> argumentTypes() {
+    return overload.argumentTypes();
+  }
+
+  public Type resultType() {
+    return overload.resultType();
+  }
+
+  /** Returns the columns of the partial state, or none if the function is not decomposable. */
+  public List<Type> stateTypes() {
+    return isDecomposable() ? createAccumulator().getStateTypes() : List.of();
   }
 
   /** Returns whether a call without DISTINCT and ORDER BY can run in several steps. */
   public boolean isDecomposable() {
-    return !stateTypes.isEmpty();
+    return overload.factory() != null;
   }
 
   /** Returns whether ORDER BY affects the result. If not, the caller removes it. */
   public boolean isOrderSensitive() {
-    return traits.contains(Trait.ORDER_SENSITIVE);
+    return hasTrait(Trait.ORDER_SENSITIVE);
   }
 
   /** Returns whether DISTINCT has no effect, in which case the caller removes it. */
   public boolean ignoresDuplicates() {
-    return traits.contains(Trait.IGNORES_DUPLICATES);
+    return hasTrait(Trait.IGNORES_DUPLICATES);
   }
 
   /** Returns whether the result for no rows is 0 instead of NULL. */
   public boolean isZeroOnEmptyInput() {
-    return traits.contains(Trait.ZERO_ON_EMPTY_INPUT);
+    return hasTrait(Trait.ZERO_ON_EMPTY_INPUT);
   }
 
-  /** Returns whether a row whose arguments are all NULL has no effect on the result. */
+  /** Returns whether a row with a NULL argument has no effect on the result. */
   public boolean ignoresNulls() {
-    return !argumentTypes.isEmpty() && !traits.contains(Trait.READS_NULLS);
+    return !argumentTypes().isEmpty() && !hasTrait(Trait.READS_NULLS);
   }
 
   /** Returns whether the argument at {@code argumentIndex} must be equal in all rows. */
   public boolean requiresConstant(int argumentIndex) {
-    return argumentIndex > 0 && traits.contains(Trait.CONSTANT_PARAMETER);
+    return argumentIndex > 0 && hasTrait(Trait.CONSTANT_PARAMETER);
+  }
+
+  /** Returns whether the sorted accumulator requires rows sorted by the first argument. */
+  public boolean requiresValueOrder() {
+    return hasTrait(Trait.REQUIRES_VALUE_ORDER);
+  }
+
+  /** Creates the implementation of a {@linkplain #isDecomposable decomposable} function. */
+  public Accumulator createAccumulator() {
+    return Objects.requireNonNull(overload.factory(), name()).get();
+  }
+
+  /** Creates the implementation of a function that is order-sensitive or not decomposable. */
+  public SortedAccumulator createSortedAccumulator() {
+    return Objects.requireNonNull(overload.sortedFactory(), name()).get();
+  }
+
+  private boolean hasTrait(Trait trait) {
+    return definition.traits().contains(trait);
   }
 }

@@ -1,9 +1,12 @@
 package dev.waybill.function.aggregate;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
-import dev.waybill.function.aggregate.AggregateFunction.Trait;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The registry of aggregate functions. Names are in lower case, and {@code count(*)} is {@code
@@ -13,40 +16,45 @@ import java.util.Set;
  * GROUP (ORDER BY x)} is {@code percentile_cont(x, f)}, and DESC negates the DOUBLE {@code f}.
  */
 public final class AggregateFunctions {
+  private static final List<AggregateDefinition> PUBLIC_DEFINITIONS =
+      Stream.of(
+              ArithmeticAggregates.DEFINITIONS,
+              SelectionAggregates.DEFINITIONS,
+              StatisticalAggregates.DEFINITIONS,
+              HolisticAggregates.DEFINITIONS)
+          .flatMap(List::stream)
+          .toList();
+
+  private static final Map<String, AggregateDefinition> DEFINITIONS_BY_NAME =
+      Stream.concat(PUBLIC_DEFINITIONS.stream(), Stream.of(SelectionAggregates.SINGLE_VALUE))
+          .flatMap(definition ->
+              definition.description().names().stream().map(name -> Map.entry(name, definition)))
+          .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+
   private AggregateFunctions() {}
 
   /** Returns the reference entries of the functions that users can call. */
   public static List<FunctionDescription> listDescriptions() {
-    return List.of(
-        new FunctionDescription(List.of("count"), "[x]", "Number of rows"),
-        new FunctionDescription(List.of("sum"), "x", "Sum"),
-        new FunctionDescription(List.of("avg"), "x", "Mean"),
-        new FunctionDescription(List.of("min"), "x", "Minimum"),
-        new FunctionDescription(List.of("max"), "x", "Maximum"));
+    return PUBLIC_DEFINITIONS.stream().map(AggregateDefinition::description).toList();
   }
 
   public static boolean isAggregate(String name) {
-    return name.equals("single_value")
-        || listDescriptions().stream().anyMatch(entry -> entry.names().contains(name));
+    return DEFINITIONS_BY_NAME.containsKey(name);
   }
 
   /** Returns the overload for {@code argumentTypes}, or throws an INVALID_QUERY error. */
   public static AggregateFunction resolve(String name, List<Type> argumentTypes) {
-    Type resultType =
-        switch (name) {
-          case "count" -> Type.BIGINT;
-          case "avg" -> Type.DOUBLE;
-          case "sum" ->
-              argumentTypes.getFirst().isFloatingPoint()
-                  ? Type.DOUBLE
-                  : Type.ofDecimal(38, argumentTypes.getFirst().scale());
-          default -> argumentTypes.getFirst();
-        };
-    return new AggregateFunction(
-        name,
-        argumentTypes,
-        resultType,
-        List.of(resultType),
-        name.equals("count") ? Set.of(Trait.ZERO_ON_EMPTY_INPUT) : Set.of());
+    AggregateDefinition definition = DEFINITIONS_BY_NAME.get(name);
+    if (definition == null) {
+      throw new WaybillException(ErrorCode.INVALID_QUERY, "Unknown aggregate function: " + name);
+    }
+    AggregateOverload overload =
+        definition.description().acceptsArgumentCount(argumentTypes.size())
+            ? definition.resolver().resolveOverload(List.copyOf(argumentTypes))
+            : null;
+    if (overload == null) {
+      throw definition.description().createMismatchError(name, argumentTypes);
+    }
+    return new AggregateFunction(definition, overload);
   }
 }

@@ -4,6 +4,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -13,8 +14,17 @@ import java.util.stream.Collectors;
  * @param parameters the parameter list without parentheses, such as {@code x [, separator]}
  */
 public record FunctionDescription(List<String> names, String parameters, String description) {
+  private static final Pattern PARAMETER_NAME = Pattern.compile("\\w+");
+
   public String getName() {
     return names.getFirst();
+  }
+
+  /** Returns whether {@code parameters} permits {@code argumentCount} arguments. */
+  public boolean acceptsArgumentCount(int argumentCount) {
+    int optionalStart = parameters.indexOf('[');
+    String required = optionalStart < 0 ? parameters : parameters.substring(0, optionalStart);
+    return argumentCount >= countNames(required) && argumentCount <= countNames(parameters);
   }
 
   /** Returns the error for a call whose {@code argumentTypes} match no overload. */
@@ -24,5 +34,9 @@ public record FunctionDescription(List<String> names, String parameters, String 
         ErrorCode.INVALID_QUERY,
         "Function %s(%s) does not accept the argument types (%s)"
             .formatted(calledName, parameters, types));
+  }
+
+  private static long countNames(String parameterList) {
+    return PARAMETER_NAME.matcher(parameterList).results().count();
   }
 }

@@ -65,13 +65,10 @@ public final class WindowFunctions {
   }
 
   private static boolean acceptsArguments(WindowFunctionKind kind, List<Type> types) {
-    int count = types.size();
-    return switch (kind) {
-      case ROW_NUMBER, RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> count == 0;
-      case NTILE -> count == 1 && types.getFirst().isNumeric();
-      case LAG, LEAD -> count == 1 || ((count == 2 || count == 3) && types.get(1).isNumeric());
-      case FIRST_VALUE, LAST_VALUE -> count == 1;
-      case NTH_VALUE -> count == 2 && types.get(1).isNumeric();
-    };
+    if (!kind.getDescription().acceptsArgumentCount(types.size())) {
+      return false;
+    }
+    int numberIndex = kind == WindowFunctionKind.NTILE ? 0 : 1;
+    return types.size() <= numberIndex || types.get(numberIndex).isNumeric();
   }
 }

@@ -1,0 +1,142 @@
+package dev.waybill.function.aggregate;
+
+import static dev.waybill.function.aggregate.AggregateDefinition.Trait.CONSTANT_PARAMETER;
+import static dev.waybill.function.aggregate.AggregateDefinition.Trait.ORDER_SENSITIVE;
+import static dev.waybill.function.aggregate.AggregateDefinition.Trait.REQUIRES_VALUE_ORDER;
+import static dev.waybill.function.aggregate.AggregateDefinition.Trait.ZERO_ON_EMPTY_INPUT;
+import static dev.waybill.function.aggregate.AggregateDefinition.define;
+import static dev.waybill.function.aggregate.AggregateOverload.ofSorted;
+
+import dev.waybill.common.type.PhysicalType;
+import dev.waybill.common.type.Type;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Defines the aggregates that require all rows of a group in sorted order. */
+final class HolisticAggregates {
+  static final List<AggregateDefinition> DEFINITIONS =
+      List.of(
+          define(
+              "string_agg group_concat listagg",
+              "text [, separator]",
+              "Values joined by `separator` (default `,`); ascending without ORDER BY",
+              types ->
+                  new AggregateOverload(
+                      Collections.nCopies(types.size(), Type.VARCHAR),
+                      Type.VARCHAR,
+                      null,
+                      StringConcatenationAccumulator::new),
+              ORDER_SENSITIVE,
+              CONSTANT_PARAMETER),
+          define(
+              "median",
+              "x",
+              "Middle value; interpolated for numbers, dates, times and timestamps",
+              HolisticAggregates::resolveMedian,
+              REQUIRES_VALUE_ORDER),
+          define(
+              "quantile_cont percentile_cont",
+              "x, fraction",
+              "Interpolated quantile; also `percentile_cont(fraction) WITHIN GROUP (ORDER BY x)`",
+              types ->
+                  resolveQuantile(findInterpolatedType(types.getFirst()), types.getLast(), true),
+              REQUIRES_VALUE_ORDER,
+              CONSTANT_PARAMETER),
+          define(
+              "quantile_disc percentile_disc quantile approx_quantile reservoir_quantile",
+              "x, fraction",
+              "First value whose cumulative share reaches `fraction`; exact under every name",
+              types -> resolveQuantile(types.getFirst(), types.getLast(), false),
+              REQUIRES_VALUE_ORDER,
+              CONSTANT_PARAMETER),
+          define(
+              "mad",
+              "x",
+              "Median absolute deviation of numbers",
+              HolisticAggregates::resolveMedianDeviation,
+              REQUIRES_VALUE_ORDER),
+          define(
+              "mode",
+              "x",
+              "Most frequent value; a tie selects the smallest, or the first by `ORDER BY x`",
+              types ->
+                  ofSorted(
+                      types.getFirst(),
+                      types.getFirst(),
+                      () -> new FrequencyAccumulator(types.getFirst(), /* isEntropy= */ false)),
+              REQUIRES_VALUE_ORDER,
+              ORDER_SENSITIVE),
+          define(
+              "entropy",
+              "x",
+              "Shannon entropy of the values, in bits",
+              types ->
+                  ofSorted(
+                      types.getFirst(),
+                      Type.DOUBLE,
+                      () -> new FrequencyAccumulator(types.getFirst(), /* isEntropy= */ true)),
+              REQUIRES_VALUE_ORDER,
+              ZERO_ON_EMPTY_INPUT),
+          define(
+              "product",
+              "x",
+              "Product as a DOUBLE",
+              types -> resolveProduct(types.getFirst(), false),
+              REQUIRES_VALUE_ORDER),
+          define(
+              "geometric_mean geomean",
+              "x",
+              "Geometric mean of positive numbers",
+              types -> resolveProduct(types.getFirst(), true),
+              REQUIRES_VALUE_ORDER));
+
+  private HolisticAggregates() {}
+
+  /** Returns the type in which values of {@code type} are interpolated, or null if they are not. */
+  private static @Nullable Type findInterpolatedType(Type type) {
+    return switch (type.kind()) {
+      case TINYINT, SMALLINT, INTEGER, BIGINT -> Type.DOUBLE;
+      // DECIMAL(38,0) is the type of integer sums, whose median has a fraction.
+      case DECIMAL ->
+          type.equals(Type.ofDecimal(Type.MAX_DECIMAL_PRECISION, 0)) ? Type.DOUBLE : type;
+      case REAL, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ -> type;
+      case DATE -> Type.TIMESTAMP;
+      default -> null;
+    };
+  }
+
+  private static AggregateOverload resolveMedian(List<Type> types) {
+    Type interpolatedType = findInterpolatedType(types.getFirst());
+    Type type = interpolatedType == null ? types.getFirst() : interpolatedType;
+    return ofSorted(type, type, () -> new QuantileAccumulator(type, interpolatedType != null));
+  }
+
+  private static @Nullable AggregateOverload resolveQuantile(
+      @Nullable Type type, Type fractionType, boolean isContinuous) {
+    return type == null || !fractionType.isNumeric()
+        ? null
+        : new AggregateOverload(
+            List.of(type, Type.DOUBLE),
+            type,
+            null,
+            () -> new QuantileAccumulator(type, isContinuous));
+  }
+
+  private static @Nullable AggregateOverload resolveMedianDeviation(List<Type> types) {
+    Type inputType = types.getFirst();
+    Type type =
+        inputType.isInteger() || inputType.getPhysicalType() != PhysicalType.LONG
+            ? Type.DOUBLE
+            : inputType;
+    return inputType.isNumeric()
+        ? ofSorted(type, type, () -> new MedianDeviationAccumulator(type))
+        : null;
+  }
+
+  private static @Nullable AggregateOverload resolveProduct(Type type, boolean isGeometricMean) {
+    return type.isNumeric()
+        ? ofSorted(Type.DOUBLE, Type.DOUBLE, () -> new ProductAccumulator(isGeometricMean))
+        : null;
+  }
+}

@@ -1,0 +1,20 @@
+package dev.waybill.function.aggregate;
+
+import dev.waybill.common.vector.Batch;
+
+/** A reused array for one batch, which is allocated on demand because many tasks are small. */
+final class LongScratch {
+  private long[] values = new long[0];
+
+  long[] getArray(int minimumLength) {
+    if (values.length < minimumLength) {
+      values = new long[Math.min(2 * minimumLength, Batch.MAX_ROW_COUNT)];
+    }
+    return values;
+  }
+
+  long[] copyRange(long[] source, int startIndex, int count) {
+    System.arraycopy(source, startIndex, getArray(count), 0, count);
+    return values;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.waybill.function.aggregate;
+
+import dev.waybill.common.type.Interval;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Int128Vector;
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.StringVector;
+import dev.waybill.common.vector.Vector;
+import java.util.Arrays;
+
+/** The SQL order of the values of a type, which sorting and aggregation share. */
+public enum ValueOrder {
+  LONG,
+  /** NaN is the largest value, and -0.0 equals 0.0. */
+  DOUBLE,
+  INT128,
+  INTERVAL,
+  BYTES;
+
+  public static ValueOrder of(Type type) {
+    return switch (type.getPhysicalType()) {
+      case LONG -> type.isFloatingPoint() ? DOUBLE : LONG;
+      case INT128 -> type.isDecimal() ? INT128 : INTERVAL;
+      case BYTES -> BYTES;
+    };
+  }
+
+  /** Returns a long whose signed order is the SQL order of the double with the given bits. */
+  public static long normalizeDouble(long bits) {
+    return invertNegativeMagnitude(Double.doubleToLongBits(Double.longBitsToDouble(bits) + 0.0));
+  }
+
+  /** Converts between sign-magnitude bits and a long of the same order, in either direction. */
+  static long invertNegativeMagnitude(long bits) {
+    return bits ^ ((bits >> 63) >>> 1);
+  }
+
+  /**
+   * Returns the order of the raw bits, which distinguishes equal values with different encodings.
+   */
+  public ValueOrder getRawOrder() {
+    return switch (this) {
+      case LONG, DOUBLE -> LONG;
+      case INT128, INTERVAL -> INT128;
+      case BYTES -> BYTES;
+    };
+  }
+
+  /** Compares two values that are not NULL. */
+  public int compareValues(Vector left, int leftRow, Vector right, int rightRow) {
+    return switch (this) {
+      case LONG ->
+          Long.compare(
+              ((LongVector) left).values()[leftRow], ((LongVector) right).values()[rightRow]);
+      case DOUBLE ->
+          Long.compare(
+              normalizeDouble(((LongVector) left).values()[leftRow]),
+              normalizeDouble(((LongVector) right).values()[rightRow]));
+      case INT128, INTERVAL ->
+          compareWords((Int128Vector) left, leftRow, (Int128Vector) right, rightRow);
+      case BYTES -> compareBytes((StringVector) left, leftRow, (StringVector) right, rightRow);
+    };
+  }
+
+  /** Compares with NULL last, and returns 0 only for identical encodings. */
+  int compareTotally(Vector left, int leftRow, Vector right, int rightRow) {
+    if (left.isNull(leftRow) || right.isNull(rightRow)) {
+      return Boolean.compare(left.isNull(leftRow), right.isNull(rightRow));
+    }
+    int comparison = compareValues(left, leftRow, right, rightRow);
+    return comparison != 0 || getRawOrder() == this
+        ? comparison
+        : getRawOrder().compareValues(left, leftRow, right, rightRow);
+  }
+
+  /** Returns the more significant of the two signed words that order a 128-bit value. */
+  public long getMajorWord(Int128Vector vector, int row) {
+    return this == INTERVAL
+        ? Interval.getNormalizedDays(vector.getHigh(row), vector.low()[row])
+        : vector.getHigh(row);
+  }
+
+  /** Returns the less significant of the two signed words that order a 128-bit value. */
+  public long getMinorWord(Int128Vector vector, int row) {
+    return this == INTERVAL
+        ? Interval.getNormalizedMicros(vector.low()[row])
+        : vector.low()[row] ^ Long.MIN_VALUE;
+  }
+
+  private int compareWords(Int128Vector left, int leftRow, Int128Vector right, int rightRow) {
+    int comparison = Long.compare(getMajorWord(left, leftRow), getMajorWord(right, rightRow));
+    return comparison != 0
+        ? comparison
+        : Long.compare(getMinorWord(left, leftRow), getMinorWord(right, rightRow));
+  }
+
+  private static int compareBytes(
+      StringVector left, int leftRow, StringVector right, int rightRow) {
+    return Arrays.compareUnsigned(
+        left.data(),
+        left.getStart(leftRow),
+        left.getEnd(leftRow),
+        right.data(),
+        right.getStart(rightRow),
+        right.getEnd(rightRow));
+  }
+}
