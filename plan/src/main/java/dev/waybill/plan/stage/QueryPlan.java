@@ -1,6 +1,6 @@
 package dev.waybill.plan.stage;
 
-import dev.waybill.plan.statistics.TableStatistics;
+import dev.waybill.plan.estimate.TableEstimate;
 import java.util.List;
 
 /**
@@ -10,7 +10,7 @@ import java.util.List;
  * @param tables the statistics of the scanned columns, for replanning
  * @param partitionCount the partition count of every hash shuffle that has keys
  */
-public record QueryPlan(List<Stage> stages, List<TableStatistics> tables, int partitionCount) {
+public record QueryPlan(List<Stage> stages, List<TableEstimate> tables, int partitionCount) {
   /** Creates a plan in which no stage triggers replanning. */
   public QueryPlan(List<Stage> stages) {
     this(stages, List.of(), 1);

@@ -1,4 +1,4 @@
-package dev.waybill.plan.statistics;
+package dev.waybill.plan.estimate;
 
 /**
  * Estimates for one column. They guide costs and never affect results.
@@ -8,7 +8,7 @@ package dev.waybill.plan.statistics;
  * @param distinctCount the number of distinct values other than NULL
  * @param averageWidth the bytes per value in memory
  */
-public record ColumnStatistics(
+public record ColumnEstimate(
     double minimum,
     double maximum,
     double nullFraction,
@@ -18,16 +18,16 @@ public record ColumnStatistics(
     return Double.isFinite(minimum) && Double.isFinite(maximum);
   }
 
-  public ColumnStatistics withRange(double newMinimum, double newMaximum) {
-    return new ColumnStatistics(newMinimum, newMaximum, nullFraction, distinctCount, averageWidth);
+  public ColumnEstimate withRange(double newMinimum, double newMaximum) {
+    return new ColumnEstimate(newMinimum, newMaximum, nullFraction, distinctCount, averageWidth);
   }
 
-  public ColumnStatistics withNullFraction(double newNullFraction) {
-    return new ColumnStatistics(minimum, maximum, newNullFraction, distinctCount, averageWidth);
+  public ColumnEstimate withNullFraction(double newNullFraction) {
+    return new ColumnEstimate(minimum, maximum, newNullFraction, distinctCount, averageWidth);
   }
 
-  public ColumnStatistics withDistinctCount(double newDistinctCount) {
-    return new ColumnStatistics(
+  public ColumnEstimate withDistinctCount(double newDistinctCount) {
+    return new ColumnEstimate(
         minimum, maximum, nullFraction, Math.max(1, newDistinctCount), averageWidth);
   }
 }
