@@ -24,8 +24,10 @@ public final class MemoryReservation implements AutoCloseable {
 
   /** Sets the size even above the limit, for the small minimum that progress requires. */
   public void forceResize(long totalBytes) {
-    pool.forceAdjust(totalBytes - bytes);
-    bytes = totalBytes;
+    if (totalBytes != bytes) {
+      pool.forceAdjust(totalBytes - bytes);
+      bytes = totalBytes;
+    }
   }
 
   @Override

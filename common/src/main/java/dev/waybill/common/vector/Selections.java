@@ -15,6 +15,24 @@ public final class Selections {
     return ALL_ROWS;
   }
 
+  /**
+   * Sorts the row indexes stably by their {@code groups}. The rows of group {@code g} become {@code
+   * rows[offsets[g], offsets[g + 1])}.
+   */
+  public static void groupRows(
+      int[] groups, int rowCount, int groupCount, int[] offsets, int[] rows) {
+    Arrays.fill(offsets, 0, groupCount + 1, 0);
+    for (int row = 0; row < rowCount; row++) {
+      offsets[groups[row]]++;
+    }
+    for (int group = 1; group <= groupCount; group++) {
+      offsets[group] += offsets[group - 1];
+    }
+    for (int row = rowCount - 1; row >= 0; row--) {
+      rows[--offsets[groups[row]]] = row;
+    }
+  }
+
   public static boolean containsTrue(boolean[] flags, int rowCount) {
     return !Arrays.equals(flags, 0, rowCount, ALL_FALSE, 0, rowCount);
   }

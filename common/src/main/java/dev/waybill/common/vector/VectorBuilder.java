@@ -106,7 +106,10 @@ public abstract sealed class VectorBuilder
     return hasNulls ? nulls : null;
   }
 
-  static int growLength(int currentLength, long requiredLength) {
+  /**
+   * Returns the new length, at least doubled, of an array that must hold {@code requiredLength}.
+   */
+  public static int growLength(int currentLength, long requiredLength) {
     if (requiredLength > MAX_ARRAY_LENGTH) {
       throw new WaybillException(
           ErrorCode.LIMIT_EXCEEDED,

@@ -1,6 +1,7 @@
 package dev.waybill.common.vector;
 
 import dev.waybill.common.type.Type;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers rows of one column into reused arrays, and keeps dictionary encoding. */
 public final class VectorSelector {
@@ -21,21 +22,30 @@ public final class VectorSelector {
     }
     if (ids.length < count) {
       ids = new int[VectorBuilder.growLength(ids.length, count)];
-      nulls = new boolean[ids.length];
     }
     int[] sourceIds = vector.ids();
     for (int index = 0; index < count; index++) {
       ids[index] = sourceIds[indexes[offset + index]];
     }
-    boolean[] sourceNulls = vector.nulls();
-    boolean hasNulls = false;
-    if (sourceNulls != null) {
-      for (int index = 0; index < count; index++) {
-        nulls[index] = sourceNulls[indexes[offset + index]];
-        hasNulls |= nulls[index];
-      }
-    }
     return new DictionaryVector(
-        vector.dictionary(), vector.entryCount(), ids, hasNulls ? nulls : null);
+        vector.dictionary(), vector.entryCount(), ids, selectNulls(source, indexes, offset, count));
+  }
+
+  /** Returns the NULL flags of the same rows as {@link #selectRows}, or null if none is set. */
+  public boolean @Nullable [] selectNulls(Vector source, int[] indexes, int offset, int count) {
+    boolean[] sourceNulls = source.nulls();
+    if (sourceNulls == null) {
+      return null;
+    }
+    if (nulls.length < count) {
+      nulls = new boolean[VectorBuilder.growLength(nulls.length, count)];
+    }
+    boolean hasNulls = false;
+    for (int index = 0; index < count; index++) {
+      boolean isNull = sourceNulls[indexes[offset + index]];
+      nulls[index] = isNull;
+      hasNulls |= isNull;
+    }
+    return hasNulls ? nulls : null;
   }
 }

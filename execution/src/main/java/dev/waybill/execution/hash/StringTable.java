@@ -23,6 +23,10 @@ final class StringTable {
     return strings.build();
   }
 
+  int getStringCount() {
+    return table.getKeyCount();
+  }
+
   long getRetainedBytes() {
     return table.getRetainedBytes() + strings.getRetainedBytes();
   }

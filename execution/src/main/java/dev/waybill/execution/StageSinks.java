@@ -1,0 +1,54 @@
+package dev.waybill.execution;
+
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BatchSink;
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.execution.hash.RowHasher;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.plan.stage.StageOutput;
+import java.util.List;
+
+/** Creates the sink that assigns a task's rows to partitions and writes them. */
+final class StageSinks {
+  private static final int[] FIRST_PARTITION = new int[Batch.MAX_ROW_COUNT];
+
+  private StageSinks() {}
+
+  static BatchSink createSink(Stage stage, TaskContext context) {
+    List<Column> columns = stage.root().outputs();
+    return switch (stage.output()) {
+      case StageOutput.Result _ -> context::writeResult;
+      case StageOutput.Hash hash when hash.keys().isEmpty() || hash.partitionCount() == 1 ->
+          batch -> context.writeShuffle(batch, FIRST_PARTITION);
+      case StageOutput.Hash hash -> createHashSink(hash, columns, context);
+      case StageOutput.Indexed indexed -> createIndexedSink(indexed, columns, context);
+    };
+  }
+
+  private static BatchSink createHashSink(
+      StageOutput.Hash output, List<Column> columns, TaskContext context) {
+    int[] keyIndexes = ColumnIndexes.findIndexes(output.keys(), columns);
+    var hasher = new RowHasher(Column.getTypes(output.keys()), RowHasher.SHUFFLE_SEED);
+    int[] partitions = new int[Batch.MAX_ROW_COUNT];
+    return batch -> {
+      Vector[] keys = batch.selectColumns(keyIndexes).columns();
+      hasher.computePartitions(keys, batch.rowCount(), output.partitionCount(), partitions);
+      context.writeShuffle(batch, partitions);
+    };
+  }
+
+  private static BatchSink createIndexedSink(
+      StageOutput.Indexed output, List<Column> columns, TaskContext context) {
+    int columnIndex = ColumnIndexes.findIndex(output.partitionIndex(), columns);
+    int[] partitions = new int[Batch.MAX_ROW_COUNT];
+    return batch -> {
+      long[] values = ((LongVector) batch.getColumn(columnIndex)).values();
+      for (int row = 0; row < batch.rowCount(); row++) {
+        partitions[row] = (int) values[row];
+      }
+      context.writeShuffle(batch, partitions);
+    };
+  }
+}

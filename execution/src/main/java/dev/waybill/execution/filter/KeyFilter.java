@@ -1,0 +1,68 @@
+package dev.waybill.execution.filter;
+
+import dev.waybill.common.memory.MemoryReservation;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Selections;
+import dev.waybill.common.vector.Values;
+import dev.waybill.storage.scan.ColumnRange;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of a runtime filter, shared by the tasks of a worker. Thread-safe. */
+public final class KeyFilter implements AutoCloseable {
+  private final Type type;
+  private final long minimum;
+  private final long maximum;
+  private final @Nullable KeySet keys;
+  private final MemoryReservation reservation;
+
+  /** {@code keys} is null if memory was insufficient, and the filter then accepts all rows. */
+  KeyFilter(
+      Type type, long minimum, long maximum, @Nullable KeySet keys, MemoryReservation reservation) {
+    this.type = type;
+    this.minimum = minimum;
+    this.maximum = maximum;
+    this.keys = keys;
+    this.reservation = reservation;
+  }
+
+  boolean isEmpty() {
+    return minimum > maximum;
+  }
+
+  ColumnRange getRange(int columnIndex) {
+    return KeyWords.isOrdered(type)
+        ? new ColumnRange(
+            columnIndex, Values.decodeLong(type, minimum), Values.decodeLong(type, maximum))
+        : new ColumnRange(columnIndex, null, null);
+  }
+
+  /** Creates one thread's filter of batches whose only column is the key. */
+  FilterStep.Condition createCondition() {
+    var words = new KeyWords(type);
+    return (batch, rows) -> {
+      int selectedCount = batch.rowCount();
+      if (keys == null) {
+        System.arraycopy(Selections.getAllRows(), 0, rows, 0, selectedCount);
+      } else {
+        selectedCount = keys.selectRows(words.computeWords(batch), selectedCount, rows);
+      }
+      boolean[] nulls = batch.getColumn(0).nulls();
+      return nulls == null ? selectedCount : removeNullRows(nulls, rows, selectedCount);
+    };
+  }
+
+  @Override
+  public void close() {
+    reservation.close();
+  }
+
+  private static int removeNullRows(boolean[] nulls, int[] rows, int count) {
+    int remainingCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      rows[remainingCount] = row;
+      remainingCount += nulls[row] ? 0 : 1;
+    }
+    return remainingCount;
+  }
+}

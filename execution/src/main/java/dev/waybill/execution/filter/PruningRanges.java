@@ -1,0 +1,133 @@
+package dev.waybill.execution.filter;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.execution.ColumnIndexes;
+import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.storage.scan.ColumnRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Derives from conditions the column ranges by which a scan skips row groups. */
+final class PruningRanges {
+  private PruningRanges() {}
+
+  /** Inclusive bounds that exclude NULL. A null bound is infinite. */
+  private record Bounds(@Nullable Literal minimum, @Nullable Literal maximum) {
+    Bounds computeUnion(Bounds other) {
+      return new Bounds(
+          minimum == null || other.minimum == null ? null : selectBound(minimum, other.minimum, -1),
+          maximum == null || other.maximum == null ? null : selectBound(maximum, other.maximum, 1));
+    }
+
+    Bounds computeIntersection(Bounds other) {
+      return new Bounds(
+          selectBound(minimum, other.minimum, 1), selectBound(maximum, other.maximum, -1));
+    }
+  }
+
+  static List<ColumnRange> deriveRanges(List<Expression> conjuncts, List<Column> columns) {
+    List<ColumnRange> ranges = new ArrayList<>();
+    deriveConjunctionBounds(conjuncts)
+        .forEach((column, bounds) ->
+            ranges.add(
+                new ColumnRange(
+                    ColumnIndexes.findIndex(column, columns),
+                    bounds.minimum == null ? null : bounds.minimum.getValue(),
+                    bounds.maximum == null ? null : bounds.maximum.getValue())));
+    return ranges;
+  }
+
+  private static Map<Column, Bounds> deriveBounds(Expression condition) {
+    return switch (condition) {
+      case Call call when call.arguments().size() == 2 ->
+          deriveComparisonBounds(call.name(), call.arguments().get(0), call.arguments().get(1));
+      case SpecialForm(var form, var arguments, var _) ->
+          switch (form) {
+            case AND -> deriveConjunctionBounds(arguments);
+            case OR -> uniteBounds(arguments.stream().map(PruningRanges::deriveBounds).toList());
+            case IN ->
+                uniteBounds(
+                    arguments.stream()
+                        .skip(1)
+                        .map(value -> deriveComparisonBounds("=", arguments.getFirst(), value))
+                        .toList());
+            default -> Map.of();
+          };
+      case Column column -> Map.of(column, new Bounds(Literal.TRUE, Literal.TRUE));
+      default -> Map.of();
+    };
+  }
+
+  private static Map<Column, Bounds> deriveConjunctionBounds(List<Expression> conjuncts) {
+    Map<Column, Bounds> result = new LinkedHashMap<>();
+    for (Expression conjunct : conjuncts) {
+      deriveBounds(conjunct)
+          .forEach((column, bounds) -> result.merge(column, bounds, Bounds::computeIntersection));
+    }
+    return result;
+  }
+
+  private static Map<Column, Bounds> uniteBounds(List<Map<Column, Bounds>> alternatives) {
+    Map<Column, Bounds> result = new LinkedHashMap<>(alternatives.getFirst());
+    for (Map<Column, Bounds> alternative : alternatives) {
+      result.keySet().retainAll(alternative.keySet());
+      alternative.forEach((column, bounds) ->
+          result.computeIfPresent(column, (_, old) -> old.computeUnion(bounds)));
+    }
+    return result;
+  }
+
+  private static Map<Column, Bounds> deriveComparisonBounds(
+      String operator, Expression left, Expression right) {
+    boolean isColumnFirst = left instanceof Column;
+    if (!((isColumnFirst ? left : right) instanceof Column column)
+        || !((isColumnFirst ? right : left) instanceof Literal literal)
+        || literal.isNull()
+        || column.type().equals(Type.INTERVAL)) {
+      return Map.of();
+    }
+    var atMost = new Bounds(null, literal);
+    var atLeast = new Bounds(literal, null);
+    return switch (operator) {
+      case "=" -> Map.of(column, new Bounds(literal, literal));
+      case "<", "<=" -> Map.of(column, isColumnFirst ? atMost : atLeast);
+      case ">", ">=" -> Map.of(column, isColumnFirst ? atLeast : atMost);
+      default -> Map.of();
+    };
+  }
+
+  /** Returns the larger bound if {@code sign} is 1 and the smaller if -1, ignoring a null one. */
+  private static @Nullable Literal selectBound(
+      @Nullable Literal first, @Nullable Literal second, int sign) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
+    }
+    return sign * compareLiterals(first, second) >= 0 ? first : second;
+  }
+
+  private static int compareLiterals(Literal first, Literal second) {
+    return switch (first.type().getPhysicalType()) {
+      case LONG ->
+          first.type().isFloatingPoint()
+              ? Double.compare(
+                  Double.longBitsToDouble(first.low()), Double.longBitsToDouble(second.low()))
+              : Long.compare(first.low(), second.low());
+      case INT128 ->
+          first.high() == second.high()
+              ? Long.compareUnsigned(first.low(), second.low())
+              : Long.compare(first.high(), second.high());
+      case BYTES ->
+          Arrays.compareUnsigned(first.text().getBytes(UTF_8), second.text().getBytes(UTF_8));
+    };
+  }
+}

@@ -1,0 +1,136 @@
+package dev.waybill.execution.filter;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Selections;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.common.vector.VectorSelector;
+import dev.waybill.storage.scan.ScanCursor;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The columns of one batch under a shrinking selection. A column is decoded, or gathered, only when
+ * it is read and only for the rows selected at that time.
+ */
+final class SelectedColumns {
+  private final LazyColumn[] columns;
+  private final RowSubset selectedRows = new RowSubset();
+  private @Nullable ScanCursor cursor;
+  private int rowCount;
+
+  SelectedColumns(List<Type> types) {
+    columns = new LazyColumn[types.size()];
+    Arrays.setAll(columns, columnIndex -> new LazyColumn(types.get(columnIndex)));
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /** Selects all rows of the current batch of {@code scanCursor}. */
+  void startBatch(ScanCursor scanCursor, int batchRowCount) {
+    cursor = scanCursor;
+    selectAllRows(batchRowCount);
+    for (LazyColumn column : columns) {
+      column.setSource(null, false);
+    }
+  }
+
+  void startBatch(Batch batch) {
+    selectAllRows(batch.rowCount());
+    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+      columns[columnIndex].setSource(batch.getColumn(columnIndex), false);
+    }
+  }
+
+  /** Keeps the rows at {@code indexes[0, count)} of the current selection. */
+  void retainRows(int[] indexes, int count) {
+    if (count == rowCount) {
+      return;
+    }
+    rowCount = count;
+    selectedRows.retainRows(indexes, count);
+    for (LazyColumn column : columns) {
+      column.selectedValues = null;
+      if (column.isPartiallyDecoded) {
+        column.sourceRows.retainRows(indexes, count);
+      }
+    }
+  }
+
+  Batch readColumns(int[] columnIndexes) {
+    var vectors = new Vector[columnIndexes.length];
+    for (int index = 0; index < vectors.length; index++) {
+      vectors[index] = readColumn(columnIndexes[index]);
+    }
+    return new Batch(rowCount, vectors);
+  }
+
+  private void selectAllRows(int batchRowCount) {
+    rowCount = batchRowCount;
+    selectedRows.isComplete = true;
+  }
+
+  private Vector readColumn(int columnIndex) {
+    LazyColumn column = columns[columnIndex];
+    if (column.source == null) {
+      return decodeColumn(columnIndex, Objects.requireNonNull(cursor));
+    }
+    if (column.selectedValues == null) {
+      RowSubset rows = column.isPartiallyDecoded ? column.sourceRows : selectedRows;
+      column.selectedValues = column.selector.selectRows(column.source, rows.indexes, 0, rowCount);
+    }
+    return column.selectedValues;
+  }
+
+  private Vector decodeColumn(int columnIndex, ScanCursor scanCursor) {
+    Vector values =
+        selectedRows.isComplete
+            ? scanCursor.readColumn(columnIndex)
+            : scanCursor.readColumn(columnIndex, selectedRows.indexes, rowCount);
+    columns[columnIndex].setSource(values, !selectedRows.isComplete);
+    return values;
+  }
+
+  private static final class LazyColumn {
+    final VectorSelector selector;
+
+    /** The selected rows of {@code source}, if it lacks some rows of the batch. */
+    final RowSubset sourceRows = new RowSubset();
+
+    @Nullable Vector source;
+    @Nullable Vector selectedValues;
+    boolean isPartiallyDecoded;
+
+    LazyColumn(Type type) {
+      selector = new VectorSelector(type);
+    }
+
+    void setSource(@Nullable Vector values, boolean isPartial) {
+      source = values;
+      selectedValues = values;
+      isPartiallyDecoded = isPartial;
+      sourceRows.isComplete = true;
+    }
+  }
+
+  private static final class RowSubset {
+    int[] indexes = new int[0];
+    boolean isComplete;
+
+    void retainRows(int[] retained, int count) {
+      if (!isComplete) {
+        Selections.gatherInts(indexes, retained, count, indexes);
+        return;
+      }
+      if (indexes.length < count) {
+        indexes = new int[Batch.getScratchLength(count)];
+      }
+      System.arraycopy(retained, 0, indexes, 0, count);
+      isComplete = false;
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.waybill.execution.join;
+
+import dev.waybill.execution.ColumnIndexes;
+import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.Join;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The properties of a {@link Join} that its tables and probers share. */
+final class JoinLayout {
+  final Join join;
+  final List<Column> probeColumns;
+  final List<Column> buildColumns;
+  final int[] probeKeyIndexes;
+  final int[] buildKeyIndexes;
+
+  /** The keys and then the operand of a mark equality that is evaluated by hashing, or null. */
+  final int @Nullable [] probeMarkIndexes;
+
+  final int @Nullable [] buildMarkIndexes;
+
+  /** The mark condition, if it is evaluated for each pair of rows. */
+  final @Nullable Expression pairMarkCondition;
+
+  JoinLayout(Join join) {
+    this.join = join;
+    probeColumns = join.left().outputs();
+    buildColumns = join.right().outputs();
+    probeKeyIndexes = new int[join.keys().size()];
+    buildKeyIndexes = new int[join.keys().size()];
+    for (int index = 0; index < probeKeyIndexes.length; index++) {
+      probeKeyIndexes[index] = ColumnIndexes.findIndex(join.keys().get(index).left(), probeColumns);
+      buildKeyIndexes[index] =
+          ColumnIndexes.findIndex(join.keys().get(index).right(), buildColumns);
+    }
+    Expression condition = join.mark() == null ? null : join.mark().condition();
+    int probeOperand = findEqualityOperand(condition, probeColumns);
+    int buildOperand = findEqualityOperand(condition, buildColumns);
+    boolean isHashed = probeOperand >= 0 && buildOperand >= 0 && join.residual() == null;
+    probeMarkIndexes = isHashed ? appendIndex(probeKeyIndexes, probeOperand) : null;
+    buildMarkIndexes = isHashed ? appendIndex(buildKeyIndexes, buildOperand) : null;
+    pairMarkCondition = isHashed ? null : condition;
+  }
+
+  /** Returns whether each matching pair is an output row. */
+  boolean emitsPairs() {
+    return switch (join.type()) {
+      case INNER, LEFT, RIGHT, FULL -> true;
+      case LEFT_SEMI, LEFT_ANTI, RIGHT_SEMI, RIGHT_ANTI, MARK -> false;
+    };
+  }
+
+  /** Returns whether the output depends on which probe rows have a match. */
+  boolean tracksProbeMatches() {
+    return switch (join.type()) {
+      case LEFT, FULL, LEFT_SEMI, LEFT_ANTI, MARK -> true;
+      case INNER, RIGHT, RIGHT_SEMI, RIGHT_ANTI -> false;
+    };
+  }
+
+  /** Returns whether the output depends on which build rows have a match. */
+  boolean tracksBuildMatches() {
+    return switch (join.type()) {
+      case RIGHT, FULL, RIGHT_SEMI, RIGHT_ANTI -> true;
+      case INNER, LEFT, LEFT_SEMI, LEFT_ANTI, MARK -> false;
+    };
+  }
+
+  /** Returns whether rows with equal keys can still fail to match. */
+  boolean hasPairCondition() {
+    return join.residual() != null || pairMarkCondition != null;
+  }
+
+  /** Returns whether one build row per distinct key suffices. */
+  boolean ignoresDuplicates() {
+    return !emitsPairs() && !tracksBuildMatches() && !hasPairCondition();
+  }
+
+  private static int findEqualityOperand(@Nullable Expression condition, List<Column> columns) {
+    if (condition instanceof Call call && call.name().equals("=")) {
+      for (Expression argument : call.arguments()) {
+        if (argument instanceof Column column && columns.contains(column)) {
+          return columns.indexOf(column);
+        }
+      }
+    }
+    return -1;
+  }
+
+  private static int[] appendIndex(int[] indexes, int lastIndex) {
+    int[] result = Arrays.copyOf(indexes, indexes.length + 1);
+    result[indexes.length] = lastIndex;
+    return result;
+  }
+}

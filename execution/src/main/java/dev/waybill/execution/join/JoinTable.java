@@ -1,0 +1,220 @@
+package dev.waybill.execution.join;
+
+import dev.waybill.common.memory.MemoryPool;
+import dev.waybill.common.memory.MemoryReservation;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BatchBuilder;
+import dev.waybill.common.vector.BatchSelector;
+import dev.waybill.common.vector.BatchSink;
+import dev.waybill.common.vector.Selections;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.common.vector.VectorBuilder;
+import dev.waybill.execution.hash.KeyTable;
+import dev.waybill.plan.expression.Column;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The build rows of a join, indexed by key. If the keys are unique, a key's id is its row. After
+ * {@link #finishBuild} several threads may read the table.
+ */
+final class JoinTable implements AutoCloseable {
+  /** Arrays double, so the next batch may require as much memory again. */
+  private static final int GROWTH_FACTOR = 2;
+
+  /** Keeps every array within its maximum length, whatever the memory limit. */
+  private static final long MAX_RETAINED_BYTES = 1L << 30;
+
+  /** The buffers for spilling would be larger than a table of this size. */
+  private static final long MIN_SPILLED_BYTES = 256 << 10;
+
+  private final JoinLayout layout;
+  private final MemoryReservation reservation;
+  private final BuildColumn[] columns;
+  private final KeyTable keys;
+  private final @Nullable KeyTable markValues;
+  private final BatchSelector selector;
+  private int[] batchIds = new int[0];
+  private Batch rows = new Batch(0);
+  private int rowCount;
+  private boolean isUnique = true;
+
+  /** The key id of each row, maintained only after the first duplicate. */
+  private int[] rowKeyIds = new int[0];
+
+  private int[] keyOffsets = new int[0];
+  private int[] rowsByKey = new int[0];
+
+  JoinTable(JoinLayout layout, MemoryPool pool) {
+    List<Type> types = Column.getTypes(layout.buildColumns);
+    this.layout = layout;
+    this.reservation = pool.createReservation();
+    this.columns = types.stream().map(BuildColumn::new).toArray(BuildColumn[]::new);
+    this.keys = createKeyTable(types, layout.buildKeyIndexes);
+    this.markValues =
+        layout.buildMarkIndexes == null ? null : createKeyTable(types, layout.buildMarkIndexes);
+    this.selector = new BatchSelector(types);
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  boolean isUnique() {
+    return isUnique;
+  }
+
+  KeyTable getKeys() {
+    return keys;
+  }
+
+  /** Returns the distinct combinations of the keys and the operand of a hashed mark equality. */
+  @Nullable KeyTable getMarkValues() {
+    return markValues;
+  }
+
+  /** The rows of key {@code k} are {@code rowsByKey[keyOffsets[k], keyOffsets[k + 1])}. */
+  int[] getKeyOffsets() {
+    return keyOffsets;
+  }
+
+  int[] getRowsByKey() {
+    return rowsByKey;
+  }
+
+  /** Returns the rows as of {@link #finishBuild}. */
+  Batch getRows() {
+    return rows;
+  }
+
+  int getKeyId(int row) {
+    return isUnique ? row : rowKeyIds[row];
+  }
+
+  /** Pushes the rows added so far to {@code sink}. */
+  void readRows(BatchSink sink) {
+    Batch allRows = buildRows();
+    var range = new BatchBuilder(Column.getTypes(layout.buildColumns));
+    for (int start = 0; start < rowCount; start += Batch.MAX_ROW_COUNT) {
+      range.reset();
+      range.appendRange(allRows, start, Math.min(Batch.MAX_ROW_COUNT, rowCount - start));
+      sink.addBatch(range.build());
+    }
+  }
+
+  private Batch buildRows() {
+    var vectors = new Vector[columns.length];
+    Arrays.setAll(vectors, columnIndex -> columns[columnIndex].build());
+    return new Batch(rowCount, vectors);
+  }
+
+  /** Adds the rows, and returns whether memory permits another batch. */
+  boolean addRows(Batch batch) {
+    if (batchIds.length < batch.rowCount()) {
+      batchIds = new int[Batch.getScratchLength(batch.rowCount())];
+    }
+    keys.addKeys(batch.selectColumns(layout.buildKeyIndexes).columns(), batch.rowCount(), batchIds);
+    if (layout.ignoresDuplicates()) {
+      appendColumns(selectNewRows(batch));
+    } else {
+      recordKeyIds(batch.rowCount());
+      appendColumns(batch);
+    }
+    long retainedBytes = getRetainedBytes();
+    if (retainedBytes < MAX_RETAINED_BYTES
+        && reservation.tryResize(GROWTH_FACTOR * retainedBytes)) {
+      return true;
+    }
+    reservation.forceResize(retainedBytes);
+    return retainedBytes < MIN_SPILLED_BYTES;
+  }
+
+  void finishBuild() {
+    rows = buildRows();
+    if (!isUnique) {
+      groupRowsByKey();
+    }
+    reservation.forceResize(getRetainedBytes());
+  }
+
+  /** Removes all rows and keeps the arrays. */
+  void reset() {
+    keys.reset();
+    if (markValues != null) {
+      markValues.reset();
+    }
+    for (BuildColumn column : columns) {
+      column.reset();
+    }
+    rowCount = 0;
+    isUnique = true;
+  }
+
+  long getRetainedBytes() {
+    long bytes = keys.getRetainedBytes() + (markValues == null ? 0 : markValues.getRetainedBytes());
+    for (BuildColumn column : columns) {
+      bytes += column.getRetainedBytes();
+    }
+    return bytes + Integer.BYTES * ((long) rowKeyIds.length + keyOffsets.length + rowsByKey.length);
+  }
+
+  @Override
+  public void close() {
+    reservation.close();
+  }
+
+  private static KeyTable createKeyTable(List<Type> types, int[] columnIndexes) {
+    return new KeyTable(Arrays.stream(columnIndexes).mapToObj(types::get).toList());
+  }
+
+  private Batch selectNewRows(Batch batch) {
+    if (markValues != null && layout.buildMarkIndexes != null) {
+      Vector[] values = batch.selectColumns(layout.buildMarkIndexes).columns();
+      markValues.addKeys(values, batch.rowCount(), batchIds);
+    }
+    int newCount = 0;
+    for (int row = 0; row < batch.rowCount(); row++) {
+      int id = batchIds[row];
+      batchIds[newCount] = row;
+      newCount += id == rowCount + newCount ? 1 : 0;
+    }
+    return newCount == batch.rowCount() ? batch : selector.selectRows(batch, batchIds, 0, newCount);
+  }
+
+  private void recordKeyIds(int count) {
+    if (keys.getKeyCount() == rowCount + count) {
+      return;
+    }
+    if (rowKeyIds.length < rowCount + count) {
+      rowKeyIds =
+          Arrays.copyOf(rowKeyIds, VectorBuilder.growLength(rowKeyIds.length, rowCount + count));
+    }
+    if (isUnique) {
+      isUnique = false;
+      for (int row = 0; row < rowCount; row++) {
+        rowKeyIds[row] = row;
+      }
+    }
+    System.arraycopy(batchIds, 0, rowKeyIds, rowCount, count);
+  }
+
+  private void appendColumns(Batch batch) {
+    rowCount += batch.rowCount();
+    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+      columns[columnIndex].appendRows(batch.getColumn(columnIndex), batch.rowCount(), rowCount);
+    }
+  }
+
+  private void groupRowsByKey() {
+    int keyCount = keys.getKeyCount();
+    if (keyOffsets.length <= keyCount) {
+      keyOffsets = new int[VectorBuilder.growLength(keyOffsets.length, keyCount + 1L)];
+    }
+    if (rowsByKey.length < rowCount) {
+      rowsByKey = new int[VectorBuilder.growLength(rowsByKey.length, rowCount)];
+    }
+    Selections.groupRows(rowKeyIds, rowCount, keyCount, keyOffsets, rowsByKey);
+  }
+}
