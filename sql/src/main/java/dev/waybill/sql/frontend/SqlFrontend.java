@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.sql.frontend.binder.StatementBinder;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DropContext;
@@ -17,7 +19,17 @@ public final class SqlFrontend {
 
   /** Parses, binds and decorrelates the one statement in {@code sql}. */
   public static AnalyzedStatement analyzeStatement(String sql, AnalysisContext context) {
-    throw SqlException.createUnsupported(StatementParser.parseStatement(sql), "Binding");
+    StatementContext statement = StatementParser.parseStatement(sql);
+    try {
+      return SqlException.attachPosition(
+          statement, new StatementBinder(statement, context)::bindStatement);
+    } catch (StackOverflowError _) {
+      // Each limit fits the stack, but nested views can multiply the limits.
+      throw new SqlException(
+          ErrorCode.LIMIT_EXCEEDED,
+          statement.getStart(),
+          "The expanded statement is nested too deeply");
+    }
   }
 
   /** Returns the names that the statement creates, drops and reads, without a catalog. */

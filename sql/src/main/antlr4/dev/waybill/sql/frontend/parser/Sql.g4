@@ -104,7 +104,7 @@ value
     | string                                                                   # stringLiteral
     | (TRUE | FALSE)                                                           # booleanLiteral
     | NULL                                                                     # nullLiteral
-    | INTERVAL (string TIME_UNIT? | ('-'? NUMBER | PARAMETER | '(' expression ')') TIME_UNIT) # intervalLiteral
+    | INTERVAL (string TIME_UNIT? | (sign='-'? NUMBER | '(' expression ')') TIME_UNIT) # intervalLiteral
     | typeName string                                                          # typedLiteral
     | PARAMETER                                                                # parameter
     | '(' query ')'                                                            # scalarSubquery
@@ -114,7 +114,7 @@ value
     | (CAST | TRY_CAST) '(' expression AS dataType ')'                         # cast
     | EXTRACT '(' label FROM expression ')'                                    # extract
     | POSITION '(' value IN value ')'                                          # position
-    | TRIM '(' side=(BOTH | LEADING | TRAILING)? (characters=expression? FROM)? expressions ')' # trim
+    | TRIM '(' (BOTH | LEADING | TRAILING)? (characters=expression? FROM)? expressions ')' # trim
     | (SUBSTRING | OVERLAY) '(' input=expression (PLACING placing=expression)?
       (FROM first=expression (FOR length=expression)? | FOR length=expression) ')' # substring
     | functionName '(' ('*' | (ALL | DISTINCT)? expressions)? orderBy? nullTreatment? ')'
@@ -139,7 +139,7 @@ over: OVER (identifier | windowDefinition);
 namedWindow: identifier AS windowDefinition;
 windowDefinition: '(' identifier?? (PARTITION BY expressions)? orderBy? frame? ')';
 frame
-    : unit=(ROWS | RANGE | GROUPS) (BETWEEN frameBound AND frameBound | frameBound)
+    : (ROWS | RANGE | GROUPS) (BETWEEN frameBound AND frameBound | frameBound)
       (EXCLUDE (CURRENT ROW | GROUP | TIES | NO OTHERS))?
     ;
 frameBound: CURRENT ROW | (UNBOUNDED | value) (PRECEDING | FOLLOWING);

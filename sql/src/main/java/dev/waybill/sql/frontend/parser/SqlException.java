@@ -5,16 +5,22 @@ import dev.waybill.common.error.WaybillException;
 import java.util.function.Supplier;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /** An error whose message starts with its line and column in the SQL text. */
 public final class SqlException extends WaybillException {
   private static final long serialVersionUID = 1;
 
   public SqlException(ErrorCode code, Token position, String message) {
+    this(code, position, message, null);
+  }
+
+  private SqlException(ErrorCode code, Token position, String message, @Nullable Throwable cause) {
     super(
         code,
         "line %d, column %d: %s"
-            .formatted(position.getLine(), position.getCharPositionInLine() + 1, message));
+            .formatted(position.getLine(), position.getCharPositionInLine() + 1, message),
+        cause);
   }
 
   public static SqlException createInvalid(ParserRuleContext syntax, String message) {
@@ -36,9 +42,7 @@ public final class SqlException extends WaybillException {
     } catch (SqlException e) {
       throw e;
     } catch (WaybillException e) {
-      var positioned = new SqlException(e.getCode(), syntax.getStart(), e.getMessage());
-      positioned.initCause(e);
-      throw positioned;
+      throw new SqlException(e.getCode(), syntax.getStart(), e.getMessage(), e);
     }
   }
 }

@@ -26,6 +26,8 @@ public final class SqlLimits {
 
   public static final int MAX_GROUPING_SET_COUNT = 4096;
 
+  public static final int MAX_SERIES_ROW_COUNT = 100_000;
+
   private SqlLimits() {}
 
   /** Throws LIMIT_EXCEEDED if {@code value} is above {@code limit}. */

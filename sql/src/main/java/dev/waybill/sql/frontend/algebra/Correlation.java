@@ -1,0 +1,78 @@
+package dev.waybill.sql.frontend.algebra;
+
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The references from the expressions of a subquery to the columns of one outer plan. References to
+ * plans further out count as constants until the enclosing subquery is decorrelated.
+ */
+public final class Correlation {
+  private final List<Column> outerColumns;
+  private final IdentityHashMap<PlanNode, Boolean> isCorrelatedByNode = new IdentityHashMap<>();
+
+  Correlation(PlanNode outer, PlanNode subquery) {
+    Set<Column> freeColumns = findFreeColumns(subquery);
+    outerColumns = outer.outputs().stream().filter(freeColumns::contains).toList();
+  }
+
+  /** Returns the columns that {@code plan} references but does not produce. */
+  public static Set<Column> findFreeColumns(PlanNode plan) {
+    Set<Column> freeColumns = new LinkedHashSet<>();
+    getExpressions(plan)
+        .forEach(expression -> freeColumns.addAll(Expressions.findColumns(expression)));
+    for (PlanNode input : plan.inputs()) {
+      input.outputs().forEach(freeColumns::remove);
+      freeColumns.addAll(findFreeColumns(input));
+    }
+    return freeColumns;
+  }
+
+  List<Column> getOuterColumns() {
+    return outerColumns;
+  }
+
+  boolean isCorrelated(Expression expression) {
+    return Expressions.findColumns(expression).stream().anyMatch(outerColumns::contains);
+  }
+
+  /** Returns whether {@code node} or a node below it references an outer column. */
+  boolean isCorrelated(PlanNode node) {
+    Boolean isCorrelated = isCorrelatedByNode.get(node);
+    if (isCorrelated == null) {
+      isCorrelated = hasCorrelatedExpression(node);
+      for (PlanNode input : node.inputs()) {
+        isCorrelated |= isCorrelated(input);
+      }
+      isCorrelatedByNode.put(node, isCorrelated);
+    }
+    return isCorrelated;
+  }
+
+  boolean hasCorrelatedExpression(PlanNode node) {
+    return getExpressions(node).stream().anyMatch(this::isCorrelated);
+  }
+
+  /** The arguments of all other operators are columns of their inputs. */
+  private static List<Expression> getExpressions(PlanNode node) {
+    return switch (node) {
+      case Filter filter -> List.of(filter.condition());
+      case Project project -> project.expressions();
+      case Join join ->
+          Stream.concat(
+                  Stream.ofNullable(join.residual()),
+                  Stream.ofNullable(join.mark() == null ? null : join.mark().condition()))
+              .toList();
+      default -> List.of();
+    };
+  }
+}

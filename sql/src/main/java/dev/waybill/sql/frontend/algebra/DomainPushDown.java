@@ -1,0 +1,225 @@
+package dev.waybill.sql.frontend.algebra;
+
+import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
+import static dev.waybill.sql.frontend.algebra.LogicalPlans.createNullSafeEqualities;
+
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.Expand;
+import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.JoinType;
+import dev.waybill.plan.node.Limit;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.Sort;
+import dev.waybill.plan.node.SortKey;
+import dev.waybill.plan.node.Union;
+import dev.waybill.plan.node.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Decorrelates any subquery by evaluating it once for each row of the domain: the distinct values
+ * of the referenced outer columns. The join with the domain moves down from the root until nothing
+ * below it is correlated, and each operator that it passes treats the domain columns as keys.
+ */
+final class DomainPushDown {
+  private final Correlation correlation;
+  private final ColumnFactory columnFactory;
+  private final PlanNode domain;
+
+  /** A plan whose {@code keys} hold the values of the outer columns that each row belongs to. */
+  private record Rewritten(PlanNode plan, List<Column> keys) {}
+
+  DomainPushDown(PlanNode outer, Correlation correlation, ColumnFactory columnFactory) {
+    this.correlation = correlation;
+    this.columnFactory = columnFactory;
+    List<Column> columns = correlation.getOuterColumns();
+    this.domain = LogicalPlans.createDistinct(findDomainSource(outer, columns), columns);
+  }
+
+  JoinInput.Grouped rewriteSubquery(PlanNode subquery) {
+    Rewritten result = pushDomain(subquery);
+    return new JoinInput.Grouped(
+        result.plan(),
+        result.keys(),
+        createNullSafeEqualities(correlation.getOuterColumns(), result.keys()));
+  }
+
+  /**
+   * Returns a plan with at least the values that {@code columns} have in {@code node}. It omits the
+   * joins of earlier subqueries, which would otherwise double the plan for each subquery.
+   */
+  private static PlanNode findDomainSource(PlanNode node, List<Column> columns) {
+    if (node instanceof Filter filter) {
+      PlanNode source = findDomainSource(filter.input(), columns);
+      List<Expression> conjuncts =
+          Expressions.splitConjuncts(filter.condition()).stream()
+              .filter(conjunct -> source.outputs().containsAll(Expressions.findColumns(conjunct)))
+              .toList();
+      return LogicalPlans.createFilter(source, conjuncts);
+    }
+    boolean preservesFirstInput =
+        switch (node) {
+          case Project _, Window _ -> true;
+          case Join join ->
+              join.type() == JoinType.LEFT
+                  || join.type() == JoinType.MARK
+                  || (join.type() == JoinType.INNER && Decorrelator.hasExactlyOneRow(join.right()));
+          default -> false;
+        };
+    return preservesFirstInput && node.inputs().getFirst().outputs().containsAll(columns)
+        ? findDomainSource(node.inputs().getFirst(), columns)
+        : node;
+  }
+
+  private Rewritten pushDomain(PlanNode node) {
+    if (!correlation.isCorrelated(node)) {
+      PlanNode values = copyDomain();
+      return new Rewritten(
+          LogicalPlans.createJoin(JoinType.INNER, node, values, List.of()), values.outputs());
+    }
+    return switch (node) {
+      case Join join -> pushIntoJoin(join);
+      case Union union -> pushIntoUnion(union);
+      case Aggregate aggregate when aggregate.keys().isEmpty() ->
+          pushIntoGlobalAggregate(aggregate);
+      default -> {
+        Rewritten input = pushDomain(node.inputs().getFirst());
+        yield new Rewritten(addKeys(node, input.plan(), input.keys()), input.keys());
+      }
+    };
+  }
+
+  private PlanNode addKeys(PlanNode node, PlanNode input, List<Column> keys) {
+    return switch (node) {
+      case Filter filter -> new Filter(input, replaceOuterColumns(filter.condition(), keys));
+      case Project project -> {
+        List<Expression> expressions =
+            project.expressions().stream()
+                .map(expression -> replaceOuterColumns(expression, keys))
+                .toList();
+        yield new Project(
+            input, concatenate(expressions, keys), concatenate(project.outputs(), keys));
+      }
+      case Aggregate aggregate ->
+          new Aggregate(
+              input, aggregate.step(), concatenate(aggregate.keys(), keys), aggregate.calls());
+      case Expand expand ->
+          new Expand(
+              input,
+              expand.projections().stream()
+                  .map(row -> LogicalPlans.<Expression>concatenate(row, keys))
+                  .toList(),
+              concatenate(expand.outputs(), keys));
+      case Window window ->
+          new Window(
+              input,
+              concatenate(window.partitionBy(), keys),
+              window.orderBy(),
+              window.tieBreakers(),
+              window.calls());
+      case Sort _ -> input;
+      case Limit limit -> {
+        List<SortKey> orderBy = limit.input() instanceof Sort sort ? sort.keys() : List.of();
+        yield LogicalPlans.limitGroups(
+            input, keys, orderBy, limit.offset(), limit.count(), columnFactory);
+      }
+      default ->
+          throw new IllegalArgumentException("Not a logical unary operator: " + node.getClass());
+    };
+  }
+
+  /** An aggregate without keys returns a row even for a domain value without input rows. */
+  private Rewritten pushIntoGlobalAggregate(Aggregate aggregate) {
+    Rewritten input = pushDomain(aggregate.input());
+    PlanNode values = copyDomain();
+    var groups =
+        new JoinInput.Grouped(
+            input.plan(), input.keys(), createNullSafeEqualities(values.outputs(), input.keys()));
+    return new Rewritten(
+        Decorrelator.joinAggregates(values, groups, aggregate.calls(), columnFactory),
+        values.outputs());
+  }
+
+  private Rewritten pushIntoUnion(Union union) {
+    List<PlanNode> inputs = new ArrayList<>();
+    for (PlanNode input : union.inputs()) {
+      Rewritten rewritten = pushDomain(input);
+      inputs.add(
+          LogicalPlans.selectColumns(
+              rewritten.plan(), concatenate(input.outputs(), rewritten.keys())));
+    }
+    List<Column> keys = columnFactory.createColumns(correlation.getOuterColumns());
+    return new Rewritten(new Union(inputs, concatenate(union.outputs(), keys)), keys);
+  }
+
+  /** An input needs the domain if it is correlated, or if the join returns its unmatched rows. */
+  private Rewritten pushIntoJoin(Join join) {
+    JoinType type = join.type();
+    boolean pushesRight =
+        type == JoinType.RIGHT || type == JoinType.FULL || correlation.isCorrelated(join.right());
+    boolean usesRightKeys = type == JoinType.RIGHT || (type == JoinType.INNER && pushesRight);
+    boolean pushesLeft = !usesRightKeys || correlation.isCorrelated(join.left());
+    Rewritten left = pushesLeft ? pushDomain(join.left()) : new Rewritten(join.left(), List.of());
+    Rewritten right =
+        pushesRight ? pushDomain(join.right()) : new Rewritten(join.right(), List.of());
+    List<Column> keys = usesRightKeys ? right.keys() : left.keys();
+
+    List<Expression> conjuncts = new ArrayList<>();
+    LogicalPlans.getConjuncts(join)
+        .forEach(conjunct -> conjuncts.add(replaceOuterColumns(conjunct, keys)));
+    if (pushesLeft && pushesRight) {
+      conjuncts.addAll(createNullSafeEqualities(left.keys(), right.keys()));
+    }
+    Join.Mark mark = join.mark();
+    if (mark != null && mark.condition() != null) {
+      mark = new Join.Mark(mark.output(), replaceOuterColumns(mark.condition(), keys));
+    }
+    List<Column> outputs =
+        concatenate(join.outputs(), type == JoinType.FULL ? concatenate(keys, right.keys()) : keys);
+    var result =
+        new Join(
+            type,
+            left.plan(),
+            right.plan(),
+            List.of(),
+            LogicalPlans.createResidual(conjuncts),
+            mark,
+            outputs);
+    return type == JoinType.FULL
+        ? coalesceKeys(result, left.keys(), right.keys())
+        : new Rewritten(result, keys);
+  }
+
+  private Rewritten coalesceKeys(PlanNode fullJoin, List<Column> leftKeys, List<Column> rightKeys) {
+    List<Column> keys = columnFactory.createColumns(leftKeys);
+    List<SpecialForm> values =
+        IntStream.range(0, keys.size())
+            .mapToObj(index ->
+                new SpecialForm(
+                    SpecialForm.Form.COALESCE,
+                    List.of(leftKeys.get(index), rightKeys.get(index)),
+                    keys.get(index).type()))
+            .toList();
+    return new Rewritten(LogicalPlans.appendColumns(fullJoin, values, keys), keys);
+  }
+
+  private Expression replaceOuterColumns(Expression expression, List<Column> keys) {
+    return Expressions.replaceColumns(
+        expression,
+        column -> {
+          int index = correlation.getOuterColumns().indexOf(column);
+          return index < 0 ? column : keys.get(index);
+        });
+  }
+
+  private PlanNode copyDomain() {
+    return new PlanCopier(columnFactory, Map.of()).copyPlan(domain);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.function.FunctionRegistry.resolveCall;
+import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
+import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.function.ConstantFolder;
+import dev.waybill.function.SpecialForms;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.SortKey;
+import dev.waybill.plan.node.Union;
+import dev.waybill.sql.frontend.algebra.ColumnFactory;
+import dev.waybill.sql.frontend.parser.SqlLimits;
+import dev.waybill.sql.frontend.parser.SqlParser.FunctionTableContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ValuesQueryContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Translates VALUES and the table functions {@code generate_series} and {@code range}. */
+final class ConstantTableBinder {
+  private final QueryBinder queries;
+  private final ColumnFactory columnFactory;
+
+  ConstantTableBinder(QueryBinder queries) {
+    this.queries = queries;
+    this.columnFactory = queries.getState().getColumnFactory();
+  }
+
+  Relation bindValues(ValuesQueryContext syntax, Scope outerScope) {
+    Scope scope = Scope.createEmpty(outerScope);
+    var binder = new ExpressionBinder(queries, scope);
+    List<List<Expression>> rows =
+        SetOperationBinder.coerceRows(
+            syntax.expressions().stream().map(binder::bindExpressions).toList(),
+            "The rows of VALUES");
+    List<List<Literal>> literalRows = new ArrayList<>();
+    List<PlanNode> inputs = new ArrayList<>();
+    for (List<Expression> row : rows) {
+      List<Expression> foldedRow = row.stream().map(ConstantFolder::foldConstants).toList();
+      if (foldedRow.stream().allMatch(Literal.class::isInstance)) {
+        literalRows.add(foldedRow.stream().map(Literal.class::cast).toList());
+      } else {
+        inputs.add(new PlanBuilder(queries.getState(), scope).projectExpressions(row));
+      }
+    }
+    if (!literalRows.isEmpty()) {
+      inputs.addFirst(new ConstantRows(literalRows, columnFactory.createColumns(rows.getFirst())));
+    }
+    PlanNode plan =
+        inputs.size() == 1
+            ? inputs.getFirst()
+            : new Union(inputs, columnFactory.createColumns(rows.getFirst()));
+    return Relation.of(
+        plan, IntStream.range(0, plan.outputs().size()).mapToObj(index -> "col" + index).toList());
+  }
+
+  /** {@code generate_series} includes its stop value and {@code range} excludes it. */
+  Relation bindTableFunction(FunctionTableContext syntax) {
+    String name = Syntax.getLowerCaseIdentifier(syntax.identifier());
+    if (!name.equals("generate_series") && !name.equals("range")) {
+      throw createUnsupported(syntax, "The table function " + name);
+    }
+    List<Literal> arguments = bindSeriesArguments(syntax, name);
+    Literal start = arguments.get(0);
+    Literal step = arguments.get(2);
+    Column output = columnFactory.createColumn(start.type());
+    List<List<Literal>> rows = new ArrayList<>();
+    if (arguments.stream().anyMatch(Literal::isNull)) {
+      return Relation.of(new ConstantRows(rows, List.of(output)), List.of(name));
+    }
+    int direction = Long.compare(addStep(start, step).low(), start.low());
+    if (direction == 0) {
+      throw createInvalid(syntax, "The step of %s must not be zero".formatted(name));
+    }
+    int maxComparison = name.equals("range") ? -1 : 0;
+    for (Literal value = start;
+        Long.compare(value.low(), arguments.get(1).low()) * direction <= maxComparison;
+        value = addStep(value, step)) {
+      rows.add(List.of(value));
+      SqlLimits.checkLimit(
+          "number of rows of " + name, rows.size(), SqlLimits.MAX_SERIES_ROW_COUNT);
+    }
+    return new Relation(
+        new ConstantRows(rows, List.of(output)),
+        List.of(NamedColumn.of(name, output)),
+        List.of(new SortKey(output, direction < 0, false)));
+  }
+
+  /** Returns the start, stop and step. */
+  private List<Literal> bindSeriesArguments(FunctionTableContext syntax, String name) {
+    List<Expression> arguments = new ArrayList<>();
+    if (syntax.expressions() != null) {
+      syntax
+          .expressions()
+          .expression()
+          .forEach(argument -> arguments.add(queries.bindConstant(argument)));
+    }
+    if (arguments.size() == 1) {
+      arguments.addFirst(Literal.of(Type.BIGINT, 0L));
+    }
+    if (arguments.size() == 2) {
+      arguments.add(Literal.of(Type.BIGINT, 1L));
+    }
+    if (arguments.size() != 3) {
+      throw createInvalid(syntax, name + " requires the arguments ([start,] stop [, step])");
+    }
+    boolean isNumeric = arguments.getLast().type().isNumeric();
+    Type timeType =
+        arguments.getFirst().type().equals(Type.TIMESTAMPTZ) ? Type.TIMESTAMPTZ : Type.TIMESTAMP;
+    List<Type> types =
+        isNumeric
+            ? Collections.nCopies(3, Type.BIGINT)
+            : List.of(timeType, timeType, Type.INTERVAL);
+    return IntStream.range(0, types.size())
+        .mapToObj(index ->
+            Constants.evaluateConstant(
+                arguments.get(index), types.get(index), "An argument of " + name))
+        .toList();
+  }
+
+  private static Literal addStep(Literal value, Literal step) {
+    return Constants.evaluateConstant(
+        resolveCall("+", SpecialForms.createCast(value, value.type()), step),
+        value.type(),
+        "The step");
+  }
+}

@@ -1,0 +1,92 @@
+package dev.waybill.sql.frontend.binder;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.function.ExpressionCompiler;
+import dev.waybill.function.TypeCoercion;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.sql.frontend.algebra.Expressions;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Creates and evaluates constant expressions. */
+final class Constants {
+  private static final Pattern NUMBER =
+      Pattern.compile("-?(\\d+(\\.\\d*)?|\\.\\d+)([eE][-+]?\\d+)?");
+
+  private Constants() {}
+
+  static boolean isNumber(String text) {
+    return NUMBER.matcher(text).matches();
+  }
+
+  /** Returns a literal of the narrowest type among INTEGER, BIGINT, DECIMAL and DOUBLE. */
+  static Literal parseNumber(String literalText) {
+    String text = literalText.replace("_", "");
+    int digitCount = (int) text.chars().filter(Character::isDigit).count();
+    if (digitCount > Type.MAX_DECIMAL_PRECISION || text.contains("e") || text.contains("E")) {
+      double value = Double.parseDouble(text);
+      if (Double.isInfinite(value)) {
+        throw new WaybillException(
+            ErrorCode.NUMERIC_OVERFLOW, "The number is out of range for DOUBLE");
+      }
+      return Literal.of(Type.DOUBLE, value);
+    }
+    var number = new BigDecimal(text);
+    if (text.contains(".")) {
+      return Literal.of(Type.ofDecimal(digitCount, number.scale()), number);
+    }
+    BigInteger integer = number.toBigInteger();
+    if (integer.bitLength() >= Long.SIZE) {
+      return Literal.of(Type.ofDecimal(Type.MAX_DECIMAL_PRECISION, 0), number);
+    }
+    return Literal.of(
+        integer.abs().bitLength() < Integer.SIZE ? Type.INTEGER : Type.BIGINT, integer.longValue());
+  }
+
+  static boolean isConstant(Expression expression) {
+    return Expressions.findColumns(expression).isEmpty();
+  }
+
+  /** Returns the value of {@code expression} as {@code type}, or throws its evaluation error. */
+  static Literal evaluateConstant(Expression expression, Type type, String description) {
+    if (!isConstant(expression)) {
+      throw new WaybillException(
+          ErrorCode.UNSUPPORTED_FEATURE,
+          description + " must be a constant, without columns or subqueries");
+    }
+    Expression value = TypeCoercion.coerce(expression, type);
+    return value instanceof Literal literal
+        ? literal
+        : Literal.fromVector(
+            type, ExpressionCompiler.compileEvaluator(value, List.of()).evaluate(new Batch(1)), 0);
+  }
+
+  /** Returns the value of a function such as {@code now} or {@code current_date}. */
+  static Optional<Expression> findCurrentTime(String name, Instant submissionTime) {
+    LocalDateTime time = LocalDateTime.ofInstant(submissionTime, ZoneOffset.UTC);
+    Literal value =
+        switch (name) {
+          case "now",
+              "current_timestamp",
+              "get_current_timestamp",
+              "transaction_timestamp",
+              "statement_timestamp" ->
+              Literal.of(Type.TIMESTAMPTZ, submissionTime);
+          case "localtimestamp", "current_localtimestamp" -> Literal.of(Type.TIMESTAMP, time);
+          case "current_date", "today" -> Literal.of(Type.DATE, time.toLocalDate());
+          case "current_time", "localtime" -> Literal.of(Type.TIME, time.toLocalTime());
+          default -> null;
+        };
+    return Optional.ofNullable(value);
+  }
+}

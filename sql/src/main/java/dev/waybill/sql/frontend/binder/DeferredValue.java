@@ -1,0 +1,52 @@
+package dev.waybill.sql.frontend.binder;
+
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.WindowFrame;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value that takes a relational operator to compute. A bound expression contains a placeholder
+ * column for it, which {@link PlanBuilder} replaces when it adds that operator.
+ */
+sealed interface DeferredValue {
+  /** An aggregate function call. */
+  record AggregateValue(
+      String name,
+      List<Expression> arguments,
+      boolean isDistinct,
+      @Nullable Expression filter,
+      List<SortExpression> orderBy)
+      implements DeferredValue {}
+
+  /** A call of GROUPING. */
+  record GroupingValue(List<Expression> arguments) implements DeferredValue {}
+
+  /** A function call with an OVER clause. */
+  record WindowValue(
+      String name,
+      List<Expression> arguments,
+      boolean isDistinct,
+      boolean ignoresNulls,
+      @Nullable Expression filter,
+      WindowOrder order,
+      Frame frame)
+      implements DeferredValue {}
+
+  /** A subquery whose plan has one output. */
+  record ScalarSubquery(PlanNode plan) implements DeferredValue {}
+
+  /** EXISTS, or with a {@code condition} on the outputs of the plan, IN or ANY. */
+  record MarkSubquery(PlanNode plan, @Nullable Expression condition) implements DeferredValue {}
+
+  /** The part of a window that the calls of one operator share. */
+  record WindowOrder(List<Expression> partitionBy, List<SortExpression> orderBy) {}
+
+  /** A {@link WindowFrame} whose bounds are expressions. */
+  record Frame(
+      WindowFrame.Unit unit, FrameBound start, FrameBound end, WindowFrame.Exclusion exclusion) {}
+
+  /** A {@link WindowFrame.Bound} whose value is an expression. */
+  record FrameBound(WindowFrame.BoundKind kind, @Nullable Expression value) {}
+}

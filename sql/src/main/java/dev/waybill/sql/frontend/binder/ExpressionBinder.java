@@ -1,0 +1,327 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.function.FunctionRegistry.resolveCall;
+import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
+import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
+import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.function.SpecialForms;
+import dev.waybill.function.TypeCoercion;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.sql.frontend.parser.SqlException;
+import dev.waybill.sql.frontend.parser.SqlLimits;
+import dev.waybill.sql.frontend.parser.SqlParser.AtTimeZoneContext;
+import dev.waybill.sql.frontend.parser.SqlParser.BinaryContext;
+import dev.waybill.sql.frontend.parser.SqlParser.BooleanLiteralContext;
+import dev.waybill.sql.frontend.parser.SqlParser.CaseContext;
+import dev.waybill.sql.frontend.parser.SqlParser.CastContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ConjunctionContext;
+import dev.waybill.sql.frontend.parser.SqlParser.DataTypeContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ExistsContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ExpressionsContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ExtractContext;
+import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
+import dev.waybill.sql.frontend.parser.SqlParser.IntervalLiteralContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NullLiteralContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NumberLiteralContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ParameterContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ParenthesizedContext;
+import dev.waybill.sql.frontend.parser.SqlParser.PositionContext;
+import dev.waybill.sql.frontend.parser.SqlParser.PostfixCastContext;
+import dev.waybill.sql.frontend.parser.SqlParser.PredicateContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ScalarSubqueryContext;
+import dev.waybill.sql.frontend.parser.SqlParser.StringLiteralContext;
+import dev.waybill.sql.frontend.parser.SqlParser.SubstringContext;
+import dev.waybill.sql.frontend.parser.SqlParser.TrimContext;
+import dev.waybill.sql.frontend.parser.SqlParser.TypedLiteralContext;
+import dev.waybill.sql.frontend.parser.SqlParser.UnaryContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ValueContext;
+import dev.waybill.sql.frontend.parser.SqlParser.WhenClauseContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/** Translates the expressions of one query block. All types come from the function registry. */
+final class ExpressionBinder {
+  private static final Set<String> ARITHMETIC_OPERATORS =
+      Set.of("+", "-", "*", "/", "//", "%", "^", "**");
+  private static final Map<String, String> OPERATOR_FUNCTIONS =
+      Map.of("**", "^", "^@", "starts_with", "~~", "like", "~~*", "ilike", "@", "abs");
+
+  private final QueryBinder queries;
+  private final Scope scope;
+  private final Predicate<Expression> isShadowed;
+  private final boolean recordsReferences;
+
+  ExpressionBinder(QueryBinder queries, Scope scope) {
+    this(queries, scope, _ -> false, true);
+  }
+
+  private ExpressionBinder(
+      QueryBinder queries,
+      Scope scope,
+      Predicate<Expression> isShadowed,
+      boolean recordsReferences) {
+    this.queries = queries;
+    this.scope = scope;
+    this.isShadowed = isShadowed;
+    this.recordsReferences = recordsReferences;
+  }
+
+  /** Returns a binder that prefers an alias to the input columns that match {@code predicate}. */
+  ExpressionBinder withShadowedColumns(Predicate<Expression> predicate) {
+    return new ExpressionBinder(queries, scope, predicate, true);
+  }
+
+  /** Returns a binder for the expressions that are evaluated before aggregation. */
+  ExpressionBinder withUngroupedInput() {
+    return new ExpressionBinder(queries, scope, _ -> false, false);
+  }
+
+  Scope getScope() {
+    return scope;
+  }
+
+  BindingState getState() {
+    return queries.getState();
+  }
+
+  SubqueryBinder createSubqueryBinder() {
+    return new SubqueryBinder(queries, scope);
+  }
+
+  Expression bindExpression(ParserRuleContext syntax) {
+    ParserRuleContext node = Syntax.unwrapExpression(syntax);
+    return attachPosition(
+        node,
+        () -> {
+          Expression expression = bindNode(node);
+          var _ = countNodes(expression, 1);
+          return expression;
+        });
+  }
+
+  List<Expression> bindExpressions(@Nullable ExpressionsContext list) {
+    return list == null ? List.of() : list.expression().stream().map(this::bindExpression).toList();
+  }
+
+  /** Returns TRUE for an absent clause. */
+  Expression bindCondition(@Nullable ParserRuleContext syntax) {
+    return syntax == null
+        ? Literal.TRUE
+        : attachPosition(syntax, () -> TypeCoercion.coerce(bindExpression(syntax), Type.BOOLEAN));
+  }
+
+  /**
+   * Binds a parameter that looks like a number as one, so that 2.5 is not rounded to an integer.
+   */
+  Expression bindNumericOperand(ParserRuleContext syntax) {
+    if (Syntax.unwrapExpression(syntax) instanceof ParameterContext parameter) {
+      String text = getState().getParameterValue(parameter);
+      if (Constants.isNumber(text)) {
+        return Constants.parseNumber(text);
+      }
+    }
+    return bindExpression(syntax);
+  }
+
+  /**
+   * Enforces the limits on the expanded tree, in which an alias or operand may occur many times.
+   */
+  private static int countNodes(Expression expression, int depth) {
+    SqlLimits.checkLimit("nesting depth of the expression", depth, SqlLimits.MAX_TREE_DEPTH);
+    int nodeCount = 1;
+    for (Expression argument : expression.arguments()) {
+      nodeCount += countNodes(argument, depth + 1);
+      SqlLimits.checkLimit(
+          "size of the expanded expression", nodeCount, SqlLimits.MAX_EXPRESSION_SIZE);
+    }
+    return nodeCount;
+  }
+
+  private Expression bindNode(ParserRuleContext node) {
+    return switch (node) {
+      case ExpressionContext or ->
+          SpecialForms.createOr(or.conjunction().stream().map(this::bindCondition).toList());
+      case ConjunctionContext and ->
+          SpecialForms.createAnd(and.predicate().stream().map(this::bindCondition).toList());
+      case PredicateContext predicate -> new PredicateBinder(this).bindPredicate(predicate);
+      case NumberLiteralContext number -> Constants.parseNumber(number.getText());
+      case StringLiteralContext string -> createText(Syntax.getStringValue(string.string()));
+      case BooleanLiteralContext bool -> bool.TRUE() != null ? Literal.TRUE : Literal.FALSE;
+      case NullLiteralContext _ -> TypeCoercion.UNTYPED_NULL;
+      case IntervalLiteralContext interval -> bindInterval(interval);
+      case TypedLiteralContext literal ->
+          SpecialForms.createCast(
+              createText(Syntax.getStringValue(literal.string())),
+              TypeNames.resolveTypeName(literal.typeName()));
+      case ParameterContext parameter -> createText(getState().getParameterValue(parameter));
+      case ColumnReferenceContext reference -> bindColumn(reference.name());
+      case ScalarSubqueryContext subquery -> createSubqueryBinder().bindScalar(subquery.query());
+      case ExistsContext exists -> createSubqueryBinder().bindExists(exists);
+      case CaseContext caseSyntax -> bindCase(caseSyntax);
+      case CastContext cast when cast.TRY_CAST() != null ->
+          SpecialForms.createTryCast(
+              bindExpression(cast.expression()), TypeNames.resolveDataType(cast.dataType()));
+      case CastContext cast -> bindCast(cast.expression(), cast.dataType());
+      case PostfixCastContext cast -> bindCast(cast.value(), cast.dataType());
+      case UnaryContext unary -> bindUnary(unary);
+      case BinaryContext binary -> bindBinary(binary);
+      case FunctionCallContext call -> new FunctionBinder(this, call).bindCall();
+      case ExtractContext extract ->
+          resolveCall(
+              "date_part",
+              createText(Syntax.getLowerCaseIdentifier(extract.label())),
+              bindExpression(extract.expression()));
+      case PositionContext position ->
+          resolveCall(
+              "strpos", bindExpression(position.value(1)), bindExpression(position.value(0)));
+      case AtTimeZoneContext zone ->
+          resolveCall("timezone", bindExpression(zone.value(1)), bindExpression(zone.value(0)));
+      case TrimContext trim -> bindTrim(trim);
+      case SubstringContext substring -> bindSubstring(substring);
+      case ParenthesizedContext row ->
+          throw createUnsupported(row, "A row value outside a comparison");
+      default -> throw new IllegalArgumentException("Unexpected expression: " + node.getClass());
+    };
+  }
+
+  private Expression bindColumn(NameContext name) {
+    List<String> parts = Syntax.getNameParts(name);
+    Expression value =
+        scope
+            .findColumn(parts, isShadowed)
+            .map(NamedColumn::getValue)
+            .or(() -> findTimeKeyword(Syntax.getObjectName(name)))
+            .orElseThrow(() -> createUnknownColumnError(name, parts));
+    if (recordsReferences) {
+      scope.recordReference(value, name);
+    }
+    return value;
+  }
+
+  private Optional<Expression> findTimeKeyword(String name) {
+    return name.startsWith("current_") || name.startsWith("local")
+        ? Constants.findCurrentTime(name, getState().getContext().submissionTime())
+        : Optional.empty();
+  }
+
+  private SqlException createUnknownColumnError(NameContext name, List<String> parts) {
+    Stream<String> candidates =
+        scope
+            .streamVisibleColumns()
+            .map(parts.size() == 1 ? NamedColumn::name : NamedColumn::getQualifiedName);
+    return createInvalid(
+        name, Suggestions.describeUnknownName("Column", String.join(".", parts), candidates));
+  }
+
+  private Expression bindCast(ParserRuleContext value, DataTypeContext type) {
+    return SpecialForms.createCast(bindExpression(value), TypeNames.resolveDataType(type));
+  }
+
+  private Expression bindUnary(UnaryContext unary) {
+    String operator = unary.operator.getText();
+    if (operator.equals("-")
+        && Syntax.unwrapExpression(unary.value()) instanceof NumberLiteralContext number) {
+      return Constants.parseNumber("-" + number.getText());
+    }
+    return resolveCall(
+        OPERATOR_FUNCTIONS.getOrDefault(operator, operator), bindNumericOperand(unary.value()));
+  }
+
+  private Expression bindBinary(BinaryContext binary) {
+    String text = binary.operator.getText();
+    boolean isNegated = text.startsWith("!");
+    String operator = isNegated ? text.substring(1) : text;
+    List<Expression> operands = new ArrayList<>();
+    for (ValueContext operand : binary.value()) {
+      operands.add(
+          ARITHMETIC_OPERATORS.contains(operator)
+              ? bindNumericOperand(operand)
+              : bindExpression(operand));
+    }
+    Expression result = resolveCall(OPERATOR_FUNCTIONS.getOrDefault(operator, operator), operands);
+    return isNegated ? resolveCall("not", result) : result;
+  }
+
+  private Expression bindCase(CaseContext syntax) {
+    Expression operand = syntax.operand == null ? null : bindExpression(syntax.operand);
+    List<Expression> arguments = new ArrayList<>();
+    for (WhenClauseContext clause : syntax.whenClause()) {
+      arguments.add(
+          operand == null
+              ? bindCondition(clause.expression(0))
+              : resolveCall("=", operand, bindExpression(clause.expression(0))));
+      arguments.add(bindExpression(clause.expression(1)));
+    }
+    arguments.add(
+        syntax.otherwise == null ? TypeCoercion.UNTYPED_NULL : bindExpression(syntax.otherwise));
+    return SpecialForms.createCase(arguments);
+  }
+
+  private Expression bindInterval(IntervalLiteralContext syntax) {
+    Expression amount =
+        syntax.string() != null
+            ? createText(Syntax.getStringValue(syntax.string()))
+            : bindIntervalAmount(syntax);
+    if (syntax.TIME_UNIT() == null) {
+      return SpecialForms.createCast(amount, Type.INTERVAL);
+    }
+    String unit = Syntax.foldCase(syntax.TIME_UNIT().getText()).replaceFirst("s?$", "s");
+    Expression count = TypeCoercion.coerce(amount, Type.DOUBLE);
+    return resolveCall(
+        "to_" + unit,
+        switch (unit) {
+          case "seconds", "milliseconds" -> count;
+          case "hours", "minutes", "microseconds" ->
+              SpecialForms.createCast(resolveCall("trunc", count), Type.BIGINT);
+          default -> SpecialForms.createCast(resolveCall("trunc", count), Type.INTEGER);
+        });
+  }
+
+  private Expression bindIntervalAmount(IntervalLiteralContext syntax) {
+    return syntax.expression() != null
+        ? bindExpression(syntax.expression())
+        : Constants.parseNumber((syntax.sign == null ? "" : "-") + syntax.NUMBER().getText());
+  }
+
+  private Expression bindTrim(TrimContext syntax) {
+    List<Expression> arguments = new ArrayList<>(bindExpressions(syntax.expressions()));
+    if (syntax.characters != null) {
+      arguments.add(bindExpression(syntax.characters));
+    }
+    if (syntax.LEADING() != null) {
+      return resolveCall("ltrim", arguments);
+    }
+    return resolveCall(syntax.TRAILING() != null ? "rtrim" : "trim", arguments);
+  }
+
+  private Expression bindSubstring(SubstringContext syntax) {
+    List<Expression> arguments = new ArrayList<>(List.of(bindExpression(syntax.input)));
+    if (syntax.placing != null) {
+      arguments.add(bindExpression(syntax.placing));
+    }
+    arguments.add(
+        syntax.first == null ? Literal.of(Type.INTEGER, 1L) : bindExpression(syntax.first));
+    if (syntax.length != null) {
+      arguments.add(bindExpression(syntax.length));
+    }
+    return resolveCall(syntax.OVERLAY() != null ? "overlay" : "substring", arguments);
+  }
+
+  private static Literal createText(String text) {
+    return Literal.of(Type.VARCHAR, text);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.type.Field;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.sql.frontend.parser.SqlException;
+import dev.waybill.sql.frontend.parser.SqlParser.DerivedTableContext;
+import dev.waybill.sql.frontend.parser.SqlParser.FromContext;
+import dev.waybill.sql.frontend.parser.SqlParser.FunctionTableContext;
+import dev.waybill.sql.frontend.parser.SqlParser.JoinClauseContext;
+import dev.waybill.sql.frontend.parser.SqlParser.JoinedTableContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NamedTableContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NestedTableContext;
+import dev.waybill.sql.frontend.parser.SqlParser.TableAliasContext;
+import dev.waybill.sql.frontend.parser.SqlParser.TableContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.frontend.parser.TableReferences;
+import dev.waybill.storage.table.TableSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** Translates the items of a FROM clause. An item can reference the items to its left. */
+final class FromBinder {
+  private static final Pattern DEFAULT_SCHEMA = Pattern.compile("^(main|public)\\.");
+
+  private final QueryBinder queries;
+  private final BindingState state;
+
+  FromBinder(QueryBinder queries) {
+    this.queries = queries;
+    this.state = queries.getState();
+  }
+
+  Relation bindFrom(FromContext syntax, Scope outerScope) {
+    List<JoinedTableContext> items = syntax.joinedTable();
+    Relation result = bindJoinedTable(items.getFirst(), outerScope);
+    for (JoinedTableContext item : items.subList(1, items.size())) {
+      Relation left = result;
+      result =
+          attachPosition(
+              item,
+              () ->
+                  new JoinBinder(queries, outerScope, left, scope -> bindJoinedTable(item, scope))
+                      .bindCrossJoin());
+    }
+    return result;
+  }
+
+  /** Resolves a common table expression, a view or a table, in that order. */
+  Relation bindTableName(NameContext reference) {
+    String name = Syntax.getObjectName(reference);
+    return TableReferences.findCommonTable(reference)
+        .map(definition -> queries.bindCommonTable(definition, reference))
+        .or(() -> findCatalogObject(name, reference))
+        .or(() -> findCatalogObject(DEFAULT_SCHEMA.matcher(name).replaceFirst(""), reference))
+        .orElseThrow(() ->
+            new SqlException(
+                ErrorCode.TABLE_NOT_FOUND,
+                reference.getStart(),
+                Suggestions.describeUnknownName("Table", name, state.listObjectNames().stream())))
+        .withNames(name, List.of());
+  }
+
+  private Optional<Relation> findCatalogObject(String name, NameContext reference) {
+    String viewText = state.getContext().views().get(name);
+    return viewText != null
+        ? Optional.of(queries.bindView(viewText, reference))
+        : state.findTable(name).map(this::createScan);
+  }
+
+  private Relation createScan(TableSnapshot table) {
+    List<String> names = table.getFields().stream().map(Field::name).toList();
+    List<Column> outputs =
+        table.getFields().stream()
+            .map(field -> state.getColumnFactory().createColumn(field.type()))
+            .toList();
+    Relation scan = Relation.of(new Scan(table.name(), table.uri(), names, outputs), names);
+    List<NamedColumn> columns = new ArrayList<>(scan.columns());
+    new TreeMap<>(table.schema().unsupportedColumns())
+        .forEach((name, message) -> columns.add(NamedColumn.ofUnreadable(name, message)));
+    return new Relation(scan.plan(), columns, List.of());
+  }
+
+  private Relation bindJoinedTable(JoinedTableContext syntax, Scope outerScope) {
+    Relation result = bindTable(syntax.table(), outerScope);
+    for (JoinClauseContext clause : syntax.joinClause()) {
+      Relation left = result;
+      Function<Scope, Relation> rightBinder =
+          scope ->
+              clause.table() != null
+                  ? bindTable(clause.table(), scope)
+                  : bindJoinedTable(clause.joinedTable(), scope);
+      result =
+          attachPosition(
+              clause,
+              () -> new JoinBinder(queries, outerScope, left, rightBinder).bindJoin(clause));
+    }
+    return result;
+  }
+
+  private Relation bindTable(TableContext syntax, Scope outerScope) {
+    return attachPosition(syntax, () -> applyAlias(bindUnaliasedTable(syntax, outerScope), syntax));
+  }
+
+  private Relation bindUnaliasedTable(TableContext syntax, Scope outerScope) {
+    return switch (syntax) {
+      case NamedTableContext table -> bindTableName(table.name());
+      case DerivedTableContext derived ->
+          queries.bindQuery(derived.query(), outerScope).withNames("", List.of());
+      case NestedTableContext nested -> bindJoinedTable(nested.joinedTable(), outerScope);
+      case FunctionTableContext function ->
+          new ConstantTableBinder(queries)
+              .bindTableFunction(function)
+              .withNames(Syntax.getLowerCaseIdentifier(function.identifier()), List.of());
+      default -> throw new IllegalArgumentException("Unexpected table: " + syntax.getClass());
+    };
+  }
+
+  private static Relation applyAlias(Relation table, TableContext syntax) {
+    TableAliasContext alias = syntax.getRuleContext(TableAliasContext.class, 0);
+    return alias == null
+        ? table
+        : table.withNames(
+            Syntax.getLowerCaseIdentifier(alias.identifier()),
+            Syntax.getColumnNames(alias.columnNames()));
+  }
+}

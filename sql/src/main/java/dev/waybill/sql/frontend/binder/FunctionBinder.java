@@ -1,0 +1,234 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.function.FunctionRegistry.resolveCall;
+import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
+import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
+import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.function.FunctionRegistry;
+import dev.waybill.function.SpecialForms;
+import dev.waybill.function.TypeCoercion;
+import dev.waybill.function.aggregate.AggregateFunction;
+import dev.waybill.function.aggregate.AggregateFunctions;
+import dev.waybill.function.window.WindowFunction;
+import dev.waybill.function.window.WindowFunctions;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.sql.frontend.algebra.Expressions;
+import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
+import dev.waybill.sql.frontend.binder.DeferredValue.GroupingValue;
+import dev.waybill.sql.frontend.binder.DeferredValue.WindowValue;
+import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
+import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
+import dev.waybill.sql.frontend.parser.SqlParser.OrderByContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Translates one call of a scalar, aggregate or window function. */
+final class FunctionBinder {
+  private final ExpressionBinder binder;
+  private final FunctionCallContext call;
+  private final String name;
+
+  FunctionBinder(ExpressionBinder binder, FunctionCallContext call) {
+    this.binder = binder;
+    this.call = call;
+    String writtenName = Syntax.getLowerCaseIdentifier(call.functionName());
+    this.name = writtenName.equals("count_star") ? "count" : writtenName;
+  }
+
+  Expression bindCall() {
+    boolean isAggregate = AggregateFunctions.isAggregate(name);
+    if (!isAggregate && !WindowFunctions.isWindowFunction(name)) {
+      return bindScalarCall();
+    }
+    if (call.over() != null) {
+      return bindWindowCall();
+    }
+    if (!isAggregate || !call.nullTreatment().isEmpty()) {
+      throw createInvalid(call, "This call of %s requires an OVER clause".formatted(name));
+    }
+    return bindAggregateCall();
+  }
+
+  private Expression bindScalarCall() {
+    boolean isGrouping = name.equals("grouping") || name.equals("grouping_id");
+    Optional<Expression> currentTime =
+        Constants.findCurrentTime(name, binder.getState().getContext().submissionTime())
+            .filter(_ -> call.expressions() == null);
+    if (!isGrouping && currentTime.isEmpty() && !FunctionRegistry.isFunction(name)) {
+      throw createInvalid(
+          call, Suggestions.describeUnknownName("Function", name, streamFunctionNames()));
+    }
+    if (Stream.of(
+            call.DISTINCT(), getOrderBy(), call.filterClause(), call.nullTreatment(0), call.over())
+        .anyMatch(Objects::nonNull)) {
+      throw createInvalid(
+          call, "DISTINCT, ORDER BY, FILTER and OVER do not apply to the scalar function " + name);
+    }
+    if (!isGrouping) {
+      return currentTime.orElseGet(
+          () -> resolveCall(name, binder.bindExpressions(call.expressions())));
+    }
+    List<Expression> arguments = binder.bindExpressions(call.expressions());
+    if (arguments.isEmpty() || arguments.size() >= Long.SIZE) {
+      throw createInvalid(call, "GROUPING requires 1 to 63 arguments");
+    }
+    return deferCall(binder.getScope(), new GroupingValue(arguments), Type.BIGINT);
+  }
+
+  private Expression bindAggregateCall() {
+    ExpressionBinder inputBinder = binder.withUngroupedInput();
+    List<SortExpression> orderBy = WindowBinder.bindSortItems(inputBinder, getOrderBy());
+    List<Expression> arguments = bindArguments(inputBinder, orderBy);
+    AggregateFunction function = AggregateFunctions.resolve(name, getTypes(arguments));
+    arguments = coerceArguments(arguments, function.argumentTypes());
+    Expression filter = bindFilter(inputBinder);
+
+    // An aggregate of only outer columns belongs to the block that provides them.
+    Set<Column> columns =
+        Stream.of(
+                arguments.stream(),
+                orderBy.stream().map(SortExpression::value),
+                Stream.ofNullable(filter))
+            .flatMap(Function.identity())
+            .flatMap(expression -> Expressions.findColumns(expression).stream())
+            .collect(Collectors.toSet());
+    Scope owner = binder.getScope().findOwner(columns).orElse(binder.getScope());
+    if (orderBy.isEmpty()) {
+      orderBy =
+          owner.getInput().ordering().stream()
+              .map(SortExpression::of)
+              .filter(_ -> call.DISTINCT() == null)
+              .toList();
+    }
+    boolean isDistinct = call.DISTINCT() != null && !function.ignoresDuplicates();
+    return deferCall(
+        owner,
+        new AggregateValue(
+            function.name(),
+            arguments,
+            isDistinct,
+            filter,
+            function.isOrderSensitive() ? orderBy : List.of()),
+        function.resultType());
+  }
+
+  private Expression bindWindowCall() {
+    List<SortExpression> orderBy = WindowBinder.bindSortItems(binder, getOrderBy());
+    if (!orderBy.isEmpty() && !isOrderedSetCall()) {
+      throw createUnsupported(call, "ORDER BY in the arguments of a window function");
+    }
+    List<Expression> arguments = bindArguments(binder, orderBy);
+    WindowFunction function = WindowFunctions.resolve(name, getTypes(arguments));
+    boolean ignoresNulls =
+        call.nullTreatment().stream().anyMatch(treatment -> treatment.IGNORE() != null);
+    if (ignoresNulls && !function.acceptsIgnoreNulls()) {
+      throw createInvalid(call, "IGNORE NULLS does not apply to " + name);
+    }
+    if (function.kind() != null && (call.DISTINCT() != null || call.filterClause() != null)) {
+      throw createInvalid(call, "DISTINCT and FILTER do not apply to the window function " + name);
+    }
+    WindowBinder.BoundWindow window = new WindowBinder(binder).bindWindow(call.over());
+    var value =
+        new WindowValue(
+            function.name(),
+            coerceArguments(arguments, function.argumentTypes()),
+            call.DISTINCT() != null,
+            ignoresNulls,
+            bindFilter(binder),
+            window.order(),
+            window.frame());
+    return deferCall(binder.getScope(), value, function.resultType());
+  }
+
+  private List<Expression> bindArguments(
+      ExpressionBinder argumentBinder, List<SortExpression> orderBy) {
+    List<Expression> arguments = new ArrayList<>();
+    if (call.expressions() != null) {
+      boolean takesText =
+          name.equals("string_agg") || name.equals("listagg") || name.equals("group_concat");
+      for (ExpressionContext argument : call.expressions().expression()) {
+        arguments.add(
+            takesText || arguments.size() > 1
+                ? argumentBinder.bindExpression(argument)
+                : argumentBinder.bindNumericOperand(argument));
+      }
+    }
+    if (isOrderedSetCall()) {
+      if (orderBy.size() != 1) {
+        throw createInvalid(call, "WITHIN GROUP of %s requires one ORDER BY item".formatted(name));
+      }
+      if (orderBy.getFirst().isDescending()) {
+        arguments.replaceAll(
+            fraction -> resolveCall("-", SpecialForms.createCast(fraction, Type.DOUBLE)));
+      }
+      arguments.addFirst(orderBy.getFirst().value());
+    }
+    boolean countsAllRows =
+        name.equals("count")
+            && call.DISTINCT() == null
+            && arguments.size() == 1
+            && arguments.getFirst() instanceof Literal literal
+            && !literal.isNull();
+    return countsAllRows ? List.of() : arguments;
+  }
+
+  private boolean isOrderedSetCall() {
+    return call.withinGroup() != null
+        && (name.equals("mode") || name.startsWith("percentile_") || name.startsWith("quantile"));
+  }
+
+  private List<Expression> coerceArguments(List<Expression> arguments, List<Type> types) {
+    List<Expression> coercedArguments = new ArrayList<>();
+    for (int index = 0; index < arguments.size(); index++) {
+      Expression argument = arguments.get(index);
+      boolean requiresConstant =
+          index > 0
+              && AggregateFunctions.isAggregate(name)
+              && AggregateFunctions.resolve(name, types).requiresConstant(index);
+      coercedArguments.add(
+          requiresConstant || argument instanceof Literal
+              ? Constants.evaluateConstant(argument, types.get(index), "The parameter of " + name)
+              : TypeCoercion.coerce(argument, types.get(index)));
+    }
+    return coercedArguments;
+  }
+
+  private @Nullable OrderByContext getOrderBy() {
+    return call.withinGroup() != null ? call.withinGroup().orderBy() : call.orderBy();
+  }
+
+  private @Nullable Expression bindFilter(ExpressionBinder conditionBinder) {
+    return call.filterClause() == null
+        ? null
+        : conditionBinder.bindCondition(call.filterClause().expression());
+  }
+
+  private Column deferCall(Scope owner, DeferredValue value, Type type) {
+    return owner.deferValue(
+        value, value, binder.getState().getColumnFactory().createColumn(type), call);
+  }
+
+  private static List<Type> getTypes(List<Expression> expressions) {
+    return expressions.stream().map(Expression::type).toList();
+  }
+
+  private static Stream<String> streamFunctionNames() {
+    return Stream.concat(
+        FunctionRegistry.listNames().stream(),
+        concatenate(AggregateFunctions.listDescriptions(), WindowFunctions.listDescriptions())
+            .stream()
+            .flatMap(description -> description.names().stream()));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
+
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.sql.frontend.algebra.Expressions;
+import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
+import dev.waybill.sql.frontend.binder.DeferredValue.GroupingValue;
+import dev.waybill.sql.frontend.binder.DeferredValue.WindowValue;
+import dev.waybill.sql.frontend.parser.SqlLimits;
+import dev.waybill.sql.frontend.parser.SqlParser.CubeContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
+import dev.waybill.sql.frontend.parser.SqlParser.GroupByContext;
+import dev.waybill.sql.frontend.parser.SqlParser.GroupingElementContext;
+import dev.waybill.sql.frontend.parser.SqlParser.GroupingSetsContext;
+import dev.waybill.sql.frontend.parser.SqlParser.RollupContext;
+import dev.waybill.sql.frontend.parser.SqlParser.SimpleGroupingContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Expands a GROUP BY clause to its list of grouping sets. */
+final class GroupByBinder {
+  private static final List<List<Expression>> ONE_EMPTY_SET = List.of(List.of());
+
+  private final ExpressionBinder binder;
+  private final SelectList selectList;
+
+  GroupByBinder(ExpressionBinder binder, SelectList selectList) {
+    this.binder = binder.withUngroupedInput();
+    this.selectList = selectList;
+  }
+
+  List<List<Expression>> bindGroupingSets(@Nullable GroupByContext syntax) {
+    if (syntax == null) {
+      return ONE_EMPTY_SET;
+    }
+    if (syntax.ALL() != null) {
+      return List.of(selectList.getValues().stream().filter(this::isImplicitKey).toList());
+    }
+    return syntax.groupingElement().stream()
+        .map(this::bindElement)
+        .reduce(ONE_EMPTY_SET, GroupByBinder::multiplySets);
+  }
+
+  private boolean isImplicitKey(Expression item) {
+    return !Constants.isConstant(item)
+        && Expressions.findColumns(item).stream()
+            .map(binder.getScope()::getDeferredValue)
+            .noneMatch(value ->
+                value instanceof AggregateValue
+                    || value instanceof GroupingValue
+                    || value instanceof WindowValue);
+  }
+
+  private List<List<Expression>> bindElement(GroupingElementContext element) {
+    return switch (element) {
+      case SimpleGroupingContext simple -> List.of(bindKeys(simple.expression()));
+      case GroupingSetsContext sets ->
+          sets.groupingElement().stream()
+              .flatMap(set -> bindElement(set).stream())
+              .limit(SqlLimits.MAX_GROUPING_SET_COUNT + 1L)
+              .toList();
+      case CubeContext cube ->
+          cube.expressions().expression().stream()
+              .map(keys -> List.of(bindKeys(keys), List.<Expression>of()))
+              .reduce(ONE_EMPTY_SET, GroupByBinder::multiplySets);
+      case RollupContext rollup -> {
+        List<List<Expression>> sets = new ArrayList<>(ONE_EMPTY_SET);
+        for (ExpressionContext keys : rollup.expressions().expression()) {
+          checkSetCount(sets.size());
+          sets.addFirst(concatenate(sets.getFirst(), bindKeys(keys)));
+        }
+        yield sets;
+      }
+      default -> ONE_EMPTY_SET;
+    };
+  }
+
+  private List<Expression> bindKeys(ExpressionContext keys) {
+    return Syntax.getRowFields(keys).stream()
+        .map(key -> selectList.findByPosition(key).orElseGet(() -> binder.bindExpression(key)))
+        .toList();
+  }
+
+  private static List<List<Expression>> multiplySets(
+      List<List<Expression>> left, List<List<Expression>> right) {
+    checkSetCount((long) left.size() * right.size());
+    return left.stream()
+        .flatMap(leftSet -> right.stream().map(rightSet -> concatenate(leftSet, rightSet)))
+        .toList();
+  }
+
+  private static void checkSetCount(long setCount) {
+    SqlLimits.checkLimit("number of grouping sets", setCount, SqlLimits.MAX_GROUPING_SET_COUNT);
+  }
+}

@@ -1,0 +1,211 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.function.FunctionRegistry.resolveCall;
+import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
+import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
+import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.function.SpecialForms;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.JoinType;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.frontend.algebra.Correlation;
+import dev.waybill.sql.frontend.algebra.Decorrelator;
+import dev.waybill.sql.frontend.algebra.Expressions;
+import dev.waybill.sql.frontend.algebra.LogicalPlans;
+import dev.waybill.sql.frontend.binder.DeferredValue.MarkSubquery;
+import dev.waybill.sql.frontend.binder.DeferredValue.ScalarSubquery;
+import dev.waybill.sql.frontend.parser.SqlParser;
+import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
+import dev.waybill.sql.frontend.parser.SqlParser.JoinClauseContext;
+import dev.waybill.sql.frontend.parser.SqlParser.JoinKindContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Translates one join of a FROM clause. */
+final class JoinBinder {
+  private final QueryBinder queries;
+  private final BindingState state;
+  private final Scope outerScope;
+  private final Relation left;
+  private final Relation right;
+
+  /** {@code rightBinder} binds the right input in a scope that includes the left columns. */
+  JoinBinder(
+      QueryBinder queries, Scope outerScope, Relation left, Function<Scope, Relation> rightBinder) {
+    this.queries = queries;
+    this.state = queries.getState();
+    this.outerScope = outerScope;
+    this.left = left;
+    var lateralScope = new Scope(outerScope, left);
+    this.right = rightBinder.apply(lateralScope);
+    if (!lateralScope.getDeferredValues(DeferredValue.class).isEmpty()) {
+      throw new WaybillException(
+          ErrorCode.INVALID_QUERY,
+          "A LATERAL subquery cannot aggregate the columns of the preceding tables");
+    }
+  }
+
+  Relation bindCrossJoin() {
+    return createResult(
+        JoinType.INNER, createJoin(JoinType.INNER, left.plan(), right.plan(), List.of()));
+  }
+
+  Relation bindJoin(JoinClauseContext syntax) {
+    if (syntax.CROSS() != null) {
+      return bindCrossJoin();
+    }
+    JoinType type = getJoinType(syntax.joinKind());
+    if (syntax.ON() != null) {
+      return createResult(type, bindOn(type, syntax.expression()));
+    }
+    List<String> names =
+        syntax.NATURAL() != null ? findCommonNames() : Syntax.getColumnNames(syntax.columnNames());
+    if (names.isEmpty()) {
+      throw createInvalid(syntax, "The tables of the NATURAL JOIN have no column name in common");
+    }
+    return bindUsing(type, names);
+  }
+
+  private PlanNode bindOn(JoinType type, ExpressionContext syntax) {
+    var scope =
+        new Scope(
+            outerScope,
+            createResult(
+                JoinType.INNER,
+                LogicalPlans.createJoin(JoinType.INNER, left.plan(), right.plan(), List.of())));
+    Expression condition = new ExpressionBinder(queries, scope).bindCondition(syntax);
+    if (scope.getDeferredValues(DeferredValue.class).isEmpty()) {
+      return createJoin(
+          type,
+          left.plan(),
+          right.plan(),
+          condition.equals(Literal.TRUE) ? List.of() : List.of(condition));
+    }
+    if (type == JoinType.INNER) {
+      var builder = new PlanBuilder(state, scope, bindCrossJoin().plan());
+      builder.addFilter(condition);
+      return builder.getPlan();
+    }
+    // Any other join evaluates each subquery on the input that it references.
+    var leftBuilder = new PlanBuilder(state, scope, left.plan());
+    var rightBuilder = new PlanBuilder(state, scope, right.plan());
+    Expression resolvedCondition =
+        Expressions.replaceColumns(
+            condition,
+            column -> {
+              boolean readsRight = readsInput(scope, column, right.plan());
+              if (readsRight && readsInput(scope, column, left.plan())) {
+                throw createUnsupported(
+                    syntax,
+                    "A subquery in the ON clause of an outer join that references both of its inputs");
+              }
+              return (readsRight ? rightBuilder : leftBuilder).resolveExpression(column);
+            });
+    return createJoin(
+        type, leftBuilder.getPlan(), rightBuilder.getPlan(), List.of(resolvedCondition));
+  }
+
+  private static boolean readsInput(Scope scope, Column column, PlanNode input) {
+    Set<Column> references = new HashSet<>();
+    DeferredValue value = scope.getDeferredValue(column);
+    if (value instanceof ScalarSubquery(PlanNode plan)) {
+      references.addAll(Correlation.findFreeColumns(plan));
+    } else if (value instanceof MarkSubquery subquery) {
+      references.addAll(Correlation.findFreeColumns(subquery.plan()));
+      references.addAll(
+          Expressions.findColumns(Objects.requireNonNullElse(subquery.condition(), Literal.TRUE)));
+    }
+    return input.outputs().contains(column)
+        || references.stream().anyMatch(reference -> readsInput(scope, reference, input));
+  }
+
+  /** As in DuckDB, a merged column has the position of its left column. */
+  private Relation bindUsing(JoinType type, List<String> names) {
+    List<Expression> conjuncts = new ArrayList<>();
+    Map<NamedColumn, List<NamedColumn>> replacements = new HashMap<>();
+    for (String name : names) {
+      NamedColumn leftColumn = findUsingColumn(left, name, "left");
+      NamedColumn rightColumn = findUsingColumn(right, name, "right");
+      List<Expression> values = List.of(leftColumn.getValue(), rightColumn.getValue());
+      conjuncts.add(resolveCall("=", values));
+      Expression mergedValue =
+          switch (type) {
+            case FULL -> SpecialForms.createCoalesce(values);
+            case RIGHT -> values.getLast();
+            default -> values.getFirst();
+          };
+      replacements.put(
+          leftColumn,
+          List.of(
+              NamedColumn.of(leftColumn.name(), mergedValue), leftColumn.withRequiredQualifier()));
+      replacements.put(rightColumn, List.of(rightColumn.withRequiredQualifier()));
+    }
+    Relation joined = createResult(type, createJoin(type, left.plan(), right.plan(), conjuncts));
+    List<NamedColumn> columns =
+        joined.columns().stream()
+            .flatMap(column -> replacements.getOrDefault(column, List.of(column)).stream())
+            .toList();
+    return new Relation(joined.plan(), columns, List.of());
+  }
+
+  private static NamedColumn findUsingColumn(Relation input, String name, String side) {
+    return new Scope(null, input)
+        .findColumn(List.of(name), _ -> false)
+        .orElseThrow(() ->
+            new WaybillException(
+                ErrorCode.INVALID_QUERY,
+                "Column \"%s\" of USING does not exist in the %s table".formatted(name, side)));
+  }
+
+  private List<String> findCommonNames() {
+    return left.columns().stream()
+        .filter(column -> !column.requiresQualifier())
+        .map(NamedColumn::name)
+        .filter(
+            name -> right.columns().stream().anyMatch(column -> column.matchesName(List.of(name))))
+        .toList();
+  }
+
+  private PlanNode createJoin(
+      JoinType type, PlanNode leftPlan, PlanNode rightPlan, List<Expression> conjuncts) {
+    var decorrelator = new Decorrelator(leftPlan, rightPlan, state.getColumnFactory());
+    if (decorrelator.isCorrelated() && (type == JoinType.RIGHT || type == JoinType.FULL)) {
+      throw new WaybillException(
+          ErrorCode.INVALID_QUERY,
+          "The right table of a %s JOIN cannot reference the left table".formatted(type));
+    }
+    return state.checkDepth(decorrelator.joinRows(type, conjuncts));
+  }
+
+  private Relation createResult(JoinType type, PlanNode plan) {
+    boolean isLeftOnly = type == JoinType.LEFT_SEMI || type == JoinType.LEFT_ANTI;
+    return new Relation(
+        plan,
+        isLeftOnly ? left.columns() : concatenate(left.columns(), right.columns()),
+        List.of());
+  }
+
+  private static JoinType getJoinType(JoinKindContext kind) {
+    if (kind.SEMI() != null || kind.ANTI() != null) {
+      return kind.SEMI() != null ? JoinType.LEFT_SEMI : JoinType.LEFT_ANTI;
+    }
+    return switch (kind.getStart().getType()) {
+      case SqlParser.LEFT -> JoinType.LEFT;
+      case SqlParser.RIGHT -> JoinType.RIGHT;
+      case SqlParser.FULL -> JoinType.FULL;
+      default -> JoinType.INNER;
+    };
+  }
+}

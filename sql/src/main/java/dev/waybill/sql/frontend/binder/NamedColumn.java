@@ -1,0 +1,67 @@
+package dev.waybill.sql.frontend.binder;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * A column as SQL text can reference it.
+ *
+ * @param qualifier the lower-case name or alias of its table; empty if it has none
+ * @param requiresQualifier whether a USING join has replaced it by a merged column
+ * @param valueSupplier throws for a column of an unsupported type, which a query may pass through
+ *     {@code *} as long as nothing reads it
+ */
+record NamedColumn(
+    String qualifier,
+    String name,
+    boolean requiresQualifier,
+    boolean isReadable,
+    Supplier<Expression> valueSupplier) {
+
+  static NamedColumn of(String name, Expression value) {
+    return new NamedColumn("", name, false, true, () -> value);
+  }
+
+  static NamedColumn ofUnreadable(String name, String errorMessage) {
+    return new NamedColumn(
+        "",
+        name,
+        false,
+        false,
+        () -> {
+          throw new WaybillException(ErrorCode.UNSUPPORTED_FEATURE, errorMessage);
+        });
+  }
+
+  Expression getValue() {
+    return valueSupplier.get();
+  }
+
+  NamedColumn withName(String newQualifier, String newName) {
+    return new NamedColumn(newQualifier, newName, false, isReadable, valueSupplier);
+  }
+
+  NamedColumn withRequiredQualifier() {
+    return new NamedColumn(qualifier, name, true, isReadable, valueSupplier);
+  }
+
+  /** Returns whether a reference with these qualifier parts, which may be none, can see it. */
+  boolean matchesQualifier(List<String> parts) {
+    return parts.isEmpty()
+        ? !requiresQualifier
+        : ("." + qualifier).endsWith("." + Syntax.foldCase(String.join(".", parts)));
+  }
+
+  boolean matchesName(List<String> parts) {
+    return name.equalsIgnoreCase(parts.getLast())
+        && matchesQualifier(parts.subList(0, parts.size() - 1));
+  }
+
+  String getQualifiedName() {
+    return qualifier.isEmpty() ? name : qualifier + "." + name;
+  }
+}

@@ -1,0 +1,190 @@
+package dev.waybill.sql.frontend.binder;
+
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import dev.waybill.sql.frontend.algebra.Correlation;
+import dev.waybill.sql.frontend.algebra.Decorrelator;
+import dev.waybill.sql.frontend.algebra.Expressions;
+import dev.waybill.sql.frontend.algebra.LogicalPlans;
+import dev.waybill.sql.frontend.algebra.PlanCopier;
+import dev.waybill.sql.frontend.algebra.ProjectionBuilder;
+import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
+import dev.waybill.sql.frontend.binder.DeferredValue.GroupingValue;
+import dev.waybill.sql.frontend.binder.DeferredValue.MarkSubquery;
+import dev.waybill.sql.frontend.binder.DeferredValue.ScalarSubquery;
+import dev.waybill.sql.frontend.binder.DeferredValue.WindowValue;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the operators of one query block to its input, in SQL's order of evaluation. */
+final class PlanBuilder {
+  private final BindingState state;
+  private final Scope scope;
+
+  /** The value in the current plan of each group key and computed placeholder. */
+  private final Map<Expression, Expression> computedValues = new HashMap<>();
+
+  private ProjectionBuilder projection;
+  private boolean isAggregated;
+
+  PlanBuilder(BindingState state, Scope scope) {
+    this(state, scope, scope.getInput().plan());
+  }
+
+  PlanBuilder(BindingState state, Scope scope, PlanNode input) {
+    this.state = state;
+    this.scope = scope;
+    this.projection = new ProjectionBuilder(input, state.getColumnFactory());
+  }
+
+  PlanNode getPlan() {
+    return projection.build();
+  }
+
+  /** Continues with {@code plan}, which retains all columns of the current plan. */
+  void setPlan(PlanNode plan) {
+    projection = new ProjectionBuilder(state.checkDepth(plan), state.getColumnFactory());
+  }
+
+  /** Continues with an aggregation, after which only the keys of {@code values} are available. */
+  void setAggregatedPlan(PlanNode plan, Map<Expression, Expression> values) {
+    setPlan(plan);
+    computedValues.clear();
+    computedValues.putAll(values);
+    isAggregated = true;
+  }
+
+  void markComputed(Column placeholder) {
+    computedValues.put(placeholder, placeholder);
+  }
+
+  /** Applies the conjuncts without subqueries first, so that the subqueries see fewer rows. */
+  void addFilter(Expression condition) {
+    if (condition.equals(Literal.TRUE)) {
+      return;
+    }
+    List<Expression> conjuncts = Expressions.splitConjuncts(condition);
+    addConjuncts(conjuncts.stream().filter(conjunct -> !containsSubquery(conjunct)).toList());
+    conjuncts.stream()
+        .filter(this::containsSubquery)
+        .forEach(conjunct -> addConjuncts(List.of(conjunct)));
+  }
+
+  private void addConjuncts(List<Expression> conjuncts) {
+    List<Expression> resolvedConjuncts = resolveExpressions(conjuncts);
+    setPlan(LogicalPlans.createFilter(getPlan(), resolvedConjuncts));
+  }
+
+  private boolean containsSubquery(Expression expression) {
+    return Expressions.findColumns(expression).stream()
+        .map(scope::getDeferredValue)
+        .anyMatch(value -> value instanceof ScalarSubquery || value instanceof MarkSubquery);
+  }
+
+  /** Returns a plan with one new column for each of {@code expressions}. */
+  PlanNode projectExpressions(List<Expression> expressions) {
+    List<Expression> resolvedExpressions = resolveExpressions(expressions);
+    return new Project(
+        getPlan(), resolvedExpressions, state.getColumnFactory().createColumns(expressions));
+  }
+
+  /** Returns a column of the current plan that holds {@code expression}. */
+  Column computeColumn(Expression expression) {
+    Expression resolvedExpression = resolveExpression(expression);
+    return projection.addColumn(resolvedExpression);
+  }
+
+  List<Column> computeColumns(List<Expression> expressions) {
+    return expressions.stream().map(this::computeColumn).toList();
+  }
+
+  @Nullable Column computeOptionalColumn(@Nullable Expression expression) {
+    return expression == null ? null : computeColumn(expression);
+  }
+
+  private List<Expression> resolveExpressions(List<Expression> expressions) {
+    return expressions.stream().map(this::resolveExpression).toList();
+  }
+
+  /** Rewrites a bound expression to one over the current plan, and joins its subqueries. */
+  Expression resolveExpression(Expression expression) {
+    Expression computedValue =
+        isAggregated || expression instanceof Column ? computedValues.get(expression) : null;
+    if (computedValue != null) {
+      return computedValue;
+    }
+    // A literal argument stays a literal even if an equal constant is a group key.
+    return expression instanceof Column column
+        ? resolveColumn(column)
+        : Expressions.mapArguments(
+            expression,
+            argument -> argument instanceof Literal ? argument : resolveExpression(argument));
+  }
+
+  private Expression resolveColumn(Column column) {
+    if (isAggregated && scope.isInputColumn(column)) {
+      throw scope.createError(
+          column,
+          "Column \"%s\" must appear in GROUP BY or in an aggregate function"
+              .formatted(scope.getColumnName(column)));
+    }
+    return switch (scope.getDeferredValue(column)) {
+      case null -> column;
+      case ScalarSubquery(PlanNode plan) -> joinScalarSubquery(column, plan);
+      case MarkSubquery subquery -> joinMarkSubquery(column, subquery);
+      case AggregateValue _, GroupingValue _ ->
+          throw scope.createError(
+              column,
+              "An aggregate function is not allowed in FROM, WHERE, GROUP BY or another aggregate");
+      case WindowValue _ ->
+          throw scope.createError(
+              column,
+              "A window function is allowed only in SELECT, QUALIFY and ORDER BY, without nesting");
+    };
+  }
+
+  private Column joinScalarSubquery(Column placeholder, PlanNode plan) {
+    PlanNode subquery = createCopier(plan).copyPlan(plan);
+    Column output = defineOutput(placeholder);
+    setPlan(createDecorrelator(subquery).joinScalar(subquery.outputs().getFirst(), output));
+    return output;
+  }
+
+  private Column joinMarkSubquery(Column placeholder, MarkSubquery value) {
+    Expression condition = value.condition() == null ? null : resolveExpression(value.condition());
+    PlanCopier copier = createCopier(value.plan());
+    PlanNode subquery = copier.copyPlan(value.plan());
+    Column output = defineOutput(placeholder);
+    setPlan(
+        createDecorrelator(subquery)
+            .joinMark(
+                new Join.Mark(
+                    output, condition == null ? null : copier.copyExpression(condition))));
+    return output;
+  }
+
+  /** A subquery is copied because one alias can evaluate it both before and after aggregation. */
+  private PlanCopier createCopier(PlanNode subquery) {
+    Map<Column, Expression> outerValues = new HashMap<>();
+    for (Column column : Correlation.findFreeColumns(subquery)) {
+      outerValues.put(column, resolveExpression(column));
+    }
+    return new PlanCopier(state.getColumnFactory(), outerValues);
+  }
+
+  private Decorrelator createDecorrelator(PlanNode subquery) {
+    return new Decorrelator(getPlan(), subquery, state.getColumnFactory());
+  }
+
+  private Column defineOutput(Column placeholder) {
+    Column output = state.getColumnFactory().createColumn(placeholder.type());
+    computedValues.put(placeholder, output);
+    return output;
+  }
+}

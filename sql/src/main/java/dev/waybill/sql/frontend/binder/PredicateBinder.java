@@ -1,0 +1,211 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.function.FunctionRegistry.resolveCall;
+import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
+import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
+
+import dev.waybill.function.SpecialForms;
+import dev.waybill.function.TypeCoercion;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.sql.frontend.parser.SqlParser;
+import dev.waybill.sql.frontend.parser.SqlParser.BetweenContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ComparatorContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ComparisonContext;
+import dev.waybill.sql.frontend.parser.SqlParser.DistinctFromContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ExpressionsContext;
+import dev.waybill.sql.frontend.parser.SqlParser.InContext;
+import dev.waybill.sql.frontend.parser.SqlParser.LikeContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NegationContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NullTestContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ParameterContext;
+import dev.waybill.sql.frontend.parser.SqlParser.PredicateContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QuantifiedContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
+import dev.waybill.sql.frontend.parser.SqlParser.TruthTestContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/** Translates comparisons and other predicates. */
+final class PredicateBinder {
+  private static final String NULL_SAFE_EQUALITY = "is_not_distinct_from";
+  private static final Map<String, String> NEGATED_OPERATORS =
+      Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
+
+  private final ExpressionBinder binder;
+
+  PredicateBinder(ExpressionBinder binder) {
+    this.binder = binder;
+  }
+
+  Expression bindPredicate(PredicateContext syntax) {
+    Expression result =
+        switch (syntax) {
+          case NegationContext negation -> binder.bindCondition(negation.predicate());
+          case ComparisonContext comparison ->
+              bindComparison(
+                  getOperator(comparison.comparator()),
+                  comparison.predicate(0),
+                  comparison.predicate(1));
+          case DistinctFromContext distinct ->
+              negateCondition(
+                  bindComparison(NULL_SAFE_EQUALITY, distinct.predicate(0), distinct.predicate(1)));
+          case NullTestContext test when test.NOTNULL() != null ->
+              resolveCall("is_not_null", binder.bindExpression(test.predicate()));
+          case NullTestContext test ->
+              resolveCall("is_null", binder.bindExpression(test.predicate()));
+          case TruthTestContext test ->
+              resolveCall(
+                  test.TRUE() != null ? "is_true" : "is_false",
+                  binder.bindCondition(test.predicate()));
+          case BetweenContext between -> bindBetween(between);
+          case LikeContext like -> bindLike(like);
+          case InContext in -> bindIn(in);
+          case QuantifiedContext quantified -> bindQuantified(quantified);
+          default ->
+              throw new IllegalArgumentException("Unexpected predicate: " + syntax.getClass());
+        };
+    return syntax.getToken(SqlParser.NOT, 0) == null ? result : negateCondition(result);
+  }
+
+  private Expression bindComparison(
+      String operator, ParserRuleContext left, ParserRuleContext right) {
+    List<? extends ParserRuleContext> leftFields = Syntax.getRowFields(left);
+    List<? extends ParserRuleContext> rightFields = Syntax.getRowFields(right);
+    if (leftFields.size() != rightFields.size()) {
+      throw createInvalid(
+          left,
+          "Cannot compare %d values with %d values"
+              .formatted(leftFields.size(), rightFields.size()));
+    }
+    List<List<Expression>> pairs = new ArrayList<>();
+    for (int index = 0; index < leftFields.size(); index++) {
+      pairs.add(bindOperands(List.of(leftFields.get(index), rightFields.get(index))));
+    }
+    return pairs.size() == 1
+        ? resolveCall(operator, pairs.getFirst())
+        : compareRows(operator, pairs);
+  }
+
+  /** As in DuckDB, a NULL field equals NULL and is greater than any other value. */
+  private static Expression compareRows(String operator, List<List<Expression>> pairs) {
+    return switch (operator) {
+      case "=", NULL_SAFE_EQUALITY ->
+          SpecialForms.createAnd(
+              pairs.stream().map(pair -> resolveCall(NULL_SAFE_EQUALITY, pair)).toList());
+      case "<" -> {
+        List<Expression> branches = new ArrayList<>();
+        for (List<Expression> pair : pairs) {
+          branches.add(resolveCall("is_distinct_from", pair));
+          branches.add(
+              SpecialForms.createCoalesce(
+                  List.of(resolveCall("<", pair), resolveCall("is_null", pair.getLast()))));
+        }
+        branches.add(Literal.FALSE);
+        yield SpecialForms.createCase(branches);
+      }
+      case ">" -> compareRows("<", pairs.stream().map(List::reversed).toList());
+      default -> negateCondition(compareRows(negateOperator(operator), pairs));
+    };
+  }
+
+  private Expression bindBetween(BetweenContext syntax) {
+    List<Expression> operands =
+        bindOperands(List.of(syntax.predicate(), syntax.value(0), syntax.value(1)));
+    Expression result = resolveCall("between", operands);
+    return syntax.SYMMETRIC() == null
+        ? result
+        : SpecialForms.createOr(
+            List.of(
+                result, resolveCall("between", operands.get(0), operands.get(2), operands.get(1))));
+  }
+
+  private Expression bindLike(LikeContext syntax) {
+    List<Expression> arguments =
+        syntax.getRuleContexts(ParserRuleContext.class).stream()
+            .map(binder::bindExpression)
+            .toList();
+    if (syntax.SIMILAR() != null) {
+      return resolveCall("similar_to", arguments);
+    }
+    return resolveCall(syntax.ILIKE() != null ? "ilike" : "like", arguments);
+  }
+
+  private Expression bindIn(InContext syntax) {
+    if (syntax.query() != null || Syntax.getRowFields(syntax.predicate()).size() > 1) {
+      return bindAny("=", syntax.predicate(), syntax.query(), syntax.expressions());
+    }
+    List<Expression> operands =
+        bindOperands(concatenate(List.of(syntax.predicate()), syntax.expressions().expression()));
+    return SpecialForms.createIn(operands.getFirst(), operands.subList(1, operands.size()));
+  }
+
+  /** {@code x op ALL (s)} is {@code NOT (x negated_op ANY (s))}, also in three-valued logic. */
+  private Expression bindQuantified(QuantifiedContext syntax) {
+    String operator = getOperator(syntax.comparator());
+    return syntax.ALL() == null
+        ? bindAny(operator, syntax.predicate(), syntax.query(), syntax.expressions())
+        : negateCondition(
+            bindAny(
+                negateOperator(operator),
+                syntax.predicate(),
+                syntax.query(),
+                syntax.expressions()));
+  }
+
+  /** Compares {@code left} with the rows of {@code query} or, without one, with {@code list}. */
+  private Expression bindAny(
+      String operator,
+      PredicateContext left,
+      @Nullable QueryContext query,
+      ExpressionsContext list) {
+    if (query == null) {
+      return SpecialForms.createOr(
+          list.expression().stream()
+              .map(candidate -> bindComparison(operator, left, candidate))
+              .toList());
+    }
+    List<Expression> fields =
+        Syntax.getRowFields(left).stream().map(binder::bindExpression).toList();
+    return binder.createSubqueryBinder().bindAny(operator, fields, query);
+  }
+
+  /** Binds values that are compared with each other. Beside a number, a parameter is a number. */
+  private List<Expression> bindOperands(List<ParserRuleContext> syntaxes) {
+    List<Expression> operands = new ArrayList<>();
+    for (ParserRuleContext syntax : syntaxes) {
+      operands.add(binder.bindExpression(syntax));
+    }
+    if (operands.stream()
+        .anyMatch(
+            operand -> operand.type().isNumeric() && !operand.equals(TypeCoercion.UNTYPED_NULL))) {
+      for (int index = 0; index < operands.size(); index++) {
+        if (Syntax.unwrapExpression(syntaxes.get(index)) instanceof ParameterContext parameter) {
+          operands.set(index, binder.bindNumericOperand(parameter));
+        }
+      }
+    }
+    return operands;
+  }
+
+  private static String getOperator(ComparatorContext comparator) {
+    return switch (comparator.getText()) {
+      case "==" -> "=";
+      case "!=" -> "<>";
+      default -> comparator.getText();
+    };
+  }
+
+  private static String negateOperator(String operator) {
+    return Objects.requireNonNull(NEGATED_OPERATORS.get(operator));
+  }
+
+  private static Expression negateCondition(Expression condition) {
+    return resolveCall("not", condition);
+  }
+}

@@ -1,0 +1,204 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
+import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
+import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.Limit;
+import dev.waybill.sql.frontend.parser.SqlException;
+import dev.waybill.sql.frontend.parser.SqlLimits;
+import dev.waybill.sql.frontend.parser.SqlParser.CommonTableContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ExpressionItemContext;
+import dev.waybill.sql.frontend.parser.SqlParser.LimitContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NestedQueryContext;
+import dev.waybill.sql.frontend.parser.SqlParser.OrderByContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryTermContext;
+import dev.waybill.sql.frontend.parser.SqlParser.SelectContext;
+import dev.waybill.sql.frontend.parser.SqlParser.SetOperatorContext;
+import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ValuesQueryContext;
+import dev.waybill.sql.frontend.parser.SqlParser.WithContext;
+import dev.waybill.sql.frontend.parser.StatementParser;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/** Translates queries, and expands each reference to a common table expression. */
+final class QueryBinder {
+  /** Orders the result of a set operation as {@code SELECT *} over it. */
+  private static final SelectContext SELECT_ALL = new SelectContext(new QueryTermContext());
+
+  private final BindingState state;
+  private final Map<CommonTableContext, Scope> commonTableScopes = new HashMap<>();
+  private final Set<CommonTableContext> activeCommonTables = new HashSet<>();
+  private final Set<String> activeViews = new HashSet<>();
+  private int queryDepth;
+
+  QueryBinder(BindingState state) {
+    this.state = state;
+  }
+
+  BindingState getState() {
+    return state;
+  }
+
+  /** Binds a query that may reference the columns of {@code outerScope}. */
+  Relation bindQuery(QueryContext query, Scope outerScope) {
+    return attachPosition(
+        query,
+        () -> {
+          SqlLimits.checkLimit("nesting depth of queries", ++queryDepth, SqlLimits.MAX_QUERY_DEPTH);
+          if (query.with() != null) {
+            declareCommonTables(query.with(), outerScope);
+          }
+          Relation result = applyLimit(bindOrderedBody(query, outerScope), query);
+          queryDepth--;
+          return result;
+        });
+  }
+
+  Relation bindCommonTable(CommonTableContext definition, NameContext reference) {
+    if (!activeCommonTables.add(definition)) {
+      throw createUnsupported(reference, "WITH RECURSIVE");
+    }
+    Relation result =
+        bindQuery(definition.query(), Objects.requireNonNull(commonTableScopes.get(definition)));
+    activeCommonTables.remove(definition);
+    return attachPosition(
+        definition,
+        () ->
+            result.withNames(
+                Syntax.getObjectName(reference), Syntax.getColumnNames(definition.columnNames())));
+  }
+
+  Relation bindView(String queryText, NameContext reference) {
+    String name = Syntax.getObjectName(reference);
+    if (!activeViews.add(name)) {
+      throw createInvalid(reference, "View \"%s\" references itself".formatted(name));
+    }
+    try {
+      var statement = (QueryStatementContext) StatementParser.parseStatement(queryText);
+      return bindQuery(statement.query(), Scope.createEmpty(null));
+    } catch (SqlException e) {
+      throw new SqlException(
+          e.getCode(), reference.getStart(), "In view \"%s\", %s".formatted(name, e.getMessage()));
+    } finally {
+      activeViews.remove(name);
+    }
+  }
+
+  /** Binds an expression that must not reference a column. */
+  Expression bindConstant(ParserRuleContext syntax) {
+    return new ExpressionBinder(this, Scope.createEmpty(null)).bindNumericOperand(syntax);
+  }
+
+  private void declareCommonTables(WithContext with, Scope outerScope) {
+    Set<String> names = new HashSet<>();
+    for (CommonTableContext definition : with.commonTable()) {
+      String name = Syntax.getLowerCaseIdentifier(definition.identifier());
+      if (!names.add(name)) {
+        throw createInvalid(definition, "WITH defines \"%s\" more than once".formatted(name));
+      }
+      commonTableScopes.put(definition, outerScope);
+    }
+  }
+
+  private Relation bindOrderedBody(QueryContext query, Scope outerScope) {
+    List<QueryTermContext> terms =
+        query.intersection().stream()
+            .flatMap(intersection -> intersection.queryTerm().stream())
+            .toList();
+    if (terms.size() == 1 && terms.getFirst() instanceof SelectContext select) {
+      return bindSelect(select, query.orderBy(), outerScope);
+    }
+    Relation body =
+        new SetOperationBinder(state, term -> bindTerm(term, outerScope)).bindOperations(query);
+    if (query.orderBy() == null) {
+      return body;
+    }
+    var scope = new Scope(outerScope, body);
+    terms.reversed().forEach(term -> addItemAliases(term, scope));
+    return new SelectBinder(this, SELECT_ALL, scope).bindSelect(query.orderBy());
+  }
+
+  /** Lets the ORDER BY of a set operation repeat the text of a select item, such as {@code t.a}. */
+  private static void addItemAliases(QueryTermContext term, Scope scope) {
+    List<NamedColumn> columns = scope.getInput().columns();
+    var query = (QueryContext) term.getParent().getParent();
+    if (!(term instanceof SelectContext select)
+        || select.selectClause() == null
+        || query.setOperator(0) instanceof SetOperatorContext operator && operator.NAME() != null) {
+      return;
+    }
+    List<ExpressionItemContext> items =
+        select.selectClause().getRuleContexts(ExpressionItemContext.class);
+    for (int index = 0; items.size() == columns.size() && index < items.size(); index++) {
+      String text = items.get(index).expression().getText();
+      if (columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(text))) {
+        scope.addAlias(text, columns.get(index).getValue());
+      }
+    }
+  }
+
+  private Relation bindTerm(QueryTermContext term, Scope outerScope) {
+    return switch (term) {
+      case SelectContext select -> bindSelect(select, null, outerScope);
+      case NestedQueryContext nested -> bindQuery(nested.query(), outerScope);
+      case TableQueryContext table -> new FromBinder(this).bindTableName(table.name());
+      case ValuesQueryContext values ->
+          new ConstantTableBinder(this).bindValues(values, outerScope);
+      default -> throw new IllegalArgumentException("Unexpected query term: " + term.getClass());
+    };
+  }
+
+  private Relation bindSelect(
+      SelectContext select, @Nullable OrderByContext orderBy, Scope outerScope) {
+    Scope scope =
+        select.from() == null
+            ? Scope.createEmpty(outerScope)
+            : new Scope(outerScope, new FromBinder(this).bindFrom(select.from(), outerScope));
+    return new SelectBinder(this, select, scope).bindSelect(orderBy);
+  }
+
+  private Relation applyLimit(Relation input, QueryContext query) {
+    LimitContext limit = query.limit();
+    long count = Limit.UNLIMITED;
+    if (limit != null) {
+      if (limit.TIES() != null) {
+        throw createUnsupported(limit, "FETCH WITH TIES");
+      }
+      count = evaluateRowCount(limit.expression(), limit.FETCH() != null ? 1 : Limit.UNLIMITED);
+    }
+    long offset = query.offset() == null ? 0 : evaluateRowCount(query.offset().expression(), 0);
+    return count == Limit.UNLIMITED && offset == 0
+        ? input
+        : input.withPlan(new Limit(input.createSortedPlan(), offset, count));
+  }
+
+  private long evaluateRowCount(@Nullable ExpressionContext syntax, long defaultCount) {
+    if (syntax == null) {
+      return defaultCount;
+    }
+    Literal count =
+        attachPosition(
+            syntax,
+            () -> Constants.evaluateConstant(bindConstant(syntax), Type.BIGINT, "LIMIT or OFFSET"));
+    if (count.low() < 0) {
+      throw createInvalid(syntax, "LIMIT or OFFSET must not be negative: " + count.low());
+    }
+    return count.isNull() ? defaultCount : count.low();
+  }
+}

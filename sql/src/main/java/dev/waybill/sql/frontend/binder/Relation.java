@@ -1,0 +1,87 @@
+package dev.waybill.sql.frontend.binder;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.Limit;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.Sort;
+import dev.waybill.plan.node.SortKey;
+import dev.waybill.sql.frontend.algebra.ColumnFactory;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * A bound query or FROM item.
+ *
+ * @param columns expressions over the outputs of {@code plan}
+ * @param ordering the requested row order, which becomes a sort only under a limit or at the root
+ */
+record Relation(PlanNode plan, List<NamedColumn> columns, List<SortKey> ordering) {
+  /** Names the outputs of {@code plan} by position. */
+  static Relation of(PlanNode plan, List<String> names) {
+    List<Column> outputs = plan.outputs();
+    return new Relation(
+        plan,
+        IntStream.range(0, names.size())
+            .mapToObj(index -> NamedColumn.of(names.get(index), outputs.get(index)))
+            .toList(),
+        List.of());
+  }
+
+  List<String> getNames() {
+    return columns.stream().map(NamedColumn::name).toList();
+  }
+
+  List<Expression> getValues() {
+    return columns.stream().map(NamedColumn::getValue).toList();
+  }
+
+  /** Returns a plan whose outputs are exactly the columns, in order. */
+  PlanNode projectValues(ColumnFactory columnFactory) {
+    List<Expression> values = getValues();
+    return new Project(plan, values, columnFactory.createColumns(values));
+  }
+
+  PlanNode createSortedPlan() {
+    boolean isSorted =
+        plan instanceof Limit limit
+            && limit.input() instanceof Sort sort
+            && sort.keys().equals(ordering);
+    return ordering.isEmpty() || isSorted ? plan : new Sort(plan, ordering, List.of());
+  }
+
+  Relation withPlan(PlanNode newPlan) {
+    return new Relation(newPlan, columns, ordering);
+  }
+
+  /** Renames the table and its first columns. A repeated name receives a numeric suffix. */
+  Relation withNames(String qualifier, List<String> columnAliases) {
+    List<NamedColumn> visibleColumns =
+        columns.stream().filter(column -> !column.requiresQualifier()).toList();
+    if (columnAliases.size() > visibleColumns.size()) {
+      throw new WaybillException(
+          ErrorCode.INVALID_QUERY,
+          "\"%s\" has %d columns, but %d column names"
+              .formatted(qualifier, visibleColumns.size(), columnAliases.size()));
+    }
+    Map<String, Integer> lastSuffixByName = new HashMap<>();
+    List<NamedColumn> renamedColumns = new ArrayList<>();
+    for (NamedColumn column : visibleColumns) {
+      int index = renamedColumns.size();
+      String baseName = index < columnAliases.size() ? columnAliases.get(index) : column.name();
+      String name = baseName;
+      while (lastSuffixByName.putIfAbsent(Syntax.foldCase(name), 0) != null) {
+        name = baseName + "_" + lastSuffixByName.merge(Syntax.foldCase(baseName), 1, Integer::sum);
+      }
+      renamedColumns.add(column.withName(qualifier, name));
+    }
+    return new Relation(plan, renamedColumns, ordering);
+  }
+}

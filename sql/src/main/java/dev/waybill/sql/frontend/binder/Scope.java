@@ -1,0 +1,150 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.sql.frontend.algebra.Expressions;
+import dev.waybill.sql.frontend.algebra.LogicalPlans;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/** The names that the expressions of one query block can reference, and its deferred values. */
+final class Scope {
+  private final @Nullable Scope parent;
+  private final Relation input;
+  private final Set<Column> inputColumns;
+  private final Map<String, Expression> aliases = new HashMap<>();
+  private final Map<Column, DeferredValue> deferredValues = new LinkedHashMap<>();
+  private final Map<Object, Column> placeholdersByKey = new HashMap<>();
+  private final Map<Column, ParserRuleContext> positions = new HashMap<>();
+
+  Scope(@Nullable Scope parent, Relation input) {
+    this.parent = parent;
+    this.input = input;
+    this.inputColumns = new HashSet<>(input.plan().outputs());
+  }
+
+  /** Returns the scope of a block without FROM. */
+  static Scope createEmpty(@Nullable Scope parent) {
+    return new Scope(parent, Relation.of(LogicalPlans.SINGLE_ROW, List.of()));
+  }
+
+  Relation getInput() {
+    return input;
+  }
+
+  boolean isInputColumn(Column column) {
+    return inputColumns.contains(column);
+  }
+
+  /**
+   * Searches the input columns, then the aliases of the select list, then the enclosing blocks. An
+   * alias takes precedence over an input column for which {@code isShadowed} holds.
+   */
+  Optional<NamedColumn> findColumn(List<String> nameParts, Predicate<Expression> isShadowed) {
+    List<NamedColumn> matches =
+        input.columns().stream().filter(column -> column.matchesName(nameParts)).toList();
+    Expression alias =
+        nameParts.size() == 1 ? aliases.get(Syntax.foldCase(nameParts.getFirst())) : null;
+    if (alias != null && matches.stream().map(NamedColumn::getValue).allMatch(isShadowed)) {
+      return Optional.of(NamedColumn.of(nameParts.getFirst(), alias));
+    }
+    if (matches.size() > 1) {
+      throw new WaybillException(
+          ErrorCode.INVALID_QUERY,
+          "Column \"%s\" is ambiguous: it matches %s"
+              .formatted(
+                  String.join(".", nameParts),
+                  matches.stream()
+                      .map(NamedColumn::getQualifiedName)
+                      .collect(Collectors.joining(" and "))));
+    }
+    return matches.isEmpty() && parent != null
+        ? parent.findColumn(nameParts, _ -> false)
+        : matches.stream().findFirst();
+  }
+
+  /** Returns the input columns of this block and the enclosing ones. */
+  Stream<NamedColumn> streamVisibleColumns() {
+    return Stream.concat(
+        input.columns().stream(), parent == null ? Stream.empty() : parent.streamVisibleColumns());
+  }
+
+  void addAlias(String name, Expression value) {
+    aliases.put(Syntax.foldCase(name), value);
+  }
+
+  Optional<Expression> findAlias(String name) {
+    return Optional.ofNullable(aliases.get(Syntax.foldCase(name)));
+  }
+
+  /** Returns the innermost block that provides one of {@code columns}. */
+  Optional<Scope> findOwner(Set<Column> columns) {
+    if (columns.stream()
+        .anyMatch(column -> isInputColumn(column) || deferredValues.containsKey(column))) {
+      return Optional.of(this);
+    }
+    return parent == null ? Optional.empty() : parent.findOwner(columns);
+  }
+
+  /** Returns the placeholder of {@code value}. Values with an equal {@code key} share one. */
+  Column deferValue(
+      Object key, DeferredValue value, Column newPlaceholder, ParserRuleContext syntax) {
+    Column placeholder = placeholdersByKey.computeIfAbsent(key, _ -> newPlaceholder);
+    deferredValues.putIfAbsent(placeholder, value);
+    positions.put(placeholder, syntax);
+    return placeholder;
+  }
+
+  @Nullable DeferredValue getDeferredValue(Column placeholder) {
+    return deferredValues.get(placeholder);
+  }
+
+  /** Returns the deferred values of one kind by placeholder, in the order of binding. */
+  <T> Map<Column, T> getDeferredValues(Class<T> valueClass) {
+    Map<Column, T> values = new LinkedHashMap<>();
+    deferredValues.forEach((placeholder, value) -> {
+      if (valueClass.isInstance(value)) {
+        values.put(placeholder, valueClass.cast(value));
+      }
+    });
+    return values;
+  }
+
+  /** Records the first reference to each column of {@code value} outside an aggregate. */
+  void recordReference(Expression value, ParserRuleContext syntax) {
+    for (Column column : Expressions.findColumns(value)) {
+      findOwner(Set.of(column)).ifPresent(owner -> owner.positions.putIfAbsent(column, syntax));
+    }
+  }
+
+  /** Returns an error at the position of an input column or placeholder. */
+  WaybillException createError(Column column, String message) {
+    ParserRuleContext syntax = positions.get(column);
+    return syntax == null
+        ? new WaybillException(ErrorCode.INVALID_QUERY, message)
+        : createInvalid(syntax, message);
+  }
+
+  String getColumnName(Column column) {
+    return input.columns().stream()
+        .filter(named -> named.isReadable() && named.getValue().equals(column))
+        .map(NamedColumn::name)
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,188 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
+import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
+
+import dev.waybill.function.TypeCoercion;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.SortKey;
+import dev.waybill.sql.frontend.algebra.ColumnFactory;
+import dev.waybill.sql.frontend.algebra.Expressions;
+import dev.waybill.sql.frontend.algebra.LogicalPlans;
+import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
+import dev.waybill.sql.frontend.parser.SqlParser.OrderByContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ParameterContext;
+import dev.waybill.sql.frontend.parser.SqlParser.SelectClauseContext;
+import dev.waybill.sql.frontend.parser.SqlParser.SelectContext;
+import dev.waybill.sql.frontend.parser.SqlParser.StringLiteralContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates one SELECT. It binds the select list first, because the other clauses can use its
+ * aliases, and then plans the clauses in their order of evaluation.
+ */
+final class SelectBinder {
+  private final SelectContext syntax;
+  private final Scope scope;
+  private final ColumnFactory columnFactory;
+  private final ExpressionBinder binder;
+  private final PlanBuilder builder;
+  private final SelectList selectList;
+  private final List<List<Expression>> groupingSets;
+  private final Set<Expression> groupKeys;
+
+  SelectBinder(QueryBinder queries, SelectContext syntax, Scope scope) {
+    this.syntax = syntax;
+    this.scope = scope;
+    this.columnFactory = queries.getState().getColumnFactory();
+    this.binder = new ExpressionBinder(queries, scope);
+    this.builder = new PlanBuilder(queries.getState(), scope);
+    this.selectList = new SelectList(binder, syntax.selectClause());
+    this.groupingSets = new GroupByBinder(binder, selectList).bindGroupingSets(syntax.groupBy());
+    this.groupKeys = groupingSets.stream().flatMap(List::stream).collect(Collectors.toSet());
+  }
+
+  Relation bindSelect(@Nullable OrderByContext orderBy) {
+    builder.addFilter(binder.withUngroupedInput().bindCondition(syntax.where));
+    Expression having =
+        bindAfterGrouping(clauseBinder -> clauseBinder.bindCondition(syntax.having));
+    Expression qualify =
+        bindAfterGrouping(clauseBinder -> clauseBinder.bindCondition(syntax.qualify));
+    List<Expression> distinctKeys = bindDistinctKeys();
+    List<SortExpression> ordering = orderBy != null ? bindOrderBy(orderBy) : List.of();
+    if (isAggregated()) {
+      new AggregationPlanner(columnFactory, scope, builder, groupingSets).addAggregation();
+    } else if (orderBy == null && (distinctKeys.isEmpty() || syntax.selectClause().ON() != null)) {
+      // As in PostgreSQL and DuckDB, the order of a subquery survives a filter or projection.
+      ordering = scope.getInput().ordering().stream().map(SortExpression::of).toList();
+    }
+    builder.addFilter(having);
+    new WindowPlanner(builder).addWindows(scope);
+    builder.addFilter(qualify);
+    return projectResult(distinctKeys, ordering);
+  }
+
+  private boolean isAggregated() {
+    return syntax.groupBy() != null
+        || syntax.having != null
+        || !scope.getDeferredValues(AggregateValue.class).isEmpty();
+  }
+
+  /** After aggregation, an alias takes precedence over an input column that is not available. */
+  private Expression bindAfterGrouping(Function<ExpressionBinder, Expression> clause) {
+    if (!isAggregated()) {
+      return clause.apply(binder);
+    }
+    Set<Column> keyInputs =
+        groupKeys.stream()
+            .flatMap(key -> Expressions.findColumns(key).stream())
+            .collect(Collectors.toSet());
+    Expression result =
+        clause.apply(
+            binder.withShadowedColumns(
+                value -> !keyInputs.containsAll(Expressions.findColumns(value))));
+    return isGrouped(result)
+        ? result
+        : clause.apply(binder.withShadowedColumns(value -> !isGrouped(value)));
+  }
+
+  private boolean isGrouped(Expression expression) {
+    if (groupKeys.contains(expression)) {
+      return true;
+    }
+    return expression instanceof Column column
+        ? !scope.isInputColumn(column)
+        : expression.arguments().stream().allMatch(this::isGrouped);
+  }
+
+  private List<Expression> bindDistinctKeys() {
+    SelectClauseContext clause = syntax.selectClause();
+    if (clause == null || clause.DISTINCT() == null) {
+      return List.of();
+    }
+    return clause.ON() == null
+        ? selectList.getValues()
+        : clause.expressions().expression().stream().map(this::bindOutputKey).toList();
+  }
+
+  private List<SortExpression> bindOrderBy(OrderByContext orderBy) {
+    if (orderBy.ALL() != null) {
+      return selectList.getValues().stream()
+          .map(value -> SortExpression.of(value, orderBy.sortOrder()))
+          .toList();
+    }
+    return orderBy.sortItem().stream()
+        .flatMap(item ->
+            Syntax.getRowFields(item.expression()).stream()
+                .map(key -> SortExpression.of(bindOutputKey(key), item.sortOrder())))
+        .toList();
+  }
+
+  private Expression bindOutputKey(ParserRuleContext key) {
+    ParserRuleContext node = Syntax.unwrapExpression(key);
+    if (node instanceof StringLiteralContext || node instanceof ParameterContext) {
+      throw createInvalid(
+          key,
+          "A string or parameter is a constant and cannot order rows; quote a column name with double quotes");
+    }
+    return selectList
+        .findByPosition(key)
+        .or(() -> selectList.findByName(key))
+        .or(() -> scope.findAlias(key.getText()))
+        .orElseGet(() -> bindAfterGrouping(clauseBinder -> clauseBinder.bindExpression(key)));
+  }
+
+  /** Computes the items, followed by the sort and DISTINCT ON keys that are not among them. */
+  private Relation projectResult(List<Expression> distinctKeys, List<SortExpression> ordering) {
+    List<Expression> values = new ArrayList<>();
+    selectList.getItems().stream()
+        .filter(NamedColumn::isReadable)
+        .forEach(item -> values.add(item.getValue()));
+    for (Expression key :
+        concatenate(distinctKeys, ordering.stream().map(SortExpression::value).toList())) {
+      if (!values.contains(key)) {
+        values.add(key);
+      }
+    }
+    PlanNode plan = builder.projectExpressions(values);
+    List<Column> outputs = plan.outputs();
+    Function<Expression, Column> toColumn = value -> outputs.get(values.indexOf(value));
+    List<SortKey> sortKeys = SortExpression.toSortKeys(ordering, toColumn);
+    if (!distinctKeys.isEmpty()) {
+      plan =
+          distinctKeys.containsAll(values)
+              ? LogicalPlans.createDistinct(plan, outputs)
+              : LogicalPlans.limitGroups(
+                  plan,
+                  distinctKeys.stream().map(toColumn).distinct().toList(),
+                  sortKeys,
+                  0,
+                  1,
+                  columnFactory);
+    }
+    return new Relation(plan, nameOutputs(outputs.iterator()), sortKeys);
+  }
+
+  /** The keyword NULL stays untyped, so that a set operation or an outer block can type it. */
+  private List<NamedColumn> nameOutputs(Iterator<Column> outputs) {
+    List<NamedColumn> columns = new ArrayList<>();
+    for (NamedColumn item : selectList.getItems()) {
+      Column output = item.isReadable() ? outputs.next() : null;
+      columns.add(
+          output == null || item.getValue().equals(TypeCoercion.UNTYPED_NULL)
+              ? item.withName("", item.name())
+              : NamedColumn.of(item.name(), output));
+    }
+    return columns;
+  }
+}

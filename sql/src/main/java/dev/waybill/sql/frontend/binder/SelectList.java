@@ -1,0 +1,171 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
+
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ExpressionItemContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NumberLiteralContext;
+import dev.waybill.sql.frontend.parser.SqlParser.RenamingContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ReplacementContext;
+import dev.waybill.sql.frontend.parser.SqlParser.SelectClauseContext;
+import dev.waybill.sql.frontend.parser.SqlParser.SelectItemContext;
+import dev.waybill.sql.frontend.parser.SqlParser.StarItemContext;
+import dev.waybill.sql.frontend.parser.SqlParser.UnaryContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/** The bound items of a SELECT clause, and the references to them by position or name. */
+final class SelectList {
+  private final ExpressionBinder binder;
+  private final Scope scope;
+  private final List<NamedColumn> items = new ArrayList<>();
+
+  /** Without {@code syntax}, the list is {@code *}. */
+  SelectList(ExpressionBinder binder, @Nullable SelectClauseContext syntax) {
+    this.binder = binder;
+    this.scope = binder.getScope();
+    if (syntax == null) {
+      items.addAll(findStarColumns(List.of()));
+      return;
+    }
+    for (SelectItemContext item : syntax.selectItem()) {
+      if (item instanceof StarItemContext star) {
+        items.addAll(expandStar(star));
+      } else {
+        items.add(bindItem((ExpressionItemContext) item));
+      }
+    }
+    if (items.isEmpty()) {
+      throw createInvalid(syntax, "EXCLUDE removes every column of the select list");
+    }
+  }
+
+  List<NamedColumn> getItems() {
+    return items;
+  }
+
+  List<Expression> getValues() {
+    return items.stream().map(NamedColumn::getValue).toList();
+  }
+
+  /** Returns the item at the position that {@code syntax} states, if it is an integer literal. */
+  Optional<Expression> findByPosition(ParserRuleContext syntax) {
+    ParserRuleContext node = Syntax.unwrapExpression(syntax);
+    if (!(node instanceof NumberLiteralContext || node instanceof UnaryContext)
+        || !node.getText().matches("-?\\d{1,18}")) {
+      return Optional.empty();
+    }
+    long position = Long.parseLong(node.getText());
+    if (position < 1 || position > items.size()) {
+      throw createInvalid(
+          syntax,
+          "Position %d is not in the select list; expected 1 to %d"
+              .formatted(position, items.size()));
+    }
+    return Optional.of(items.get((int) position - 1).getValue());
+  }
+
+  /** Returns the item with the alias or name {@code syntax}, if it is an unqualified name. */
+  Optional<Expression> findByName(ParserRuleContext syntax) {
+    if (!(Syntax.unwrapExpression(syntax) instanceof ColumnReferenceContext reference)
+        || !reference.name().label().isEmpty()) {
+      return Optional.empty();
+    }
+    String name = Syntax.getIdentifier(reference.name().identifier());
+    List<Expression> matches =
+        items.stream()
+            .filter(item -> item.name().equalsIgnoreCase(name))
+            .map(NamedColumn::getValue)
+            .distinct()
+            .toList();
+    return scope
+        .findAlias(name)
+        .or(() -> matches.size() == 1 ? Optional.of(matches.getFirst()) : Optional.empty());
+  }
+
+  private NamedColumn bindItem(ExpressionItemContext syntax) {
+    Expression value = binder.bindExpression(syntax.expression());
+    ParserRuleContext alias = syntax.label() != null ? syntax.label() : syntax.identifier();
+    if (alias != null) {
+      scope.addAlias(Syntax.getIdentifier(alias), value);
+      return NamedColumn.of(Syntax.getIdentifier(alias), value);
+    }
+    Optional<NamedColumn> column =
+        Syntax.unwrapExpression(syntax.expression()) instanceof ColumnReferenceContext reference
+            ? scope.findColumn(Syntax.getNameParts(reference.name()), _ -> false)
+            : Optional.empty();
+    return column.orElseGet(
+        () -> NamedColumn.of(ColumnNaming.formatExpression(syntax.expression()), value));
+  }
+
+  private List<NamedColumn> expandStar(StarItemContext star) {
+    List<NamedColumn> columns =
+        findStarColumns(star.name() == null ? List.of() : Syntax.getNameParts(star.name()));
+    if (columns.isEmpty()) {
+      Stream<String> tables = scope.getInput().columns().stream().map(NamedColumn::qualifier);
+      throw createInvalid(
+          star,
+          star.name() == null
+              ? "SELECT * requires a FROM clause"
+              : Suggestions.describeUnknownName("Table alias", star.name().getText(), tables));
+    }
+    Map<NamedColumn, NamedColumn> results = new LinkedHashMap<>();
+    columns.forEach(column -> results.put(column, column));
+    if (star.replace() != null) {
+      for (ReplacementContext replacement : star.replace().replacement()) {
+        String name = Syntax.getIdentifier(replacement.label());
+        NamedColumn result = NamedColumn.of(name, binder.bindExpression(replacement.expression()));
+        findMatches(columns, List.of(name), replacement.label())
+            .forEach(column -> results.put(column, result));
+      }
+    }
+    if (star.rename() != null) {
+      for (RenamingContext renaming : star.rename().renaming()) {
+        findMatches(columns, Syntax.getNameParts(renaming.name()), renaming)
+            .forEach(column ->
+                results.computeIfPresent(
+                    column,
+                    (_, result) -> result.withName("", Syntax.getIdentifier(renaming.label()))));
+      }
+    }
+    if (star.exclude() != null) {
+      for (NameContext name : star.exclude().name()) {
+        findMatches(columns, Syntax.getNameParts(name), name).forEach(results::remove);
+      }
+    }
+    results.values().stream()
+        .filter(NamedColumn::isReadable)
+        .forEach(column -> scope.recordReference(column.getValue(), star));
+    return List.copyOf(results.values());
+  }
+
+  private List<NamedColumn> findStarColumns(List<String> qualifierParts) {
+    return scope.getInput().columns().stream()
+        .filter(column -> column.matchesQualifier(qualifierParts))
+        .toList();
+  }
+
+  private static List<NamedColumn> findMatches(
+      List<NamedColumn> columns, List<String> nameParts, ParserRuleContext syntax) {
+    String name = String.join(".", nameParts);
+    List<NamedColumn> matches =
+        columns.stream()
+            .filter(column -> column.matchesName(nameParts) || column.name().equalsIgnoreCase(name))
+            .toList();
+    if (matches.isEmpty()) {
+      throw createInvalid(
+          syntax,
+          Suggestions.describeUnknownName("Column", name, columns.stream().map(NamedColumn::name)));
+    }
+    return matches;
+  }
+}

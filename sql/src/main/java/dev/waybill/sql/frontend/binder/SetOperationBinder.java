@@ -1,0 +1,173 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Type;
+import dev.waybill.function.TypeCoercion;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.JoinType;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.Union;
+import dev.waybill.sql.frontend.algebra.ColumnFactory;
+import dev.waybill.sql.frontend.algebra.LogicalPlans;
+import dev.waybill.sql.frontend.parser.SqlParser.IntersectOperatorContext;
+import dev.waybill.sql.frontend.parser.SqlParser.IntersectionContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryTermContext;
+import dev.waybill.sql.frontend.parser.SqlParser.SetOperatorContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Lowers UNION, INTERSECT and EXCEPT to unions, aggregates, windows and joins. */
+final class SetOperationBinder {
+  private final BindingState state;
+  private final ColumnFactory columnFactory;
+  private final Function<QueryTermContext, Relation> termBinder;
+
+  SetOperationBinder(BindingState state, Function<QueryTermContext, Relation> termBinder) {
+    this.state = state;
+    this.columnFactory = state.getColumnFactory();
+    this.termBinder = termBinder;
+  }
+
+  /** A run of equal UNION operators becomes one node, so a long chain does not nest. */
+  Relation bindOperations(QueryContext query) {
+    List<IntersectionContext> terms = query.intersection();
+    List<SetOperatorContext> operators = query.setOperator();
+    List<Relation> operands = new ArrayList<>(List.of(bindIntersection(terms.getFirst())));
+    for (int index = 0; index < operators.size(); index++) {
+      SetOperatorContext operator = operators.get(index);
+      operands.add(bindIntersection(terms.get(index + 1)));
+      boolean continuesRun =
+          operator.UNION() != null
+              && index + 1 < operators.size()
+              && operators.get(index + 1).getText().equalsIgnoreCase(operator.getText());
+      if (!continuesRun) {
+        Relation result = attachPosition(operator, () -> applyOperator(operator, operands));
+        operands.clear();
+        operands.add(result);
+      }
+    }
+    return operands.getFirst();
+  }
+
+  private Relation bindIntersection(IntersectionContext syntax) {
+    Iterator<QueryTermContext> terms = syntax.queryTerm().iterator();
+    Relation result = termBinder.apply(terms.next());
+    for (IntersectOperatorContext operator : syntax.intersectOperator()) {
+      List<Relation> operands = List.of(result, termBinder.apply(terms.next()));
+      result =
+          attachPosition(
+              operator, () -> joinOperands(JoinType.LEFT_SEMI, operator.ALL() != null, operands));
+    }
+    return result;
+  }
+
+  private Relation applyOperator(SetOperatorContext operator, List<Relation> operands) {
+    List<Relation> alignedOperands = operator.NAME() != null ? alignByName(operands) : operands;
+    if (operator.EXCEPT() != null) {
+      return joinOperands(JoinType.LEFT_ANTI, operator.ALL() != null, alignedOperands);
+    }
+    List<PlanNode> inputs = coerceOperands(alignedOperands);
+    PlanNode union =
+        state.checkDepth(
+            new Union(inputs, columnFactory.createColumns(inputs.getFirst().outputs())));
+    return Relation.of(
+        operator.ALL() != null ? union : LogicalPlans.createDistinct(union, union.outputs()),
+        alignedOperands.getFirst().getNames());
+  }
+
+  /** With ALL, the n-th copy of a left row matches the n-th copy of the equal right row. */
+  private Relation joinOperands(JoinType type, boolean retainsDuplicates, List<Relation> operands) {
+    List<PlanNode> inputs = coerceOperands(operands);
+    PlanNode left =
+        retainsDuplicates
+            ? numberDuplicates(inputs.getFirst())
+            : removeDuplicates(inputs.getFirst());
+    PlanNode right =
+        retainsDuplicates ? numberDuplicates(inputs.getLast()) : removeDuplicates(inputs.getLast());
+    PlanNode join =
+        LogicalPlans.createJoin(
+            type,
+            left,
+            right,
+            LogicalPlans.createNullSafeEqualities(left.outputs(), right.outputs()));
+    return Relation.of(state.checkDepth(join), operands.getFirst().getNames());
+  }
+
+  private PlanNode numberDuplicates(PlanNode input) {
+    return LogicalPlans.appendRowNumber(
+        input, input.outputs(), List.of(), columnFactory.createColumn(Type.BIGINT));
+  }
+
+  private static PlanNode removeDuplicates(PlanNode input) {
+    return LogicalPlans.createDistinct(input, input.outputs());
+  }
+
+  private List<PlanNode> coerceOperands(List<Relation> operands) {
+    List<List<Expression>> rows =
+        coerceRows(
+            operands.stream().map(Relation::getValues).toList(), "The inputs of a set operation");
+    return IntStream.range(0, operands.size())
+        .<PlanNode>mapToObj(index ->
+            new Project(
+                operands.get(index).plan(),
+                rows.get(index),
+                columnFactory.createColumns(rows.get(index))))
+        .toList();
+  }
+
+  /** Casts the values at each position of {@code rows} to their common type. */
+  static List<List<Expression>> coerceRows(List<List<Expression>> rows, String description) {
+    int columnCount = rows.getFirst().size();
+    for (List<Expression> row : rows) {
+      if (row.size() != columnCount) {
+        throw new WaybillException(
+            ErrorCode.INVALID_QUERY,
+            "%s have different numbers of columns: %d and %d"
+                .formatted(description, columnCount, row.size()));
+      }
+    }
+    List<Type> types =
+        IntStream.range(0, columnCount)
+            .mapToObj(index ->
+                TypeCoercion.resolveCommonType(rows.stream().map(row -> row.get(index)).toList()))
+            .toList();
+    return rows.stream()
+        .map(row ->
+            IntStream.range(0, columnCount)
+                .mapToObj(index -> TypeCoercion.coerce(row.get(index), types.get(index)))
+                .toList())
+        .toList();
+  }
+
+  /** Gives every operand the columns of all operands, with NULL for those that it lacks. */
+  private static List<Relation> alignByName(List<Relation> operands) {
+    Map<String, NamedColumn> nullColumns = new LinkedHashMap<>();
+    List<Relation> namedOperands =
+        operands.stream().map(operand -> operand.withNames("", List.of())).toList();
+    for (Relation operand : namedOperands) {
+      operand
+          .getNames()
+          .forEach(name ->
+              nullColumns.putIfAbsent(
+                  Syntax.foldCase(name), NamedColumn.of(name, TypeCoercion.UNTYPED_NULL)));
+    }
+    List<Relation> alignedOperands = new ArrayList<>();
+    for (Relation operand : namedOperands) {
+      Map<String, NamedColumn> columns = new LinkedHashMap<>(nullColumns);
+      operand.columns().forEach(column -> columns.put(Syntax.foldCase(column.name()), column));
+      alignedOperands.add(new Relation(operand.plan(), List.copyOf(columns.values()), List.of()));
+    }
+    return alignedOperands;
+  }
+}

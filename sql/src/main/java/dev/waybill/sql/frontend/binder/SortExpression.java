@@ -1,0 +1,34 @@
+package dev.waybill.sql.frontend.binder;
+
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.SortKey;
+import dev.waybill.sql.frontend.parser.SqlParser.SortOrderContext;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** An ORDER BY item whose value is not yet a column. */
+record SortExpression(Expression value, boolean isDescending, boolean isNullsFirst) {
+  /** NULL sorts last in both directions unless {@code order} says otherwise. */
+  static SortExpression of(Expression value, SortOrderContext order) {
+    return new SortExpression(value, order.DESC() != null, order.FIRST() != null);
+  }
+
+  static SortExpression of(SortKey key) {
+    return new SortExpression(key.column(), key.isDescending(), key.isNullsFirst());
+  }
+
+  /** Omits an item that repeats an earlier column, because it cannot affect the order. */
+  static List<SortKey> toSortKeys(
+      List<SortExpression> items, Function<Expression, Column> toColumn) {
+    Map<Column, SortKey> keys = new LinkedHashMap<>();
+    for (SortExpression item : items) {
+      keys.computeIfAbsent(
+          toColumn.apply(item.value()),
+          column -> new SortKey(column, item.isDescending(), item.isNullsFirst()));
+    }
+    return List.copyOf(keys.values());
+  }
+}

@@ -1,0 +1,108 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.function.FunctionRegistry.resolveCall;
+import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
+import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.function.SpecialForms;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.AggregateCall;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.frontend.algebra.ColumnFactory;
+import dev.waybill.sql.frontend.algebra.Correlation;
+import dev.waybill.sql.frontend.algebra.LogicalPlans;
+import dev.waybill.sql.frontend.algebra.ProjectionBuilder;
+import dev.waybill.sql.frontend.binder.DeferredValue.MarkSubquery;
+import dev.waybill.sql.frontend.binder.DeferredValue.ScalarSubquery;
+import dev.waybill.sql.frontend.parser.SqlParser.ExistsContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Translates the subqueries in expressions to deferred values. */
+final class SubqueryBinder {
+  private final QueryBinder queries;
+  private final Scope scope;
+  private final ColumnFactory columnFactory;
+
+  SubqueryBinder(QueryBinder queries, Scope scope) {
+    this.queries = queries;
+    this.scope = scope;
+    this.columnFactory = queries.getState().getColumnFactory();
+  }
+
+  Expression bindScalar(QueryContext query) {
+    PlanNode plan = bindColumns(query, 1);
+    return deferSubquery(
+        query, List.of(), new ScalarSubquery(plan), plan.outputs().getFirst().type());
+  }
+
+  Expression bindExists(ExistsContext syntax) {
+    return deferSubquery(
+        syntax.query(),
+        List.of(),
+        new MarkSubquery(queries.bindQuery(syntax.query(), scope).plan(), null),
+        Type.BOOLEAN);
+  }
+
+  /** Binds {@code (fields) operator ANY (query)}. */
+  Expression bindAny(String operator, List<Expression> fields, QueryContext query) {
+    PlanNode plan = bindColumns(query, fields.size());
+    if (!operator.equals("=") && !operator.equals("<>")) {
+      if (fields.size() > 1) {
+        throw createUnsupported(query, "An ordering comparison of a row with ANY or ALL");
+      }
+      if (Correlation.findFreeColumns(plan).isEmpty()) {
+        plan = retainExtremeAndNull(plan, operator.startsWith(">") ? "min" : "max");
+      }
+    }
+    List<Expression> comparisons = new ArrayList<>();
+    for (int index = 0; index < fields.size(); index++) {
+      comparisons.add(resolveCall(operator, fields.get(index), plan.outputs().get(index)));
+    }
+    Expression condition =
+        operator.equals("=")
+            ? SpecialForms.createAnd(comparisons)
+            : SpecialForms.createOr(comparisons);
+    return deferSubquery(query, fields, new MarkSubquery(plan, condition), Type.BOOLEAN);
+  }
+
+  /** An ordering comparison needs a nested-loop join, but at most two rows decide its result. */
+  private PlanNode retainExtremeAndNull(PlanNode plan, String functionName) {
+    Column value = plan.outputs().getFirst();
+    var projection = new ProjectionBuilder(plan, columnFactory);
+    Column isNull = projection.addColumn(resolveCall("is_null", value));
+    List<Column> outputs = columnFactory.createColumns(List.of(value));
+    var call =
+        new AggregateCall(
+            functionName, List.of(value.type()), List.of(value), false, null, List.of(), outputs);
+    return LogicalPlans.selectColumns(
+        new Aggregate(projection.build(), Aggregate.Step.SINGLE, List.of(isNull), List.of(call)),
+        outputs);
+  }
+
+  private PlanNode bindColumns(QueryContext query, int expectedCount) {
+    PlanNode plan = queries.bindQuery(query, scope).projectValues(columnFactory);
+    if (plan.outputs().size() != expectedCount) {
+      throw createInvalid(
+          query,
+          "The subquery returns %d columns; expected %d"
+              .formatted(plan.outputs().size(), expectedCount));
+    }
+    return plan;
+  }
+
+  /** Equal text in one block has one placeholder, so that a subquery can be a group key. */
+  private Column deferSubquery(
+      QueryContext query, List<Expression> operands, DeferredValue value, Type type) {
+    return scope.deferValue(
+        List.of(Syntax.getSourceText(query.getParent()), operands),
+        value,
+        columnFactory.createColumn(type),
+        query);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
+import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.sql.frontend.parser.SqlParser.DataTypeContext;
+import dev.waybill.sql.frontend.parser.SqlParser.TimeZoneContext;
+import dev.waybill.sql.frontend.parser.SqlParser.TypeNameContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the names of data types. */
+final class TypeNames {
+  private static final int MAX_REAL_PRECISION_BITS = 24;
+  private static final int FRACTIONAL_SECOND_DIGITS = 6;
+  private static final Map<String, Type> TYPES = new HashMap<>();
+  private static final Set<String> UNSUPPORTED_NAMES =
+      Set.of(
+          "array",
+          "bit",
+          "enum",
+          "json",
+          "jsonb",
+          "map",
+          "money",
+          "struct",
+          "timestamp_ms",
+          "timestamp_ns",
+          "timestamp_s",
+          "timetz",
+          "ubigint",
+          "uhugeint",
+          "uinteger",
+          "usmallint",
+          "utinyint",
+          "uuid");
+
+  static {
+    defineType(Type.BOOLEAN, "boolean", "bool", "logical");
+    defineType(Type.TINYINT, "tinyint", "int1");
+    defineType(Type.SMALLINT, "smallint", "int2", "int16", "short");
+    defineType(Type.INTEGER, "integer", "int", "int4", "int32", "signed");
+    defineType(Type.BIGINT, "bigint", "int8", "int64", "long");
+    defineType(Type.ofDecimal(Type.MAX_DECIMAL_PRECISION, 0), "hugeint", "int128");
+    defineType(Type.REAL, "real", "float", "float4");
+    defineType(Type.DOUBLE, "double", "float8");
+    defineType(Type.ofDecimal(18, 3), "decimal", "dec", "numeric");
+    defineType(
+        Type.VARCHAR, "varchar", "text", "string", "char", "character", "bpchar", "nvarchar");
+    defineType(Type.VARBINARY, "varbinary", "binary", "blob", "bytea");
+    defineType(Type.DATE, "date");
+    defineType(Type.TIME, "time");
+    defineType(Type.TIMESTAMP, "timestamp", "datetime", "timestamp_us");
+    defineType(Type.TIMESTAMPTZ, "timestamptz");
+    defineType(Type.INTERVAL, "interval");
+  }
+
+  private TypeNames() {}
+
+  static Type resolveTypeName(TypeNameContext syntax) {
+    return findType(syntax, syntax.timeZone());
+  }
+
+  static Type resolveDataType(DataTypeContext syntax) {
+    if (syntax.NUMBER().isEmpty()) {
+      return resolveTypeName(syntax.typeName());
+    }
+    Type type = findType(syntax.typeName(), syntax.timeZone());
+    try {
+      int precision = Integer.parseInt(syntax.NUMBER(0).getText());
+      return switch (type.kind()) {
+        case DECIMAL ->
+            Type.ofDecimal(
+                precision,
+                syntax.NUMBER(1) == null ? 0 : Integer.parseInt(syntax.NUMBER(1).getText()));
+        case REAL -> precision > MAX_REAL_PRECISION_BITS ? Type.DOUBLE : Type.REAL;
+        case VARCHAR, VARBINARY -> type;
+        case TIME, TIMESTAMP, TIMESTAMPTZ -> {
+          if (precision != FRACTIONAL_SECOND_DIGITS) {
+            throw createUnsupported(syntax, type + " with a precision other than 6");
+          }
+          yield type;
+        }
+        default -> throw createInvalid(syntax, "The type " + type + " has no parameters");
+      };
+    } catch (IllegalArgumentException _) {
+      throw createInvalid(
+          syntax,
+          "Invalid type %s; expected integers with 1 <= precision <= 38 and scale <= precision"
+              .formatted(Syntax.getSourceText(syntax)));
+    }
+  }
+
+  private static Type findType(TypeNameContext syntax, @Nullable TimeZoneContext timeZone) {
+    String name =
+        Syntax.getLowerCaseIdentifier(syntax.identifier())
+            + (timeZone != null && timeZone.WITH() != null ? "tz" : "");
+    Type type = TYPES.get(name);
+    if (type == null) {
+      throw UNSUPPORTED_NAMES.contains(name)
+          ? createUnsupported(syntax, "The type " + name.toUpperCase(Locale.ROOT))
+          : createInvalid(
+              syntax, Suggestions.describeUnknownName("Type", name, TYPES.keySet().stream()));
+    }
+    return type;
+  }
+
+  private static void defineType(Type type, String... names) {
+    for (String name : names) {
+      TYPES.put(name, type);
+    }
+  }
+}

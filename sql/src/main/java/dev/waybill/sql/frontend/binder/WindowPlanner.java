@@ -1,0 +1,68 @@
+package dev.waybill.sql.frontend.binder;
+
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.SortKey;
+import dev.waybill.plan.node.Window;
+import dev.waybill.plan.node.WindowCall;
+import dev.waybill.plan.node.WindowFrame;
+import dev.waybill.sql.frontend.binder.DeferredValue.Frame;
+import dev.waybill.sql.frontend.binder.DeferredValue.FrameBound;
+import dev.waybill.sql.frontend.binder.DeferredValue.WindowOrder;
+import dev.waybill.sql.frontend.binder.DeferredValue.WindowValue;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Adds the windows of a query block to its plan: one operator per partitioning and order. */
+final class WindowPlanner {
+  private final PlanBuilder builder;
+
+  WindowPlanner(PlanBuilder builder) {
+    this.builder = builder;
+  }
+
+  void addWindows(Scope scope) {
+    Map<WindowOrder, Map<Column, WindowValue>> valuesByOrder = new LinkedHashMap<>();
+    scope
+        .getDeferredValues(WindowValue.class)
+        .forEach((placeholder, value) ->
+            valuesByOrder
+                .computeIfAbsent(value.order(), _ -> new LinkedHashMap<>())
+                .put(placeholder, value));
+    valuesByOrder.forEach(this::addWindow);
+  }
+
+  private void addWindow(WindowOrder order, Map<Column, WindowValue> values) {
+    List<Column> partitionBy = builder.computeColumns(order.partitionBy());
+    List<SortKey> orderBy = SortExpression.toSortKeys(order.orderBy(), builder::computeColumn);
+    List<WindowCall> calls = new ArrayList<>();
+    values.forEach((placeholder, value) -> calls.add(createCall(value, placeholder)));
+    builder.setPlan(new Window(builder.getPlan(), partitionBy, orderBy, List.of(), calls));
+    values.keySet().forEach(builder::markComputed);
+  }
+
+  private WindowCall createCall(WindowValue value, Column output) {
+    List<Expression> arguments =
+        value.arguments().stream()
+            .map(argument ->
+                argument instanceof Literal ? argument : builder.computeColumn(argument))
+            .toList();
+    Frame frame = value.frame();
+    return new WindowCall(
+        value.name(),
+        arguments,
+        value.isDistinct(),
+        value.ignoresNulls(),
+        builder.computeOptionalColumn(value.filter()),
+        new WindowFrame(
+            frame.unit(), createBound(frame.start()), createBound(frame.end()), frame.exclusion()),
+        output);
+  }
+
+  private WindowFrame.Bound createBound(FrameBound bound) {
+    return new WindowFrame.Bound(bound.kind(), builder.computeOptionalColumn(bound.value()));
+  }
+}
