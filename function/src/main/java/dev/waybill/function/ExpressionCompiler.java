@@ -1,5 +1,7 @@
 package dev.waybill.function;
 
+import dev.waybill.function.evaluation.CompiledFilter;
+import dev.waybill.function.evaluation.CompiledProjection;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import java.util.List;
@@ -12,14 +14,14 @@ public final class ExpressionCompiler {
   private ExpressionCompiler() {}
 
   public static Evaluator compileEvaluator(Expression expression, List<Column> inputs) {
-    throw new UnsupportedOperationException();
+    return new CompiledProjection(List.of(expression), inputs);
   }
 
   public static Projector compileProjector(List<Expression> expressions, List<Column> inputs) {
-    throw new UnsupportedOperationException();
+    return new CompiledProjection(expressions, inputs);
   }
 
   public static RowFilter compileFilter(Expression condition, List<Column> inputs) {
-    throw new UnsupportedOperationException();
+    return new CompiledFilter(condition, inputs);
   }
 }

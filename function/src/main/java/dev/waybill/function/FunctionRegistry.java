@@ -1,7 +1,15 @@
 package dev.waybill.function;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.function.cast.Casts;
+import dev.waybill.function.scalar.FunctionCatalog;
+import dev.waybill.function.scalar.ScalarFunction;
 import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.SpecialForm;
 import java.util.List;
 import java.util.Set;
 
@@ -13,21 +21,45 @@ import java.util.Set;
  * holds its value. To give a literal a fixed type, wrap it with {@link SpecialForms#createCast}.
  */
 public final class FunctionRegistry {
+  private static final Set<String> VOLATILE_FUNCTIONS =
+      Set.of(
+          "random",
+          "rand",
+          "setseed",
+          "uuid",
+          "uuidv4",
+          "uuidv7",
+          "gen_random_uuid",
+          "nextval",
+          "currval",
+          "clock_timestamp",
+          "timeofday");
+
   private FunctionRegistry() {}
 
   /** Returns whether {@link #resolveCall} knows the lower-case {@code name}. */
   public static boolean isFunction(String name) {
-    throw new UnsupportedOperationException();
+    return VOLATILE_FUNCTIONS.contains(name) || FunctionCatalog.findFunction(name) != null;
   }
 
-  /** Returns every name that {@link #resolveCall} knows. */
+  /** Returns the name of every supported function. */
   public static Set<String> listNames() {
-    throw new UnsupportedOperationException();
+    return FunctionCatalog.listNames();
   }
 
   /** Selects an overload and inserts implicit casts. The result need not be a {@link Call}. */
   public static Expression resolveCall(String name, List<Expression> arguments) {
-    throw new UnsupportedOperationException();
+    if (VOLATILE_FUNCTIONS.contains(name)) {
+      throw new WaybillException(
+          ErrorCode.UNSUPPORTED_FEATURE,
+          "Volatile function %s() is not supported, because a retried task must return the same rows; derive the value from a key with hash() or md5()"
+              .formatted(name));
+    }
+    ScalarFunction function = FunctionCatalog.findFunction(name);
+    if (function == null) {
+      throw new WaybillException(ErrorCode.INVALID_QUERY, "Unknown function " + name);
+    }
+    return function.resolveCall(arguments);
   }
 
   public static Expression resolveCall(String name, Expression... arguments) {
@@ -36,11 +68,19 @@ public final class FunctionRegistry {
 
   /** Returns whether {@code call} is NULL whenever any of its arguments is NULL. */
   public static boolean propagatesNull(Call call) {
-    throw new UnsupportedOperationException();
+    return FunctionCatalog.getFunction(call).propagatesNull();
   }
 
   /** Returns whether {@code expression} or a subexpression can raise an error for some input. */
   public static boolean canFail(Expression expression) {
-    throw new UnsupportedOperationException();
+    boolean canRootFail =
+        switch (expression) {
+          case Call call -> FunctionCatalog.getFunction(call).canFail(call);
+          case SpecialForm form ->
+              form.form() == SpecialForm.Form.CAST
+                  && Casts.canFail(form.arguments().getFirst().type(), form.type());
+          case Column _, Literal _ -> false;
+        };
+    return canRootFail || expression.arguments().stream().anyMatch(FunctionRegistry::canFail);
   }
 }

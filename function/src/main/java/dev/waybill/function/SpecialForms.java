@@ -1,7 +1,14 @@
 package dev.waybill.function;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
+import dev.waybill.function.cast.Casts;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.plan.expression.SpecialForm.Form;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Creates type-checked {@link SpecialForm} expressions, with implicit casts. */
@@ -10,33 +17,71 @@ public final class SpecialForms {
 
   /** Returns an explicit cast. The result is never a literal, so its type is fixed. */
   public static Expression createCast(Expression value, Type type) {
-    throw new UnsupportedOperationException();
+    return createConversion(Form.CAST, value, type);
   }
 
   public static Expression createTryCast(Expression value, Type type) {
-    throw new UnsupportedOperationException();
+    return createConversion(Form.TRY_CAST, value, type);
   }
 
   /** {@code arguments} are pairs of condition and result, then the mandatory ELSE result. */
   public static Expression createCase(List<Expression> arguments) {
-    throw new UnsupportedOperationException();
+    List<Expression> results = new ArrayList<>(List.of(arguments.getLast()));
+    for (int index = 1; index < arguments.size(); index += 2) {
+      results.add(arguments.get(index));
+    }
+    Type type = TypeCoercion.resolveCommonType(results);
+    List<Expression> coerced = new ArrayList<>();
+    for (int index = 0; index < arguments.size(); index++) {
+      boolean isCondition = index % 2 == 0 && index < arguments.size() - 1;
+      coerced.add(TypeCoercion.coerce(arguments.get(index), isCondition ? Type.BOOLEAN : type));
+    }
+    return new SpecialForm(Form.CASE, List.copyOf(coerced), type);
   }
 
   public static Expression createCoalesce(List<Expression> arguments) {
-    throw new UnsupportedOperationException();
+    Type type = TypeCoercion.resolveCommonType(arguments);
+    return new SpecialForm(Form.COALESCE, TypeCoercion.coerceAll(arguments, type), type);
   }
 
   public static Expression createIn(Expression value, List<Expression> candidates) {
-    throw new UnsupportedOperationException();
+    List<Expression> arguments = new ArrayList<>(candidates);
+    arguments.addFirst(value);
+    Type type = TypeCoercion.resolveComparisonType(arguments);
+    return new SpecialForm(Form.IN, TypeCoercion.coerceAll(arguments, type), Type.BOOLEAN);
   }
 
   /** Returns the conjunction of any number of {@code conditions}. */
   public static Expression createAnd(List<Expression> conditions) {
-    throw new UnsupportedOperationException();
+    return conditions.isEmpty() ? Literal.TRUE : createConnective(Form.AND, conditions);
   }
 
   /** Returns the disjunction of any number of {@code conditions}. */
   public static Expression createOr(List<Expression> conditions) {
-    throw new UnsupportedOperationException();
+    return conditions.isEmpty() ? Literal.FALSE : createConnective(Form.OR, conditions);
+  }
+
+  private static Expression createConnective(Form form, List<Expression> conditions) {
+    List<Expression> operands = new ArrayList<>();
+    for (Expression condition : TypeCoercion.coerceAll(conditions, Type.BOOLEAN)) {
+      if (condition instanceof SpecialForm nested && nested.form() == form) {
+        operands.addAll(nested.arguments());
+      } else {
+        operands.add(condition);
+      }
+    }
+    return operands.size() == 1
+        ? operands.getFirst()
+        : new SpecialForm(form, List.copyOf(operands), Type.BOOLEAN);
+  }
+
+  private static Expression createConversion(Form form, Expression value, Type type) {
+    Expression source =
+        value instanceof Literal literal && literal.isNull() ? Literal.of(type, null) : value;
+    if (!Casts.isSupported(source.type(), type)) {
+      throw new WaybillException(
+          ErrorCode.INVALID_QUERY, "Cannot cast %s to %s".formatted(source.type(), type));
+    }
+    return new SpecialForm(form, List.of(source), type);
   }
 }

@@ -1,30 +1,170 @@
 package dev.waybill.function;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
+import dev.waybill.common.type.TypeKind;
+import dev.waybill.function.kernel.Words;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** DuckDB's implicit casts and common supertypes. */
 public final class TypeCoercion {
   /** The keyword NULL. */
   public static final Literal UNTYPED_NULL = Literal.of(Type.INTEGER, null);
 
+  /** The type that stands for DuckDB's HUGEINT, such as the sum of integers. */
+  public static final Type WIDE_INTEGER = Type.ofDecimal(Type.MAX_DECIMAL_PRECISION, 0);
+
+  /** Each kind converts implicitly to the later kinds of its list. */
+  private static final List<List<TypeKind>> WIDENING_ORDERS =
+      List.of(
+          List.of(
+              TypeKind.TINYINT,
+              TypeKind.SMALLINT,
+              TypeKind.INTEGER,
+              TypeKind.BIGINT,
+              TypeKind.DECIMAL,
+              TypeKind.REAL,
+              TypeKind.DOUBLE),
+          List.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ));
+
   private TypeCoercion() {}
 
-  /** Returns the type of a UNION column or of a comparison between columns of the given types. */
+  /** Returns the type of a UNION column whose inputs have the given types. */
   public static Optional<Type> findCommonType(Type left, Type right) {
-    throw new UnsupportedOperationException();
+    return Optional.ofNullable(combineTypes(left, right, false));
   }
 
   /** Returns the common type of {@code expressions}, in which literals are untyped. */
   public static Type resolveCommonType(List<Expression> expressions) {
-    throw new UnsupportedOperationException();
+    return resolveType(expressions, false);
+  }
+
+  /** Like {@link #resolveCommonType}, but never drops fractional digits of a DECIMAL. */
+  public static Type resolveComparisonType(List<Expression> expressions) {
+    return resolveType(expressions, true);
   }
 
   /** Returns {@code expression} if it has {@code type}, and otherwise its cast to {@code type}. */
   public static Expression coerce(Expression expression, Type type) {
-    throw new UnsupportedOperationException();
+    if (expression.type().equals(type)) {
+      return expression;
+    }
+    Expression cast = SpecialForms.createCast(expression, type);
+    return expression instanceof Literal ? ConstantFolder.foldConstants(cast) : cast;
+  }
+
+  public static List<Expression> coerceAll(List<Expression> expressions, Type type) {
+    return expressions.stream().map(expression -> coerce(expression, type)).toList();
+  }
+
+  /** Returns whether {@code source} converts implicitly to the different kind {@code target}. */
+  public static boolean canWiden(TypeKind source, TypeKind target) {
+    for (List<TypeKind> order : WIDENING_ORDERS) {
+      if (order.contains(source)) {
+        return order.indexOf(source) < order.indexOf(target);
+      }
+    }
+    return false;
+  }
+
+  /** Returns the narrowest DECIMAL type that holds every value of an integer or DECIMAL type. */
+  public static Type toDecimalType(Type type) {
+    return type.isDecimal()
+        ? type
+        : Type.ofDecimal(Long.toString(Words.getMaximum(type)).length(), 0);
+  }
+
+  public static boolean isStringLiteral(Expression expression) {
+    return expression instanceof Literal && expression.type().kind() == TypeKind.VARCHAR;
+  }
+
+  /**
+   * Returns whether {@code expression} is an integer literal that the integer {@code type} holds.
+   */
+  public static boolean isIntegerLiteralOf(Expression expression, Type type) {
+    return expression instanceof Literal literal
+        && !literal.isNull()
+        && literal.type().isInteger()
+        && type.isInteger()
+        && literal.low() >= Words.getMinimum(type)
+        && literal.low() <= Words.getMaximum(type);
+  }
+
+  private static Type resolveType(List<Expression> expressions, boolean isComparison) {
+    Type common = null;
+    Expression onlyTyped = null;
+    for (Expression expression : expressions) {
+      Type type = expression.type();
+      if (expression.equals(UNTYPED_NULL) || isStringLiteral(expression)) {
+        continue;
+      }
+      boolean isFirst = common == null;
+      if (common == null
+          || (onlyTyped != null
+              && !(expression instanceof Literal)
+              && isIntegerLiteralOf(onlyTyped, type))) {
+        common = type;
+      } else if (onlyTyped instanceof Literal || !isIntegerLiteralOf(expression, common)) {
+        common = requireCommonType(common, type, isComparison);
+      }
+      onlyTyped = isFirst ? expression : null;
+    }
+    if (common != null) {
+      return common;
+    }
+    return expressions.stream().anyMatch(TypeCoercion::isStringLiteral)
+        ? Type.VARCHAR
+        : UNTYPED_NULL.type();
+  }
+
+  private static Type requireCommonType(Type left, Type right, boolean isComparison) {
+    Type common = combineTypes(left, right, isComparison);
+    if (common == null) {
+      throw new WaybillException(
+          ErrorCode.INVALID_QUERY,
+          "Cannot %s values of types %s and %s without an explicit cast"
+              .formatted(isComparison ? "compare" : "combine", left, right));
+    }
+    return common;
+  }
+
+  private static @Nullable Type combineTypes(Type left, Type right, boolean isComparison) {
+    if ((left.isDecimal() && (right.isDecimal() || right.isInteger()))
+        || (left.isInteger() && right.isDecimal())) {
+      return combineDecimals(left, right, isComparison);
+    }
+    if (left.equals(right) || isConvertible(right, left, isComparison)) {
+      return left;
+    }
+    return isConvertible(left, right, isComparison) ? right : null;
+  }
+
+  private static boolean isConvertible(Type source, Type target, boolean isComparison) {
+    return switch (source.kind()) {
+      case BOOLEAN -> isComparison ? target.isNumeric() : target.isInteger();
+      case VARCHAR -> isComparison;
+      default -> canWiden(source.kind(), target.kind());
+    };
+  }
+
+  private static Type combineDecimals(Type leftType, Type rightType, boolean isComparison) {
+    Type left = toDecimalType(leftType);
+    Type right = toDecimalType(rightType);
+    int integerDigits =
+        Math.max(left.precision() - left.scale(), right.precision() - right.scale());
+    int scale = Math.max(left.scale(), right.scale());
+    int precision = Math.min(integerDigits + scale, Type.MAX_DECIMAL_PRECISION);
+    boolean keepsScale = isComparison || isIntegral(leftType) || isIntegral(rightType);
+    return Type.ofDecimal(precision, keepsScale ? scale : precision - integerDigits);
+  }
+
+  /** Returns whether {@code type} is an integer type or {@link #WIDE_INTEGER}. */
+  public static boolean isIntegral(Type type) {
+    return type.isInteger() || type.equals(WIDE_INTEGER);
   }
 }

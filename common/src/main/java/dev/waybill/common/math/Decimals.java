@@ -64,4 +64,16 @@ public final class Decimals {
         Values.toBigInteger(high, low).divideAndRemainder(BigInteger.TEN.pow(scale));
     return parts[0].doubleValue() + parts[1].doubleValue() / DOUBLE_POWERS[scale];
   }
+
+  /** Divides by a positive power of ten and rounds half away from zero. */
+  public static long divideRounded(long value, long divisor) {
+    long quotient = value / divisor;
+    long roundingBit = (divisor - 1 - 2 * Math.abs(value - quotient * divisor)) >>> 63;
+    return quotient + roundingBit * Long.signum(value);
+  }
+
+  public static double roundHalfAwayFromZero(double value) {
+    double nearest = Math.rint(value);
+    return Math.abs(value - nearest) == 0.5 ? value + Math.copySign(0.5, value) : nearest;
+  }
 }

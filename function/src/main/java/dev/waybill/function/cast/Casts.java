@@ -1,0 +1,122 @@
+package dev.waybill.function.cast;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.type.TypeKind;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.function.TypeCoercion;
+import dev.waybill.function.kernel.Kernel;
+import dev.waybill.function.kernel.RowKernel;
+import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Expression;
+import java.util.List;
+
+/** The conversions between types. */
+public final class Casts {
+  private Casts() {}
+
+  public static boolean isSupported(Type source, Type target) {
+    return source.kind() == target.kind()
+        || source.kind() == TypeKind.VARCHAR
+        || target.kind() == TypeKind.VARCHAR
+        || (isNumberOrBoolean(source) && isNumberOrBoolean(target))
+        || (source.kind() == TypeKind.DATE && isTimestamp(target))
+        || (isTimestamp(source)
+            && (isTimestamp(target)
+                || target.kind() == TypeKind.DATE
+                || target.kind() == TypeKind.TIME));
+  }
+
+  /** Returns whether some value of {@code source} has no conversion to {@code target}. */
+  public static boolean canFail(Type source, Type target) {
+    if (source.equals(target) || target.kind() == TypeKind.VARCHAR) {
+      return false;
+    }
+    if (source.kind() == TypeKind.VARCHAR) {
+      return true;
+    }
+    if (target.isInteger() || target.isDecimal()) {
+      return source.isFloatingPoint() || !holdsExactValues(source, target);
+    }
+    return source.kind() == TypeKind.DATE
+        || (source.kind() == TypeKind.DOUBLE && target.kind() == TypeKind.REAL);
+  }
+
+  /** Returns whether a vector of {@code source} is also its own cast to {@code target}. */
+  public static boolean preservesEncoding(Type source, Type target) {
+    if (isExact(source) && (target.isInteger() || target.isDecimal())) {
+      return source.scale() == target.scale()
+          && source.getPhysicalType() == target.getPhysicalType()
+          && !canFail(source, target);
+    }
+    return source.kind() == target.kind()
+        || (isTimestamp(source) && isTimestamp(target))
+        || (source.kind() == TypeKind.REAL && target.kind() == TypeKind.DOUBLE);
+  }
+
+  /** Returns a kernel for which an invalid value is NULL if {@code isTry}, otherwise an error. */
+  public static Kernel createKernel(Expression value, Type target, boolean isTry) {
+    Type source = value.type();
+    Kernel conversion = createConversion(new Call("cast", List.of(value), target), source, target);
+    if (isTry || !canFail(source, target)) {
+      return conversion;
+    }
+    return (arguments, rowCount) -> {
+      Vector result = conversion.apply(arguments, rowCount);
+      boolean[] nulls = result.nulls();
+      if (nulls != null && nulls != arguments[0].nulls()) {
+        for (int row = 0; row < rowCount; row++) {
+          if (nulls[row] && !arguments[0].isNull(row)) {
+            throw new WaybillException(
+                ErrorCode.INVALID_CAST,
+                "Cannot cast %s %s to %s"
+                    .formatted(
+                        source, ValueFormatter.describeValue(source, arguments[0], row), target));
+          }
+        }
+      }
+      return result;
+    };
+  }
+
+  private static Kernel createConversion(Call call, Type source, Type target) {
+    if (preservesEncoding(source, target)) {
+      return (arguments, _) -> arguments[0];
+    }
+    if (isNumberOrBoolean(source) && isNumberOrBoolean(target)) {
+      return new NumericCastKernel(call);
+    }
+    if (target.kind() == TypeKind.VARCHAR) {
+      return new RowKernel(call, true, row -> row.setString(row.formatArgument(0)));
+    }
+    return source.kind() == TypeKind.VARCHAR
+        ? new RowKernel(call, true, TextCasts::convertText)
+        : new TemporalCastKernel(target);
+  }
+
+  private static boolean holdsExactValues(Type source, Type target) {
+    if (source.kind() == TypeKind.BOOLEAN) {
+      return target.isInteger() || target.precision() > target.scale();
+    }
+    Type sourceDigits = TypeCoercion.toDecimalType(source);
+    Type targetDigits = TypeCoercion.toDecimalType(target);
+    // Rounding can add a digit, and an integer type lacks some values of its longest length.
+    boolean needsSpareDigit =
+        source.scale() > target.scale() || (source.isDecimal() && target.isInteger());
+    return sourceDigits.precision() - source.scale() + (needsSpareDigit ? 1 : 0)
+        <= targetDigits.precision() - target.scale();
+  }
+
+  private static boolean isExact(Type type) {
+    return isNumberOrBoolean(type) && !type.isFloatingPoint();
+  }
+
+  private static boolean isNumberOrBoolean(Type type) {
+    return type.isNumeric() || type.kind() == TypeKind.BOOLEAN;
+  }
+
+  private static boolean isTimestamp(Type type) {
+    return type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
+  }
+}

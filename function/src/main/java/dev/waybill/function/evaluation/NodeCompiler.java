@@ -1,0 +1,197 @@
+package dev.waybill.function.evaluation;
+
+import dev.waybill.common.type.PhysicalType;
+import dev.waybill.common.type.Type;
+import dev.waybill.function.cast.Casts;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.plan.expression.SpecialForm.Form;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles the expressions of one {@link Scope} to nodes. Equal expressions share a node. */
+final class NodeCompiler {
+  private final Scope scope;
+  private final @Nullable NodeCompiler parent;
+  private final List<Column> inputs;
+  private final Map<Expression, ValueNode> nodes;
+  private final boolean usesDictionaries;
+
+  /** Creates the compiler of a root scope. */
+  NodeCompiler(List<Column> inputs, boolean usesDictionaries) {
+    this(new Scope(), null, inputs, new HashMap<>(), usesDictionaries);
+  }
+
+  private NodeCompiler(
+      Scope scope,
+      @Nullable NodeCompiler parent,
+      List<Column> inputs,
+      Map<Expression, ValueNode> nodes,
+      boolean usesDictionaries) {
+    this.scope = scope;
+    this.parent = parent;
+    this.inputs = inputs;
+    this.nodes = nodes;
+    this.usesDictionaries = usesDictionaries;
+  }
+
+  Scope getScope() {
+    return scope;
+  }
+
+  NodeCompiler createChild() {
+    return new NodeCompiler(new Scope(), this, inputs, new HashMap<>(), usesDictionaries);
+  }
+
+  /** Returns a compiler of the same scope for the parts of a dictionary-evaluated expression. */
+  NodeCompiler disableDictionaries() {
+    return new NodeCompiler(scope, parent, inputs, nodes, false);
+  }
+
+  /**
+   * Returns whether {@code expression} is free, or is computed for all rows of the scope anyway.
+   */
+  boolean isAvailable(Expression expression) {
+    Expression stripped = stripIdentityCasts(expression);
+    return stripped instanceof Column
+        || stripped instanceof Literal
+        || nodes.containsKey(stripped)
+        || (parent != null && parent.isAvailable(stripped));
+  }
+
+  /** Returns the column if {@code expression} should be evaluated on its dictionary entries. */
+  @Nullable Column findDictionaryColumn(Expression expression) {
+    Set<Column> columns = new HashSet<>();
+    return usesDictionaries && collectStringColumns(expression, columns) && columns.size() == 1
+        ? columns.iterator().next()
+        : null;
+  }
+
+  /** Compiles an expression that may be evaluated for every row of the scope. */
+  ValueNode compileValue(Expression expression) {
+    Expression stripped = stripIdentityCasts(expression);
+    ValueNode node = nodes.get(stripped);
+    if (node == null) {
+      node = createNode(stripped);
+      nodes.put(stripped, node);
+    }
+    return node;
+  }
+
+  List<ValueNode> compileValues(List<Expression> expressions) {
+    List<ValueNode> compiled = new ArrayList<>(expressions.size());
+    for (Expression expression : expressions) {
+      compiled.add(compileValue(expression));
+    }
+    return compiled;
+  }
+
+  private ValueNode createNode(Expression expression) {
+    if (expression instanceof Literal literal) {
+      return new ValueNode.Constant(scope, literal);
+    }
+    if (parent != null && parent.isAvailable(expression)) {
+      return new ValueNode.Gather(scope, parent.compileValue(expression), expression.type());
+    }
+    if (expression instanceof Column column) {
+      return new ValueNode.Input(scope, findInputIndex(column));
+    }
+    if (findDictionaryColumn(expression) instanceof Column column) {
+      return new DictionaryNode(
+          new DictionaryCache(expression, column),
+          compileValue(column),
+          disableDictionaries().createNode(expression),
+          expression.type());
+    }
+    if (KernelBinding.bind(expression) instanceof KernelBinding(var kernel, var arguments)) {
+      return new ValueNode.KernelCall(scope, kernel, compileValues(arguments));
+    }
+    var form = (SpecialForm) expression;
+    return switch (form.form()) {
+      case CASE -> createCase(form);
+      case COALESCE ->
+          new CoalesceNode(
+              scope,
+              compileOperands(form.arguments()),
+              BranchMerger.create(form.type(), form.arguments()));
+      case IN -> {
+        compileValue(form.arguments().getFirst());
+        yield compileValue(KernelBinding.expandIn(form));
+      }
+      default -> new LogicalNode(scope, compileOperands(form.arguments()), form.form() == Form.OR);
+    };
+  }
+
+  private ValueNode createCase(SpecialForm form) {
+    List<Expression> arguments = form.arguments();
+    List<Selector> conditions = new ArrayList<>();
+    List<Expression> branches = new ArrayList<>();
+    var selectorCompiler = new SelectorCompiler(this);
+    for (int index = 0; index + 1 < arguments.size(); index += 2) {
+      conditions.add(selectorCompiler.compileCondition(arguments.get(index), true, index == 0));
+      branches.add(arguments.get(index + 1));
+    }
+    branches.add(arguments.getLast());
+    List<LazyOperand> results = new ArrayList<>();
+    for (Expression branch : branches) {
+      results.add(compileLazily(branch));
+    }
+    return new CaseNode(scope, conditions, results, BranchMerger.create(form.type(), branches));
+  }
+
+  /** Compiles operands of which only the first is evaluated for all rows. */
+  private List<LazyOperand> compileOperands(List<Expression> operands) {
+    List<LazyOperand> compiled = new ArrayList<>();
+    for (Expression operand : operands) {
+      compiled.add(
+          compiled.isEmpty()
+              ? new LazyOperand(compileValue(operand), false)
+              : compileLazily(operand));
+    }
+    return compiled;
+  }
+
+  private LazyOperand compileLazily(Expression operand) {
+    return isAvailable(operand)
+        ? new LazyOperand(compileValue(operand), false)
+        : new LazyOperand(createChild().compileValue(operand), true);
+  }
+
+  private int findInputIndex(Column column) {
+    for (int index = 0; index < inputs.size(); index++) {
+      if (inputs.get(index).id() == column.id()) {
+        return index;
+      }
+    }
+    throw new IllegalArgumentException("Column " + column + " is not among the inputs " + inputs);
+  }
+
+  /** Returns false as soon as {@code expression} has a second column or one that is no string. */
+  private static boolean collectStringColumns(Expression expression, Set<Column> columns) {
+    if (expression instanceof Column column) {
+      columns.add(column);
+      return columns.size() == 1 && column.type().getPhysicalType() == PhysicalType.BYTES;
+    }
+    for (Expression argument : expression.arguments()) {
+      if (!collectStringColumns(argument, columns)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Expression stripIdentityCasts(Expression expression) {
+    return expression instanceof SpecialForm(Form form, List<Expression> arguments, Type type)
+            && (form == Form.CAST || form == Form.TRY_CAST)
+            && Casts.preservesEncoding(arguments.getFirst().type(), type)
+        ? stripIdentityCasts(arguments.getFirst())
+        : expression;
+  }
+}

@@ -1,0 +1,99 @@
+package dev.waybill.function.evaluation;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.function.kernel.KeyRange;
+import dev.waybill.function.kernel.PredicateKernel;
+import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.plan.expression.SpecialForm.Form;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Compiles conditions to selectors, which materialize no BOOLEAN vectors. */
+final class SelectorCompiler {
+  private final NodeCompiler nodes;
+
+  SelectorCompiler(NodeCompiler nodes) {
+    this.nodes = nodes;
+  }
+
+  /**
+   * Returns a selector of the rows for which {@code condition} equals {@code expected}.
+   *
+   * @param seesAllRows whether every row of the scope is a candidate, and so may raise an error
+   */
+  Selector compileCondition(Expression condition, boolean expected, boolean seesAllRows) {
+    List<Expression> arguments = condition.arguments();
+    if (isCall(condition, "not")) {
+      return compileCondition(arguments.getFirst(), !expected, seesAllRows);
+    }
+    if (isCall(condition, "is_null") && (seesAllRows || nodes.isAvailable(arguments.getFirst()))) {
+      return new Selector.ByNullFlag(nodes.compileValue(arguments.getFirst()), expected);
+    }
+    if (nodes.findDictionaryColumn(condition) instanceof Column column) {
+      Selector fallback =
+          new SelectorCompiler(nodes.disableDictionaries())
+              .compileCondition(condition, expected, seesAllRows);
+      return new DictionarySelector(
+          new DictionaryCache(condition, column), nodes.compileValue(column), fallback, expected);
+    }
+    if (isCall(condition, "<>")) {
+      return compileCondition(new Call("=", arguments, Type.BOOLEAN), !expected, seesAllRows);
+    }
+    if (condition instanceof SpecialForm form
+        && (form.form() == Form.AND || form.form() == Form.OR)) {
+      return compileConnective(form, expected, seesAllRows);
+    }
+    KernelBinding binding = KernelBinding.bind(condition);
+    if (binding == null || !(binding.kernel() instanceof PredicateKernel)) {
+      binding = KernelBinding.bindRange(new KeyRange(condition, 1, 1));
+    }
+    return compilePredicate(binding, expected, seesAllRows);
+  }
+
+  private Selector compileConnective(SpecialForm form, boolean expected, boolean seesAllRows) {
+    boolean isConjunction = form.form() == Form.AND;
+    Map<Expression, KeyRange> pendingRanges = new HashMap<>();
+    for (Expression operand : form.arguments()) {
+      if (isConjunction && KeyRange.fromCondition(operand) instanceof KeyRange range) {
+        pendingRanges.put(
+            range.operand(), range.intersect(pendingRanges.getOrDefault(range.operand(), range)));
+      }
+    }
+    List<Selector> selectors = new ArrayList<>();
+    for (Expression operand : form.arguments()) {
+      boolean operandSeesAllRows = seesAllRows && selectors.isEmpty();
+      if (!isConjunction || !(KeyRange.fromCondition(operand) instanceof KeyRange range)) {
+        selectors.add(compileCondition(operand, expected, operandSeesAllRows));
+      } else if (pendingRanges.remove(range.operand()) instanceof KeyRange merged) {
+        selectors.add(
+            compilePredicate(KernelBinding.bindRange(merged), expected, operandSeesAllRows));
+      }
+    }
+    return isConjunction == expected
+        ? new Selector.Intersection(selectors)
+        : new Selector.Union(selectors);
+  }
+
+  private Selector compilePredicate(KernelBinding binding, boolean expected, boolean seesAllRows) {
+    boolean needsChildScope = false;
+    for (Expression argument : binding.arguments()) {
+      needsChildScope |= !seesAllRows && !nodes.isAvailable(argument);
+    }
+    NodeCompiler compiler = needsChildScope ? nodes.createChild() : nodes;
+    var selector =
+        new Selector.ByPredicate(
+            (PredicateKernel) binding.kernel(),
+            compiler.compileValues(binding.arguments()),
+            expected);
+    return needsChildScope ? new Selector.InChildScope(compiler.getScope(), selector) : selector;
+  }
+
+  private static boolean isCall(Expression expression, String name) {
+    return expression instanceof Call call && call.name().equals(name);
+  }
+}

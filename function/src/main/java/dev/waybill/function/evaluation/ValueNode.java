@@ -1,0 +1,112 @@
+package dev.waybill.function.evaluation;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.common.vector.VectorSelector;
+import dev.waybill.function.kernel.ConstantVectors;
+import dev.waybill.function.kernel.Kernel;
+import dev.waybill.function.kernel.ResultBuffer;
+import dev.waybill.plan.expression.Literal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Computes an expression for all rows of its scope, at most once per evaluation. */
+abstract class ValueNode {
+  final Scope scope;
+  private @Nullable Vector result;
+  private long resultVersion;
+
+  ValueNode(Scope scope) {
+    this.scope = scope;
+  }
+
+  final Vector getVector() {
+    if (result == null || resultVersion != scope.getVersion()) {
+      result = computeVector(scope.getRowCount());
+      resultVersion = scope.getVersion();
+    }
+    return result;
+  }
+
+  abstract Vector computeVector(int rowCount);
+
+  static Vector[] getVectors(List<ValueNode> nodes) {
+    var vectors = new Vector[nodes.size()];
+    for (int index = 0; index < vectors.length; index++) {
+      vectors[index] = nodes.get(index).getVector();
+    }
+    return vectors;
+  }
+
+  /** An input of a root scope. */
+  static final class Input extends ValueNode {
+    private final int inputIndex;
+
+    Input(Scope scope, int inputIndex) {
+      super(scope);
+      this.inputIndex = inputIndex;
+    }
+
+    @Override
+    Vector computeVector(int rowCount) {
+      return scope.getInput(inputIndex);
+    }
+  }
+
+  /** A literal, whose vector is filled once. */
+  static final class Constant extends ValueNode {
+    private final Literal literal;
+    private @Nullable Vector vector;
+    private int capacity;
+
+    Constant(Scope scope, Literal literal) {
+      super(scope);
+      this.literal = literal;
+    }
+
+    @Override
+    Vector computeVector(int rowCount) {
+      if (vector == null || capacity < rowCount) {
+        capacity = ResultBuffer.roundUpCapacity(rowCount);
+        vector = ConstantVectors.repeatLiteral(literal, capacity);
+      }
+      return vector;
+    }
+  }
+
+  /** A node of the parent scope, reduced to the rows of a child scope. */
+  static final class Gather extends ValueNode {
+    private final ValueNode source;
+    private final VectorSelector selector;
+
+    Gather(Scope scope, ValueNode source, Type type) {
+      super(scope);
+      this.source = source;
+      selector = new VectorSelector(type);
+    }
+
+    @Override
+    Vector computeVector(int rowCount) {
+      return rowCount == source.scope.getRowCount()
+          ? source.getVector()
+          : selector.selectRows(source.getVector(), scope.getParentRows(), 0, rowCount);
+    }
+  }
+
+  /** A function call or a cast. */
+  static final class KernelCall extends ValueNode {
+    private final Kernel kernel;
+    private final List<ValueNode> arguments;
+
+    KernelCall(Scope scope, Kernel kernel, List<ValueNode> arguments) {
+      super(scope);
+      this.kernel = kernel;
+      this.arguments = arguments;
+    }
+
+    @Override
+    Vector computeVector(int rowCount) {
+      return kernel.apply(getVectors(arguments), rowCount);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.waybill.function.kernel;
+
+import dev.waybill.common.vector.Vector;
+import dev.waybill.plan.expression.Call;
+import java.math.BigDecimal;
+
+/** The truncated quotient or the remainder of integers or unscaled decimals. */
+public final class IntegerDivisionKernel implements Kernel {
+  private final Call call;
+  private final boolean isRemainder;
+  private final ResultBuffer buffer = new ResultBuffer();
+  private final Kernel wideKernel;
+
+  /** The name of {@code call} is {@code //} or {@code %}. Division by zero yields NULL. */
+  public IntegerDivisionKernel(Call call) {
+    this.call = call;
+    isRemainder = call.name().equals("%");
+    wideKernel = new RowKernel(call, true, this::divideWideValues);
+  }
+
+  @Override
+  public Vector apply(Vector[] arguments, int rowCount) {
+    if (Words.getHigh(arguments[0]) != null || Words.getHigh(arguments[1]) != null) {
+      return wideKernel.apply(arguments, rowCount);
+    }
+    long[] dividends = Words.getLow(arguments[0]);
+    long[] divisors = Words.getLow(arguments[1]);
+    long[] result = buffer.reserveValues(rowCount);
+    boolean[] nulls = buffer.mergeNulls(arguments, rowCount);
+    long minimum = Words.getMinimum(call.type());
+    for (int row = 0; row < rowCount; row++) {
+      long divisor = divisors[row];
+      if (divisor == 0) {
+        nulls = buffer.copyNulls(nulls, rowCount);
+        nulls[row] = true;
+      } else if (divisor == -1 && dividends[row] == minimum) {
+        return wideKernel.apply(arguments, rowCount);
+      } else {
+        result[row] = isRemainder ? dividends[row] % divisor : dividends[row] / divisor;
+      }
+    }
+    return Words.createVector(call.type(), result, nulls);
+  }
+
+  private void divideWideValues(Row row) {
+    BigDecimal divisor = row.getDecimal(1);
+    if (divisor.signum() == 0) {
+      row.setNull();
+    } else {
+      row.setDecimal(row.getDecimal(0).divideAndRemainder(divisor)[isRemainder ? 1 : 0]);
+    }
+  }
+}

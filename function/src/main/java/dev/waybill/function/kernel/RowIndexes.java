@@ -1,0 +1,68 @@
+package dev.waybill.function.kernel;
+
+import dev.waybill.common.vector.Batch;
+import org.jspecify.annotations.Nullable;
+
+/** A reusable array of row indexes, and operations on ascending index lists. */
+public final class RowIndexes {
+  private static final int[] IDENTITY = createIdentity(Batch.MAX_ROW_COUNT);
+
+  private int[] indexes = new int[0];
+
+  /** Returns an array of at least {@code count} elements, with unspecified contents. */
+  public int[] reserve(int count) {
+    if (indexes.length < count) {
+      indexes = new int[ResultBuffer.roundUpCapacity(count)];
+    }
+    return indexes;
+  }
+
+  /** Returns a read-only array that starts with 0 to {@code count - 1}. */
+  public static int[] getIdentity(int count) {
+    return count <= IDENTITY.length ? IDENTITY : createIdentity(count);
+  }
+
+  /** Copies the {@code rows} whose flag equals {@code expected} to {@code output}. */
+  public static int selectByFlag(
+      boolean @Nullable [] flags, boolean expected, int[] rows, int count, int[] output) {
+    if (flags == null) {
+      return expected ? 0 : copyRows(rows, count, output);
+    }
+    int outputCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      output[outputCount] = row;
+      outputCount += flags[row] == expected ? 1 : 0;
+    }
+    return outputCount;
+  }
+
+  public static int copyRows(int[] rows, int count, int[] output) {
+    if (rows != output) {
+      System.arraycopy(rows, 0, output, 0, count);
+    }
+    return count;
+  }
+
+  /** Copies {@code rows} without its subset {@code removed} to {@code output}. */
+  public static int subtractRows(
+      int[] rows, int count, int[] removed, int removedCount, int[] output) {
+    int index = 0;
+    int removedIndex = 0;
+    for (; removedIndex < removedCount; index++) {
+      int row = rows[index];
+      output[index - removedIndex] = row;
+      removedIndex += (removed[removedIndex] - row - 1) >>> 31;
+    }
+    System.arraycopy(rows, index, output, index - removedCount, count - index);
+    return count - removedCount;
+  }
+
+  private static int[] createIdentity(int count) {
+    int[] identity = new int[count];
+    for (int index = 0; index < count; index++) {
+      identity[index] = index;
+    }
+    return identity;
+  }
+}

@@ -1,0 +1,284 @@
+package dev.waybill.function.scalar;
+
+import static dev.waybill.common.type.Type.BIGINT;
+import static dev.waybill.common.type.Type.DATE;
+import static dev.waybill.common.type.Type.DOUBLE;
+import static dev.waybill.common.type.Type.INTEGER;
+import static dev.waybill.common.type.Type.INTERVAL;
+import static dev.waybill.common.type.Type.MAX_DECIMAL_PRECISION;
+import static dev.waybill.common.type.Type.MAX_LONG_DECIMAL_PRECISION;
+import static dev.waybill.common.type.Type.TIME;
+import static dev.waybill.common.type.Type.TIMESTAMP;
+import static dev.waybill.function.FunctionRegistry.resolveCall;
+import static dev.waybill.function.scalar.Signature.DECIMAL;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Interval;
+import dev.waybill.common.type.Type;
+import dev.waybill.function.TypeCoercion;
+import dev.waybill.function.cast.Casts;
+import dev.waybill.function.kernel.ExactArithmeticKernel;
+import dev.waybill.function.kernel.FloatingPointArithmeticKernel;
+import dev.waybill.function.kernel.IntegerDivisionKernel;
+import dev.waybill.function.kernel.RowFunction;
+import dev.waybill.function.time.Intervals;
+import dev.waybill.function.time.Timestamps;
+import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import java.math.BigDecimal;
+import java.util.List;
+
+/** The arithmetic operators on numbers, dates, times and intervals. */
+final class ArithmeticOperators {
+  private ArithmeticOperators() {}
+
+  static void defineFunctions(FunctionSet functions) {
+    ScalarFunction add =
+        functions.define("+ add", "Addition. An integer added to a DATE counts days.");
+    ScalarFunction subtract =
+        functions.define(
+            "- subtract", "Subtraction or negation. The difference of two dates counts days.");
+    ScalarFunction multiply = functions.define("* multiply", "Multiplication.");
+    for (ScalarFunction operator : List.of(add, subtract, multiply)) {
+      operator.failOnlyIf(call -> !call.type().isFloatingPoint());
+      for (Type type : Signature.INTEGER_TYPES) {
+        operator.addKernel(Signature.of(type, type), type, ExactArithmeticKernel::new);
+      }
+      addFloatingPointOverloads(operator);
+    }
+    for (ScalarFunction operator : List.of(add, subtract)) {
+      operator.addKernel(
+          Signature.of(DECIMAL, DECIMAL),
+          arguments -> bindDecimalSum(operator, arguments),
+          ExactArithmeticKernel::new);
+    }
+    multiply
+        .addKernel(
+            Signature.of(DECIMAL, DECIMAL),
+            ArithmeticOperators::bindDecimalProduct,
+            ExactArithmeticKernel::new)
+        .addRows(
+            Signature.of(INTERVAL, BIGINT),
+            INTERVAL,
+            row -> row.setInterval(Intervals.multiply(row.getInterval(0), row.getLong(1))))
+        .addRows(
+            Signature.of(INTERVAL, DOUBLE),
+            INTERVAL,
+            row -> row.setInterval(Intervals.scale(row.getInterval(0), row.getDouble(1))));
+    addCommuted(multiply, BIGINT, INTERVAL);
+    addCommuted(multiply, DOUBLE, INTERVAL);
+    addTemporalSums(add);
+    addTemporalDifferences(subtract);
+    defineNegation(functions, add, subtract);
+    defineDivision(functions);
+  }
+
+  private static void addFloatingPointOverloads(ScalarFunction operator) {
+    for (Type type : Signature.FLOATING_POINT_TYPES) {
+      operator.addKernel(Signature.of(type, type), type, FloatingPointArithmeticKernel::new);
+    }
+  }
+
+  private static void addTemporalSums(ScalarFunction add) {
+    addOffsetOverloads(add, 1);
+    add.addRows(
+        Signature.of(DATE, TIME),
+        TIMESTAMP,
+        row -> row.setLong(Timestamps.combine(row.getLong(0), row.getLong(1))));
+    for (Type type : List.of(TIMESTAMP, Type.TIMESTAMPTZ, TIME)) {
+      addCommuted(add, INTERVAL, type);
+    }
+    for (Type type : List.of(INTEGER, BIGINT, TIME)) {
+      addCommuted(add, type, DATE);
+    }
+  }
+
+  private static void addTemporalDifferences(ScalarFunction subtract) {
+    addOffsetOverloads(subtract, -1);
+    subtract.addKernel(Signature.of(DATE, DATE), BIGINT, ExactArithmeticKernel::new);
+    for (Type type : List.of(TIMESTAMP, Type.TIMESTAMPTZ, TIME)) {
+      subtract.addRows(
+          Signature.of(type, type),
+          INTERVAL,
+          row ->
+              row.setInterval(
+                  Intervals.fromMicros(Math.subtractExact(row.getLong(0), row.getLong(1)))));
+    }
+  }
+
+  /** Adds the overloads that move a value forward ({@code sign} 1) or backward (-1) in time. */
+  private static void addOffsetOverloads(ScalarFunction operator, int sign) {
+    for (Type type : Signature.TIMESTAMP_TYPES) {
+      operator.addRows(
+          Signature.of(type, INTERVAL),
+          type,
+          row ->
+              row.setLong(
+                  Timestamps.addInterval(
+                      row.getLong(0), Intervals.multiply(row.getInterval(1), sign))));
+    }
+    operator
+        .addKernel(Signature.of(DATE, INTEGER), DATE, ExactArithmeticKernel::new)
+        .addKernel(Signature.of(DATE, BIGINT), DATE, ExactArithmeticKernel::new)
+        .addRows(
+            Signature.of(INTERVAL, INTERVAL),
+            INTERVAL,
+            row ->
+                row.setInterval(
+                    Intervals.add(
+                        row.getInterval(0), Intervals.multiply(row.getInterval(1), sign))))
+        .addRows(
+            Signature.of(TIME, INTERVAL),
+            TIME,
+            row ->
+                row.setLong(
+                    Timestamps.getTimeOfDay(
+                        row.getLong(0)
+                            + sign * (row.getInterval(1).micros() % Interval.MICROS_PER_DAY))));
+  }
+
+  private static void addCommuted(ScalarFunction operator, Type left, Type right) {
+    operator.addMacro(
+        Signature.of(left, right), arguments -> operator.resolveCall(arguments.reversed()));
+  }
+
+  private static void defineNegation(
+      FunctionSet functions, ScalarFunction add, ScalarFunction subtract) {
+    ScalarFunction negate =
+        functions
+            .define("negate", "`-x`.")
+            .failOnlyIf(call -> !call.type().isFloatingPoint() && !call.type().isDecimal());
+    for (Type type : Signature.INTEGER_TYPES) {
+      negate.addRows(
+          Signature.of(type), type, row -> row.setCheckedLong(Math.negateExact(row.getLong(0))));
+    }
+    for (Type type : Signature.FLOATING_POINT_TYPES) {
+      negate.addRows(Signature.of(type), type, row -> row.setDouble(-row.getDouble(0)));
+    }
+    negate
+        .addMacro(
+            Signature.of(DECIMAL),
+            arguments -> {
+              Type type = arguments.getFirst().type();
+              return subtract.createCall(
+                  List.of(Literal.of(type, BigDecimal.ZERO), arguments.getFirst()), type);
+            })
+        .addRows(
+            Signature.of(INTERVAL),
+            INTERVAL,
+            row -> row.setInterval(Intervals.multiply(row.getInterval(0), -1)));
+    for (Signature signature : negate.listSignatures()) {
+      add.addMacro(signature, List::getFirst);
+      subtract.addMacro(signature, negate::resolveCall);
+    }
+  }
+
+  private static void defineDivision(FunctionSet functions) {
+    ScalarFunction divide =
+        functions.define(
+            "/",
+            "Floating-point division, also of integers and decimals. Division by zero gives an infinity or NaN.");
+    addFloatingPointOverloads(divide.failOnlyIf(call -> !call.type().isFloatingPoint()));
+    divide
+        .addRows(
+            Signature.of(INTERVAL, BIGINT),
+            INTERVAL,
+            skipZeroDivisor(
+                row -> row.setInterval(Intervals.divide(row.getInterval(0), row.getLong(1)))))
+        .addRows(
+            Signature.of(INTERVAL, DOUBLE),
+            INTERVAL,
+            skipZeroDivisor(
+                row -> row.setInterval(Intervals.scale(row.getInterval(0), 1 / row.getDouble(1)))));
+    ScalarFunction quotient =
+        functions.define(
+            "// div divide",
+            "Division that truncates if both arguments are integers. Division by zero gives NULL.");
+    ScalarFunction remainder =
+        functions
+            .define(
+                "% mod",
+                "The remainder, with the sign of the dividend. An exact divisor of zero gives NULL.")
+            .markInfallible();
+    for (Type type : Signature.INTEGER_TYPES) {
+      quotient.addKernel(Signature.of(type, type), type, IntegerDivisionKernel::new);
+      remainder.addKernel(Signature.of(type, type), type, IntegerDivisionKernel::new);
+    }
+    for (Type type : Signature.FLOATING_POINT_TYPES) {
+      quotient.addRows(
+          Signature.of(type, type),
+          type,
+          skipZeroDivisor(row -> row.setDouble(row.getDouble(0) / row.getDouble(1))));
+      remainder.addRows(
+          Signature.of(type, type),
+          type,
+          row -> row.setDouble(row.getDouble(0) % row.getDouble(1)));
+    }
+    quotient.addKernel(
+        Signature.of(DECIMAL, DECIMAL),
+        ArithmeticOperators::bindDecimalQuotient,
+        IntegerDivisionKernel::new);
+    remainder.addKernel(
+        Signature.of(DECIMAL, DECIMAL),
+        ArithmeticOperators::bindDecimalRemainder,
+        IntegerDivisionKernel::new);
+  }
+
+  private static RowFunction skipZeroDivisor(RowFunction division) {
+    return row -> {
+      if (row.getType(1).isInteger() ? row.getLong(1) == 0 : row.getDouble(1) == 0) {
+        row.setNull();
+      } else {
+        division.computeRow(row);
+      }
+    };
+  }
+
+  private static Expression bindDecimalSum(ScalarFunction operator, List<Expression> arguments) {
+    Type common = TypeCoercion.resolveComparisonType(arguments);
+    Type type = createResultType(common.precision() + 1, common.scale(), arguments);
+    return operator.createCall(TypeCoercion.coerceAll(arguments, type), type);
+  }
+
+  private static Expression bindDecimalProduct(List<Expression> arguments) {
+    Type left = arguments.get(0).type();
+    Type right = arguments.get(1).type();
+    int scale = left.scale() + right.scale();
+    if (scale > MAX_DECIMAL_PRECISION) {
+      throw new WaybillException(
+          ErrorCode.INVALID_QUERY,
+          "The product of %s and %s has scale %d, but the limit is %d; cast an operand to DOUBLE or to a smaller scale"
+              .formatted(left, right, scale, MAX_DECIMAL_PRECISION));
+    }
+    return new Call(
+        "*", arguments, createResultType(left.precision() + right.precision(), scale, arguments));
+  }
+
+  /** As in DuckDB, the result of two 64-bit decimals has 64 bits and is checked for overflow. */
+  private static Type createResultType(int precision, int scale, List<Expression> arguments) {
+    boolean isNarrow =
+        scale < MAX_LONG_DECIMAL_PRECISION
+            && arguments.stream()
+                .allMatch(argument -> argument.type().precision() <= MAX_LONG_DECIMAL_PRECISION);
+    return Type.ofDecimal(
+        Math.min(precision, isNarrow ? MAX_LONG_DECIMAL_PRECISION : MAX_DECIMAL_PRECISION), scale);
+  }
+
+  private static Expression bindDecimalQuotient(List<Expression> arguments) {
+    Type type = TypeCoercion.resolveComparisonType(arguments);
+    return type.equals(TypeCoercion.WIDE_INTEGER)
+        ? new Call("//", TypeCoercion.coerceAll(arguments, type), type)
+        : resolveCall("//", TypeCoercion.coerceAll(arguments, DOUBLE));
+  }
+
+  private static Expression bindDecimalRemainder(List<Expression> arguments) {
+    Type common = TypeCoercion.resolveComparisonType(arguments);
+    Type type =
+        arguments.stream().anyMatch(argument -> Casts.canFail(argument.type(), common))
+            ? DOUBLE
+            : common;
+    return new Call("%", TypeCoercion.coerceAll(arguments, type), type);
+  }
+}

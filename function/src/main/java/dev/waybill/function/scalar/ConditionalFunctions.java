@@ -1,0 +1,178 @@
+package dev.waybill.function.scalar;
+
+import static dev.waybill.common.type.Type.BIGINT;
+import static dev.waybill.common.type.Type.BOOLEAN;
+import static dev.waybill.function.FunctionRegistry.resolveCall;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Type;
+import dev.waybill.function.SpecialForms;
+import dev.waybill.function.TypeCoercion;
+import dev.waybill.function.kernel.ComparisonPredicate;
+import dev.waybill.function.kernel.KeyRange;
+import dev.waybill.function.kernel.RangePredicate;
+import dev.waybill.function.kernel.Row;
+import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import java.util.List;
+
+/** Comparisons, Boolean tests and functions that choose among their arguments. */
+final class ConditionalFunctions {
+  private ConditionalFunctions() {}
+
+  static void defineFunctions(FunctionSet functions) {
+    defineComparison(functions.define("= ==", "Equal. NaN equals NaN, and -0.0 equals 0.0."));
+    defineComparison(functions.define("<> !=", "Not equal."));
+    defineComparison(functions.define("<", "Less than. Strings compare by code point."));
+    defineComparison(functions.define("<=", "Less than or equal."));
+    defineComparison(
+        functions.define(">", "Greater than. NaN is greater than every other number."));
+    defineComparison(functions.define(">=", "Greater than or equal."));
+    functions
+        .define("between", "`x BETWEEN low AND high`.")
+        .addMacro(Signature.ofUntyped(3), ConditionalFunctions::expandBetween);
+    defineNullTests(functions);
+    defineBooleanTests(functions);
+    defineChoices(functions);
+    defineExtremum(functions.define("greatest", "The largest argument that is not NULL."), 1);
+    defineExtremum(functions.define("least", "The smallest argument that is not NULL."), -1);
+    functions
+        .define(
+            "require_single_row",
+            "TRUE if a row count is at most 1, otherwise an error. Guards scalar subqueries.")
+        .addRows(Signature.of(BIGINT), BOOLEAN, ConditionalFunctions::requireSingleRow);
+  }
+
+  private static void defineComparison(ScalarFunction operator) {
+    operator
+        .markInfallible()
+        .addKernel(
+            Signature.ofUntyped(2),
+            arguments -> operator.createCall(coerceForComparison(arguments), BOOLEAN),
+            call -> new ComparisonPredicate(call.name(), call.arguments().getFirst().type()));
+  }
+
+  private static void defineNullTests(FunctionSet functions) {
+    functions
+        .define("is_null", "`x IS NULL`.")
+        .acceptNulls()
+        .markInfallible()
+        .addRows(Signature.ofUntyped(1), BOOLEAN, row -> row.setBoolean(row.isNull(0)));
+    defineNegation(functions.define("is_not_null", "`x IS NOT NULL`."), 1, "is_null");
+    ScalarFunction notDistinct =
+        functions.define(
+            "is_not_distinct_from",
+            "`x IS NOT DISTINCT FROM y`: equality in which NULL equals NULL.");
+    notDistinct
+        .acceptNulls()
+        .markInfallible()
+        .addRows(
+            Signature.ofUntyped(2),
+            arguments -> notDistinct.createCall(coerceForComparison(arguments), BOOLEAN),
+            row ->
+                row.setBoolean(
+                    row.isNull(0) == row.isNull(1)
+                        && (row.isNull(0) || row.compareArguments(0, 1) == 0)));
+    defineNegation(
+        functions.define("is_distinct_from", "`x IS DISTINCT FROM y`."), 2, "is_not_distinct_from");
+  }
+
+  private static void defineBooleanTests(FunctionSet functions) {
+    ScalarFunction not = functions.define("not", "`NOT x`.");
+    not.markInfallible()
+        .addKernel(
+            Signature.ofUntyped(1),
+            arguments -> not.createCall(TypeCoercion.coerceAll(arguments, BOOLEAN), BOOLEAN),
+            call -> new RangePredicate(new KeyRange(call.arguments().getFirst(), 0, 0)));
+    functions
+        .define("is_true", "`x IS TRUE`.")
+        .addMacro(
+            Signature.ofUntyped(1),
+            arguments ->
+                SpecialForms.createCoalesce(
+                    List.of(TypeCoercion.coerce(arguments.getFirst(), BOOLEAN), Literal.FALSE)));
+    functions
+        .define("is_false", "`x IS FALSE`.")
+        .addMacro(
+            Signature.ofUntyped(1),
+            arguments -> resolveCall("is_true", resolveCall("not", arguments)));
+    defineNegation(functions.define("is_not_true", "`x IS NOT TRUE`."), 1, "is_true");
+    defineNegation(functions.define("is_not_false", "`x IS NOT FALSE`."), 1, "is_false");
+  }
+
+  private static void defineChoices(FunctionSet functions) {
+    functions
+        .define(
+            "coalesce", "The first argument that is not NULL. Later arguments are not evaluated.")
+        .addMacro(Signature.ofVariadic(1), SpecialForms::createCoalesce);
+    functions
+        .define("ifnull nvl", "`coalesce` of two arguments.")
+        .addMacro(Signature.ofUntyped(2), SpecialForms::createCoalesce);
+    functions
+        .define("if", "`if(condition, a, b)` is `CASE WHEN condition THEN a ELSE b END`.")
+        .addMacro(Signature.ofUntyped(3), SpecialForms::createCase);
+    functions
+        .define("nullif", "NULL if the arguments are equal, otherwise the first.")
+        .addMacro(
+            Signature.ofUntyped(2),
+            arguments ->
+                SpecialForms.createCase(
+                    List.of(
+                        resolveCall("=", arguments),
+                        TypeCoercion.UNTYPED_NULL,
+                        arguments.getFirst())));
+  }
+
+  private static void defineNegation(
+      ScalarFunction function, int argumentCount, String negatedName) {
+    function.addMacro(
+        Signature.ofUntyped(argumentCount),
+        arguments -> resolveCall("not", resolveCall(negatedName, arguments)));
+  }
+
+  private static void defineExtremum(ScalarFunction function, int preferredSign) {
+    function
+        .acceptNulls()
+        .markInfallible()
+        .addRows(
+            Signature.ofVariadic(1),
+            arguments -> {
+              Type type = TypeCoercion.resolveCommonType(arguments);
+              return function.createCall(TypeCoercion.coerceAll(arguments, type), type);
+            },
+            row -> {
+              int bestIndex = 0;
+              for (int index = 1; index < row.getArgumentCount(); index++) {
+                if (row.isNull(bestIndex)
+                    || (!row.isNull(index)
+                        && Integer.signum(row.compareArguments(index, bestIndex))
+                            == preferredSign)) {
+                  bestIndex = index;
+                }
+              }
+              row.setArgument(bestIndex);
+            });
+  }
+
+  private static Expression expandBetween(List<Expression> arguments) {
+    List<Expression> coerced = coerceForComparison(arguments);
+    return SpecialForms.createAnd(
+        List.of(
+            new Call(">=", List.of(coerced.get(0), coerced.get(1)), BOOLEAN),
+            new Call("<=", List.of(coerced.get(0), coerced.get(2)), BOOLEAN)));
+  }
+
+  private static List<Expression> coerceForComparison(List<Expression> arguments) {
+    return TypeCoercion.coerceAll(arguments, TypeCoercion.resolveComparisonType(arguments));
+  }
+
+  private static void requireSingleRow(Row row) {
+    if (row.getLong(0) > 1) {
+      throw new WaybillException(
+          ErrorCode.CARDINALITY_VIOLATION, "A scalar subquery returned more than one row");
+    }
+    row.setBoolean(true);
+  }
+}

@@ -1,0 +1,76 @@
+package dev.waybill.function.scalar;
+
+import dev.waybill.plan.expression.Call;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The scalar functions by category. A category is built on first use, to keep start-up short. */
+public enum FunctionCatalog {
+  // Lookups search in this order, so the common categories come first.
+  CONDITIONAL("Comparison and conditional"),
+  ARITHMETIC("Arithmetic operators"),
+  STRING("Strings"),
+  DATE_TIME("Dates and times"),
+  MATHEMATICAL("Mathematics");
+
+  @SuppressWarnings("ImmutableEnumChecker") // Racing threads compute equivalent values.
+  private volatile @Nullable FunctionSet functions;
+
+  private final String title;
+
+  FunctionCatalog(String title) {
+    this.title = title;
+  }
+
+  public static @Nullable ScalarFunction findFunction(String name) {
+    for (FunctionCatalog category : values()) {
+      if (category.getFunctions().findFunction(name) instanceof ScalarFunction function) {
+        return function;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the function of a resolved {@code call}. */
+  public static ScalarFunction getFunction(Call call) {
+    ScalarFunction function = findFunction(call.name());
+    if (function == null) {
+      throw new IllegalArgumentException("Call of an unregistered function: " + call);
+    }
+    return function;
+  }
+
+  public static Set<String> listNames() {
+    Set<String> names = new TreeSet<>();
+    for (FunctionCatalog category : values()) {
+      category.listFunctions().forEach(function -> names.addAll(function.getNames()));
+    }
+    return names;
+  }
+
+  public String getTitle() {
+    return title;
+  }
+
+  public List<ScalarFunction> listFunctions() {
+    return getFunctions().listFunctions();
+  }
+
+  private FunctionSet getFunctions() {
+    FunctionSet result = functions;
+    if (result == null) {
+      result = new FunctionSet();
+      switch (this) {
+        case CONDITIONAL -> ConditionalFunctions.defineFunctions(result);
+        case ARITHMETIC -> ArithmeticOperators.defineFunctions(result);
+        case STRING -> StringFunctions.defineFunctions(result);
+        case DATE_TIME -> DateTimeFunctions.defineFunctions(result);
+        case MATHEMATICAL -> MathFunctions.defineFunctions(result);
+      }
+      functions = result;
+    }
+    return result;
+  }
+}

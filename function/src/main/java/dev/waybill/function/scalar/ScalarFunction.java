@@ -1,0 +1,142 @@
+package dev.waybill.function.scalar;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Type;
+import dev.waybill.function.kernel.Kernel;
+import dev.waybill.function.kernel.RowFunction;
+import dev.waybill.function.kernel.RowKernel;
+import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Expression;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A function or operator: its overloads, their type rules and their kernels. */
+public final class ScalarFunction {
+  /** Creates the expression for arguments that have been cast to the parameter types. */
+  interface Binder {
+    Expression bindCall(List<Expression> arguments);
+  }
+
+  /** Creates a kernel, which may be specialized for the literal arguments of the call. */
+  interface KernelFactory {
+    Kernel createKernel(Call call);
+  }
+
+  /** {@code factory} is null if {@code binder} expands the call to other functions. */
+  private record Overload(Signature signature, Binder binder, @Nullable KernelFactory factory) {}
+
+  private final List<String> names;
+  private final String description;
+  private final List<Overload> overloads = new ArrayList<>();
+  private boolean propagatesNull = true;
+  private Predicate<Call> failureCondition = _ -> true;
+
+  ScalarFunction(List<String> names, String description) {
+    this.names = names;
+    this.description = description;
+  }
+
+  /** Returns the name that calls have, and then its aliases. */
+  public List<String> getNames() {
+    return names;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+
+  public List<Signature> listSignatures() {
+    return overloads.stream().map(Overload::signature).toList();
+  }
+
+  public boolean propagatesNull() {
+    return propagatesNull;
+  }
+
+  public boolean canFail(Call call) {
+    return failureCondition.test(call);
+  }
+
+  /** Binds the overload with the cheapest implicit casts, or the first of several such. */
+  public Expression resolveCall(List<Expression> arguments) {
+    Overload best = null;
+    int bestCost = Signature.NO_MATCH;
+    for (Overload overload : overloads) {
+      int cost = overload.signature().computeCost(arguments);
+      if (cost < bestCost) {
+        best = overload;
+        bestCost = cost;
+      }
+    }
+    if (best == null) {
+      throw new WaybillException(ErrorCode.INVALID_QUERY, describeMismatch(arguments));
+    }
+    return best.binder().bindCall(best.signature().coerceArguments(arguments));
+  }
+
+  public Kernel createKernel(Call call) {
+    for (Overload overload : overloads) {
+      if (overload.factory() != null && overload.signature().matchesExactly(call.arguments())) {
+        return overload.factory().createKernel(call);
+      }
+    }
+    throw new IllegalArgumentException("Unresolved call: " + describeMismatch(call.arguments()));
+  }
+
+  /** Declares that the function receives NULL arguments and may return a value for them. */
+  ScalarFunction acceptNulls() {
+    propagatesNull = false;
+    return this;
+  }
+
+  ScalarFunction markInfallible() {
+    return failOnlyIf(_ -> false);
+  }
+
+  ScalarFunction failOnlyIf(Predicate<Call> condition) {
+    failureCondition = condition;
+    return this;
+  }
+
+  /** Adds an overload that is computed row by row. */
+  ScalarFunction addRows(Signature signature, Type resultType, RowFunction function) {
+    return addRows(signature, arguments -> createCall(arguments, resultType), function);
+  }
+
+  ScalarFunction addRows(Signature signature, Binder binder, RowFunction function) {
+    return addKernel(signature, binder, call -> new RowKernel(call, propagatesNull, function));
+  }
+
+  ScalarFunction addKernel(Signature signature, Type resultType, KernelFactory factory) {
+    return addKernel(signature, arguments -> createCall(arguments, resultType), factory);
+  }
+
+  ScalarFunction addKernel(Signature signature, Binder binder, KernelFactory factory) {
+    overloads.add(new Overload(signature, binder, factory));
+    return this;
+  }
+
+  /** Adds an overload that expands to other functions. */
+  ScalarFunction addMacro(Signature signature, Binder binder) {
+    overloads.add(new Overload(signature, binder, null));
+    return this;
+  }
+
+  Call createCall(List<Expression> arguments, Type resultType) {
+    return new Call(names.getFirst(), arguments, resultType);
+  }
+
+  private String describeMismatch(List<Expression> arguments) {
+    return "Function %s does not accept (%s); expected %s"
+        .formatted(
+            names.getFirst(),
+            arguments.stream()
+                .map(argument -> argument.type().toString())
+                .collect(Collectors.joining(", ")),
+            listSignatures().stream().map(Signature::toString).collect(Collectors.joining(" or ")));
+  }
+}

@@ -1,0 +1,127 @@
+package dev.waybill.function.scalar;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.function.TypeCoercion;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.StringJoiner;
+
+/**
+ * The parameters of an overload: {@code types}, then between {@code minimumUntyped} and {@code
+ * maximumUntyped} arguments of any type. A DECIMAL parameter accepts any precision and scale.
+ */
+public record Signature(List<Type> types, int minimumUntyped, int maximumUntyped) {
+  /** The parameter type for any DECIMAL. */
+  static final Type DECIMAL = TypeCoercion.WIDE_INTEGER;
+
+  static final List<Type> INTEGER_TYPES =
+      List.of(Type.BIGINT, Type.INTEGER, Type.SMALLINT, Type.TINYINT);
+  static final List<Type> FLOATING_POINT_TYPES = List.of(Type.DOUBLE, Type.REAL);
+  static final List<Type> TIMESTAMP_TYPES = List.of(Type.TIMESTAMP, Type.TIMESTAMPTZ);
+
+  /** The cost of arguments that have no implicit conversion. */
+  static final int NO_MATCH = Integer.MAX_VALUE;
+
+  private static final int STRING_LITERAL_COST = 20;
+  private static final int WIDENING_COST = 100;
+  private static final int INVALID_LITERAL_COST = 1000;
+
+  static Signature of(Type... types) {
+    return new Signature(List.of(types), 0, 0);
+  }
+
+  static Signature ofUntyped(int count) {
+    return new Signature(List.of(), count, count);
+  }
+
+  /** Returns a signature with at least {@code minimumUntyped} arguments after {@code types}. */
+  static Signature ofVariadic(int minimumUntyped, Type... types) {
+    return new Signature(List.of(types), minimumUntyped, Integer.MAX_VALUE);
+  }
+
+  /** Returns the cost of the implicit casts of {@code arguments}. The cheapest overload is used. */
+  int computeCost(List<Expression> arguments) {
+    if (!acceptsCount(arguments.size())) {
+      return NO_MATCH;
+    }
+    long cost = 0;
+    for (int index = 0; index < types.size(); index++) {
+      cost += computeCastCost(arguments.get(index), types.get(index));
+    }
+    return (int) Math.min(cost, NO_MATCH);
+  }
+
+  /** Returns whether {@code arguments} need no cast. */
+  boolean matchesExactly(List<Expression> arguments) {
+    boolean matches = acceptsCount(arguments.size());
+    for (int index = 0; matches && index < types.size(); index++) {
+      matches = arguments.get(index).type().kind() == types.get(index).kind();
+    }
+    return matches;
+  }
+
+  List<Expression> coerceArguments(List<Expression> arguments) {
+    List<Expression> coerced = new ArrayList<>(arguments);
+    for (int index = 0; index < types.size(); index++) {
+      Expression argument = arguments.get(index);
+      Type type = types.get(index);
+      coerced.set(
+          index,
+          TypeCoercion.coerce(
+              argument, type.isDecimal() ? TypeCoercion.toDecimalType(argument.type()) : type));
+    }
+    return List.copyOf(coerced);
+  }
+
+  @Override
+  public String toString() {
+    var text = new StringJoiner(", ", "(", ")");
+    types.forEach(type -> text.add(type.kind().name()));
+    Collections.nCopies(minimumUntyped, "ANY").forEach(text::add);
+    return (maximumUntyped > minimumUntyped ? text.add("...") : text).toString();
+  }
+
+  private boolean acceptsCount(int argumentCount) {
+    int untypedCount = argumentCount - types.size();
+    return untypedCount >= minimumUntyped && untypedCount <= maximumUntyped;
+  }
+
+  private static int computeCastCost(Expression argument, Type target) {
+    if (argument.equals(TypeCoercion.UNTYPED_NULL)) {
+      return WIDENING_COST + getPreferenceRank(target);
+    }
+    if (argument.type().kind() == target.kind()) {
+      return 0;
+    }
+    if (TypeCoercion.isStringLiteral(argument) && !target.isDecimal()) {
+      return isValidText((Literal) argument, target) ? STRING_LITERAL_COST : INVALID_LITERAL_COST;
+    }
+    if (TypeCoercion.isIntegerLiteralOf(argument, target)) {
+      return getPreferenceRank(target);
+    }
+    return TypeCoercion.canWiden(argument.type().kind(), target.kind())
+        ? WIDENING_COST + getPreferenceRank(target)
+        : NO_MATCH;
+  }
+
+  private static boolean isValidText(Literal text, Type target) {
+    boolean losesFraction = target.isInteger() && text.text().contains(".");
+    return !losesFraction && TypeCoercion.coerce(text, target) instanceof Literal;
+  }
+
+  private static int getPreferenceRank(Type target) {
+    return switch (target.kind()) {
+      case BIGINT -> 1;
+      case INTEGER -> 2;
+      case DOUBLE -> 4;
+      case DECIMAL -> 5;
+      case TIMESTAMP -> 20;
+      case TIMESTAMPTZ -> 23;
+      case VARBINARY -> 30;
+      default -> 10;
+    };
+  }
+}
