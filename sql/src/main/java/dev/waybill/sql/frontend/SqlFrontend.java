@@ -2,6 +2,7 @@ package dev.waybill.sql.frontend;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.sql.frontend.binder.StatementBinder;
+import dev.waybill.sql.frontend.parser.ScriptScanner;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DropContext;
@@ -9,6 +10,8 @@ import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
 import dev.waybill.sql.frontend.parser.StatementParser;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates SQL text to logical plans. Thread-safe. Invalid or unsupported SQL throws a {@code
@@ -30,6 +33,23 @@ public final class SqlFrontend {
           statement.getStart(),
           "The expanded statement is nested too deeply");
     }
+  }
+
+  /**
+   * Returns the name that a CREATE statement defines, even if its query is invalid. Never throws.
+   */
+  public static @Nullable String findCreatedName(String sql) {
+    return ScriptScanner.findCreatedName(sql);
+  }
+
+  /** Splits {@code text} at the semicolons outside strings and comments. Never throws. */
+  public static List<String> splitStatements(String text) {
+    return ScriptScanner.splitStatements(text);
+  }
+
+  /** Returns whether the last token of {@code text} is a semicolon. Never throws. */
+  public static boolean isTerminated(String text) {
+    return ScriptScanner.isTerminated(text);
   }
 
   /** Returns the names that the statement creates, drops and reads, without a catalog. */

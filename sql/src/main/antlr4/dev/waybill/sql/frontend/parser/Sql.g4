@@ -3,6 +3,24 @@ grammar Sql;
 
 options { caseInsensitive = true; }
 
+@lexer::members {
+  // Comments nest. A recursive rule would take time quadratic in their depth.
+  private void skipBlockComment() {
+    int depth = 1;
+    while (depth > 0 && _input.LA(1) != EOF) {
+      boolean opens = _input.LA(1) == '/' && _input.LA(2) == '*';
+      if (opens || (_input.LA(1) == '*' && _input.LA(2) == '/')) {
+        depth += opens ? 1 : -1;
+        getInterpreter().consume(_input);
+      }
+      getInterpreter().consume(_input);
+    }
+    if (depth == 0) {
+      skip();
+    }
+  }
+}
+
 script: ';'* statement ';'* EOF;
 
 statement
@@ -217,9 +235,10 @@ IDENTIFIER: WORD;
 PARAMETER: [:$] WORD | '$' [0-9]+ | '?';
 
 LINE_COMMENT: '--' ~[\r\n]* -> skip;
-BLOCK_COMMENT: '/*' (BLOCK_COMMENT | .)*? '*/' -> skip;
+UNTERMINATED_COMMENT: '/*' { skipBlockComment(); };
 WHITESPACE: [\p{White_Space}\uFEFF\u200B]+ -> skip;
-UNEXPECTED_TEXT: '/*' | .;
+UNTERMINATED_QUOTE: '\'' (~'\'' | '\'\'')* | '"' (~'"' | '""')* | '$$' ('$'? ~'$')*;
+UNEXPECTED_CHARACTER: .;
 
 fragment DIGITS: [0-9]+ ('_' [0-9]+)*;
 fragment WORD options { caseInsensitive = false; }: [\p{L}_] [\p{L}\p{M}\p{N}_$]*;

@@ -20,8 +20,13 @@ public final class Syntax {
 
   /** Returns an identifier or label without quotes, in its original letter case. */
   public static String getIdentifier(ParserRuleContext identifier) {
-    String text = identifier.getText();
-    return text.startsWith("\"") || text.startsWith("'") ? removeQuotes(text) : text;
+    return unquoteName(identifier.getText());
+  }
+
+  static String unquoteName(String text) {
+    return text.length() > 1 && (text.startsWith("\"") || text.startsWith("'"))
+        ? removeQuotes(text)
+        : text;
   }
 
   public static String getLowerCaseIdentifier(ParserRuleContext identifier) {

@@ -63,11 +63,10 @@ final class SyntaxErrors {
       }
     }
     String cause =
-        switch (offendingToken.getText()) {
-          case "'" -> "unterminated string literal";
-          case "\"" -> "empty or unterminated quoted name";
-          case "/*" -> "unterminated comment";
-          case "<EOF>" -> "unexpected end of the text" + describeExpectedTokens(failure);
+        switch (offendingToken.getType()) {
+          case SqlLexer.UNTERMINATED_QUOTE -> "the string or quoted name has no closing quote";
+          case SqlLexer.UNTERMINATED_COMMENT -> "the comment has no closing */";
+          case Token.EOF -> "unexpected end of the text" + describeExpectedTokens(failure);
           default ->
               "unexpected \"" + offendingToken.getText() + "\"" + describeExpectedTokens(failure);
         };

@@ -1,0 +1,84 @@
+package dev.waybill.sql.frontend.parser;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.misc.Interval;
+import org.jspecify.annotations.Nullable;
+
+/** Inspects SQL text by its tokens alone, so that the text may have syntax errors. */
+public final class ScriptScanner {
+  private static final int MAX_CREATE_PREFIX_TOKEN_COUNT = 16;
+
+  /** Matches tokens that are each followed by NUL. */
+  private static final Pattern CREATE_PREFIX =
+      Pattern.compile(
+          "CREATE (?:OR REPLACE )?(?:TABLE|VIEW) (?:IF NOT EXISTS )?((?:[^ ]+ \\. )*[^ ]+)"
+              .replace(' ', '\0'),
+          Pattern.CASE_INSENSITIVE);
+
+  private ScriptScanner() {}
+
+  /** Returns the text between semicolons, without the parts that contain no token. */
+  public static List<String> splitStatements(String text) {
+    List<String> statements = new ArrayList<>();
+    List<Token> statementTokens = new ArrayList<>();
+    for (Iterator<Token> tokens = streamTokens(text).iterator(); tokens.hasNext(); ) {
+      Token token = tokens.next();
+      if (!isSemicolon(token)) {
+        statementTokens.add(token);
+      }
+      if ((isSemicolon(token) || !tokens.hasNext()) && !statementTokens.isEmpty()) {
+        statements.add(
+            token
+                .getInputStream()
+                .getText(
+                    Interval.of(
+                        statementTokens.getFirst().getStartIndex(),
+                        statementTokens.getLast().getStopIndex())));
+        statementTokens.clear();
+      }
+    }
+    return statements;
+  }
+
+  public static boolean isTerminated(String text) {
+    return streamTokens(text)
+        .reduce((_, last) -> last)
+        .filter(ScriptScanner::isSemicolon)
+        .isPresent();
+  }
+
+  public static @Nullable String findCreatedName(String sql) {
+    Matcher matcher =
+        CREATE_PREFIX.matcher(
+            streamTokens(sql)
+                .dropWhile(ScriptScanner::isSemicolon)
+                .limit(MAX_CREATE_PREFIX_TOKEN_COUNT)
+                .map(Token::getText)
+                .collect(Collectors.joining("\0")));
+    return matcher.lookingAt()
+        ? Syntax.foldCase(
+            Arrays.stream(matcher.group(1).split("\0"))
+                .map(Syntax::unquoteName)
+                .collect(Collectors.joining()))
+        : null;
+  }
+
+  private static boolean isSemicolon(Token token) {
+    return token.getText().equals(";");
+  }
+
+  private static Stream<Token> streamTokens(String text) {
+    var lexer = new SqlLexer(CharStreams.fromString(text));
+    return Stream.iterate(
+        lexer.nextToken(), token -> token.getType() != Token.EOF, _ -> lexer.nextToken());
+  }
+}
