@@ -5,25 +5,29 @@ public final class StoreKeys {
   /** Holds a random UTF-8 id, by which a worker proves that it sees the coordinator's store. */
   public static final String CLUSTER_ID = "cluster-id";
 
-  public static final String RESULTS_PREFIX = "results/";
+  public static final String RESULTS_DIRECTORY = "results";
+
+  private static final int TASK_INDEX_DIGITS = 7;
 
   private StoreKeys() {}
 
-  public static String getResultPrefix(String queryId) {
-    return RESULTS_PREFIX + queryId + "/";
+  public static String getResultDirectory(String queryId) {
+    return RESULTS_DIRECTORY + "/" + queryId;
   }
 
-  /** Returns a key that no other attempt uses. The keys of one stage sort in task order. */
   public static String getResultKey(String queryId, AttemptId id) {
+    return getResultDirectory(queryId) + "/" + getResultFileName(id);
+  }
+
+  /** Returns a name that no other attempt uses. The names of one stage sort in task order. */
+  public static String getResultFileName(AttemptId id) {
     String taskIndex = Integer.toString(id.taskIndex());
-    return getResultPrefix(queryId)
-        + "part-"
-        + "0".repeat(Math.max(0, 7 - taskIndex.length()))
-        + taskIndex
-        + "-"
-        + Long.toHexString(id.stageId())
-        + "-"
-        + id.attempt()
-        + ".parquet";
+    String padding = "0".repeat(Math.max(0, TASK_INDEX_DIGITS - taskIndex.length()));
+    return String.join(
+        "-",
+        "part",
+        padding + taskIndex,
+        Long.toHexString(id.stageId()),
+        id.attempt() + ".parquet");
   }
 }

@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure completes the close future.
 public final class ControlConnector implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
-  private static final int RECONNECT_DELAY_MILLIS = 100;
+  private static final int MIN_RECONNECT_DELAY_MILLIS = 20;
+  private static final int MAX_RECONNECT_DELAY_MILLIS = 500;
 
   private final EventLoop eventLoop;
   private final Bootstrap bootstrap;
   private @Nullable Channel currentChannel;
+  private long delayMillis = MIN_RECONNECT_DELAY_MILLIS;
   private boolean isClosed;
 
   /** Starts connecting. {@code listener} is called on {@code eventLoop}. */
@@ -57,11 +59,21 @@ public final class ControlConnector implements AutoCloseable {
 
   private void connect() {
     if (!isClosed) {
+      long startNanos = System.nanoTime();
       currentChannel = bootstrap.connect().channel();
       currentChannel
           .closeFuture()
           .addListener(_ ->
-              eventLoop.schedule(this::connect, RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS));
+              scheduleReconnect(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
     }
+  }
+
+  /** The delay grows by 5% per failure, so it stays short while a coordinator starts. */
+  private void scheduleReconnect(long connectionMillis) {
+    delayMillis =
+        connectionMillis > MAX_RECONNECT_DELAY_MILLIS
+            ? MIN_RECONNECT_DELAY_MILLIS
+            : Math.min(MAX_RECONNECT_DELAY_MILLIS, delayMillis + delayMillis / 20);
+    eventLoop.schedule(this::connect, delayMillis, TimeUnit.MILLISECONDS);
   }
 }

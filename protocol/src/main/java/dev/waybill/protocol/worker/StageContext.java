@@ -2,11 +2,18 @@ package dev.waybill.protocol.worker;
 
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.plan.stage.Stage;
+import java.util.Map;
 
 /**
  * What the tasks of one stage share on a worker. A result stage writes each task's file to {@code
  * StoreKeys.getResultKey(queryId, attemptId)}.
  *
  * @param stageId the cluster-wide id of the stage and its shuffle, unlike {@code stage.id()}
+ * @param inputBytes the total encoded bytes of each {@code ShuffleRead.stageId()} of the stage
  */
-public record StageContext(long stageId, String queryId, Stage stage, QuerySettings settings) {}
+public record StageContext(
+    long stageId,
+    String queryId,
+    Stage stage,
+    QuerySettings settings,
+    Map<Integer, Long> inputBytes) {}

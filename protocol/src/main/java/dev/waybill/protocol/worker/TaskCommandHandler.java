@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +67,12 @@ final class TaskCommandHandler implements AutoCloseable {
                     stageId,
                     definition.getQueryId(),
                     PlanCodec.decodeStage(definition.getPlan().toByteArray()),
-                    new QuerySettings(definition.getSettingsMap()))));
+                    new QuerySettings(definition.getSettingsMap()),
+                    definition.getInputsList().stream()
+                        .collect(
+                            Collectors.toMap(
+                                StageDefinition.Input::getPlanStageId,
+                                StageDefinition.Input::getTotalBytes)))));
   }
 
   void launchTasks(LaunchTasks launch) {

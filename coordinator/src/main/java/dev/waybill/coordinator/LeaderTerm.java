@@ -1,0 +1,210 @@
+package dev.waybill.coordinator;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.log.FencedLog;
+import dev.waybill.coordinator.planning.Planner;
+import dev.waybill.coordinator.scheduler.Scheduler;
+import dev.waybill.coordinator.scheduler.SchedulerEnvironment;
+import dev.waybill.coordinator.state.DurableState;
+import dev.waybill.coordinator.state.QueryArchive;
+import dev.waybill.protocol.transport.Connection;
+import dev.waybill.protocol.transport.ConnectionListener;
+import dev.waybill.storage.store.ObjectStore;
+import java.time.InstantSource;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One period of leadership: the thread that recovers the log and then runs the {@link Scheduler}.
+ * Any failure of the log or the scheduler ends the term, and the next term recovers from the store.
+ */
+final class LeaderTerm implements ConnectionListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);
+  private static final int MAX_QUEUED_FRAMES = 1 << 16;
+  private static final int MAX_EVENTS_PER_BATCH = 1024;
+
+  /** The parts of a coordinator that outlive its terms. */
+  record Resources(
+      CoordinatorConfig config,
+      ObjectStore store,
+      String clusterId,
+      Planner planner,
+      Executor plannerPool,
+      Executor storePool) {}
+
+  private final BlockingQueue<Consumer<Scheduler>> events = new LinkedBlockingQueue<>();
+  private final Semaphore framePermits = new Semaphore(MAX_QUEUED_FRAMES);
+  private final Set<CompletableFuture<?>> pendingCalls = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean isEnded = new AtomicBoolean();
+  private volatile @Nullable FencedLog servingLog;
+
+  private LeaderTerm() {}
+
+  static LeaderTerm start(Resources resources, BooleanSupplier hasStandby) {
+    var term = new LeaderTerm();
+    Thread.ofPlatform().name("scheduler").daemon().start(() -> term.runTerm(resources, hasStandby));
+    return term;
+  }
+
+  boolean isEnded() {
+    return isEnded.get();
+  }
+
+  /** Returns whether recovery is complete and the term has not ended. */
+  boolean isServing() {
+    return servingLog != null && !isEnded();
+  }
+
+  /** Throws NOT_LEADER if the store shows a later leader. */
+  void verifyLeadership() {
+    if (servingLog instanceof FencedLog log) {
+      log.verifyLeadership();
+    }
+  }
+
+  /** Stops the scheduler and fails the pending calls with NOT_LEADER. */
+  void endTerm(String reason) {
+    if (isEnded.compareAndSet(false, true)) {
+      LOGGER.info("Leadership ends: {}", reason);
+      events.add(_ -> {});
+      framePermits.release(MAX_QUEUED_FRAMES);
+      pendingCalls.forEach(LeaderTerm::failCall);
+    }
+  }
+
+  /** Runs {@code request} on the scheduler's thread. The caller may cancel the result. */
+  <T> CompletableFuture<T> callScheduler(Function<Scheduler, CompletableFuture<T>> request) {
+    var result = new CompletableFuture<T>();
+    pendingCalls.add(result);
+    var _ = result.whenComplete((_, _) -> pendingCalls.remove(result));
+    if (isEnded()) {
+      failCall(result);
+    }
+    addEvent(scheduler -> {
+      try {
+        // Unlike whenComplete, a dependent of either future is unlinked if the caller cancels.
+        var _ =
+            request
+                .apply(scheduler)
+                .acceptEither(result, result::complete)
+                .exceptionally(failure -> {
+                  result.completeExceptionally(failure);
+                  return null;
+                });
+      } catch (WaybillException e) {
+        result.completeExceptionally(e);
+      }
+    });
+    return result;
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    addEvent(scheduler -> scheduler.onConnected(connection));
+  }
+
+  /** Blocks the I/O thread while the scheduler is behind, which stops reads from all workers. */
+  @Override
+  public void onFrame(Connection connection, byte[] frame) {
+    if (!isEnded()) {
+      framePermits.acquireUninterruptibly();
+      addEvent(scheduler -> {
+        framePermits.release();
+        scheduler.onFrame(connection, frame);
+      });
+    }
+  }
+
+  @Override
+  public void onClosed(Connection connection) {
+    addEvent(scheduler -> scheduler.onClosed(connection));
+  }
+
+  private static void failCall(CompletableFuture<?> call) {
+    call.completeExceptionally(
+        new WaybillException(ErrorCode.NOT_LEADER, "This coordinator is no longer the leader"));
+  }
+
+  private void addEvent(Consumer<Scheduler> event) {
+    if (!isEnded()) {
+      events.add(event);
+    }
+  }
+
+  private void runTerm(Resources resources, BooleanSupplier hasStandby) {
+    try {
+      FencedLog.Recovery recovery = FencedLog.recoverLog(resources.store());
+      FencedLog fencedLog = recovery.log();
+      DurableState state = DurableState.replayLog(recovery);
+      Executor eventLoop = action -> addEvent(_ -> action.run());
+      try (var log = new AsyncRecordLog(fencedLog, eventLoop, this::endTerm)) {
+        var environment =
+            new SchedulerEnvironment(
+                fencedLog.getEpoch(),
+                resources.config().buildId(),
+                resources.clusterId(),
+                InstantSource.system(),
+                log,
+                new QueryArchive(resources.store()),
+                resources.planner(),
+                eventLoop,
+                resources.plannerPool(),
+                resources.storePool(),
+                () -> resignToStandby(hasStandby));
+        var scheduler = new Scheduler(resources.config().schedulerOptions(), environment, state);
+        LOGGER.info(
+            "Leading epoch {} with {} unfinished queries",
+            fencedLog.getEpoch(),
+            state.getUnfinishedQueries().size());
+        servingLog = fencedLog;
+        runEventLoop(scheduler);
+      }
+    } catch (WaybillException e) {
+      LOGGER.error("Leadership failed: {}", e.getMessage());
+    } catch (InterruptedException | RuntimeException | Error e) {
+      LOGGER.error("The scheduler failed", e);
+    } finally {
+      endTerm("the scheduler stopped");
+      events.clear();
+    }
+  }
+
+  private boolean resignToStandby(BooleanSupplier hasStandby) {
+    if (hasStandby.getAsBoolean()) {
+      endTerm("most workers are unreachable and a standby exists");
+    }
+    return isEnded();
+  }
+
+  private void runEventLoop(Scheduler scheduler) throws InterruptedException {
+    long tickNanos = TimeUnit.MILLISECONDS.toNanos(Scheduler.TICK_MILLIS);
+    long nextTickNanos = System.nanoTime() + tickNanos;
+    while (!isEnded()) {
+      scheduler.finishEvents();
+      Consumer<Scheduler> event =
+          events.poll(nextTickNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      for (int eventCount = 1; event != null; eventCount++) {
+        event.accept(scheduler);
+        event = eventCount < MAX_EVENTS_PER_BATCH ? events.poll() : null;
+      }
+      if (System.nanoTime() - nextTickNanos >= 0) {
+        scheduler.onTick();
+        nextTickNanos = System.nanoTime() + tickNanos;
+      }
+    }
+  }
+}

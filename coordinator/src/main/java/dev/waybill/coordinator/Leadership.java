@@ -1,0 +1,142 @@
+package dev.waybill.coordinator;
+
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.log.LeaderLease;
+import dev.waybill.protocol.transport.Connection;
+import dev.waybill.protocol.transport.ConnectionListener;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Polls the lease, starts and ends {@link LeaderTerm}s, and routes worker connections to the
+ * current term. A standby keeps the connections open, so that workers reattach as soon as it leads.
+ */
+final class Leadership implements ConnectionListener, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
+
+  private final LeaderTerm.Resources resources;
+  private final LeaderLease lease;
+  private final StandbyBeacon beacon;
+  private final ScheduledExecutorService leaseThread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("lease").daemon().factory());
+
+  /** Guarded by this object, like writes of {@link #term}. */
+  private final Set<Connection> connections = new HashSet<>();
+
+  private volatile @Nullable LeaderTerm term;
+  private volatile @Nullable String leaderUrl;
+
+  Leadership(LeaderTerm.Resources resources) {
+    this.resources = resources;
+    lease =
+        new LeaderLease(
+            resources.store(),
+            UUID.randomUUID(),
+            resources.config().clientUrl(),
+            LeaderLease.DEFAULT_TIMEOUT,
+            System::nanoTime);
+    beacon = new StandbyBeacon(resources.store());
+  }
+
+  /** Tries to acquire the lease once, then continues in the background. */
+  void startPolling() {
+    pollLease();
+    long intervalMillis = LeaderLease.POLL_INTERVAL.toMillis();
+    var _ =
+        leaseThread.scheduleWithFixedDelay(
+            this::pollLease, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  @Nullable LeaderTerm findTerm() {
+    return term;
+  }
+
+  @Nullable String findLeaderUrl() {
+    return leaderUrl;
+  }
+
+  @Override
+  public synchronized void onConnected(Connection connection) {
+    connections.add(connection);
+    if (term instanceof LeaderTerm current) {
+      current.onConnected(connection);
+    }
+  }
+
+  @Override
+  public void onFrame(Connection connection, byte[] frame) {
+    if (term instanceof LeaderTerm current) {
+      current.onFrame(connection, frame);
+    }
+  }
+
+  @Override
+  public synchronized void onClosed(Connection connection) {
+    connections.remove(connection);
+    if (term instanceof LeaderTerm current) {
+      current.onClosed(connection);
+    }
+  }
+
+  @Override
+  public void close() {
+    leaseThread.close();
+    if (term instanceof LeaderTerm current) {
+      stopTerm(current, "the coordinator is shutting down");
+      try {
+        lease.releaseLease();
+      } catch (WaybillException e) {
+        LOGGER.warn("The lease was not released and will expire: {}", e.getMessage());
+      }
+    }
+  }
+
+  private void pollLease() {
+    try {
+      updateTerm();
+      leaderUrl = lease.getLeaderAddress().orElse(null);
+      beacon.pollBeacon(term != null);
+    } catch (RuntimeException e) {
+      LOGGER.warn("Polling the lease failed: {}", e.getMessage());
+    }
+  }
+
+  private void updateTerm() {
+    LeaderTerm current = term;
+    if (current == null) {
+      if (lease.tryAcquire()) {
+        startTerm();
+      }
+    } else if (!lease.tryRenew()) {
+      stopTerm(current, "another coordinator holds the lease");
+    } else if (current.isEnded()) {
+      stopTerm(current, "the term ended");
+      if (beacon.hasStandby()) {
+        lease.releaseLease();
+      } else {
+        startTerm();
+      }
+    }
+  }
+
+  private synchronized void startTerm() {
+    LeaderTerm started = LeaderTerm.start(resources, beacon::hasStandby);
+    term = started;
+    connections.forEach(started::onConnected);
+  }
+
+  private synchronized void stopTerm(LeaderTerm current, String reason) {
+    term = null;
+    current.endTerm(reason);
+    connections.forEach(Connection::close);
+    connections.clear();
+  }
+}

@@ -1,0 +1,136 @@
+package dev.waybill.coordinator.planning;
+
+import com.google.protobuf.ByteString;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.type.Field;
+import dev.waybill.coordinator.record.CatalogChange;
+import dev.waybill.coordinator.record.PlanRecord;
+import dev.waybill.coordinator.record.StageSummary;
+import dev.waybill.plan.PlanCodec;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.stage.QueryPlan;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.storage.table.TableSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * A physical plan with its input snapshot and splits.
+ *
+ * @param record the stored form, without the query and build ids
+ */
+public record ExecutablePlan(
+    List<PlannedStage> stages,
+    Map<String, InputTable> tables,
+    QuerySettings settings,
+    PlanRecord record) {
+  /** Plans the splits of {@code plan} for a cluster with {@code slotCount} slots. */
+  public static ExecutablePlan create(
+      QueryPlan plan, Map<String, InputTable> tables, QuerySettings settings, int slotCount) {
+    return assemblePlan(
+        plan,
+        tables,
+        settings,
+        PlanRecord.newBuilder(),
+        (stage, table) -> ScanLayout.planSplits(stage, table, settings, slotCount));
+  }
+
+  /** Rebuilds a logged plan with exactly the splits that it had. */
+  public static ExecutablePlan restore(
+      PlanRecord record, Function<String, InputTable> tableOfDigest, QuerySettings settings) {
+    Map<String, InputTable> tables = new TreeMap<>();
+    record
+        .getInputDigestsByTableMap()
+        .forEach((name, digest) -> tables.put(name, tableOfDigest.apply(digest)));
+    return assemblePlan(
+        PlanCodec.decodePlan(record.getPlan().toByteArray()),
+        tables,
+        settings,
+        record.toBuilder(),
+        (stage, table) ->
+            ScanLayout.restoreSplits(
+                stage, table, settings, record.getSplitBytesByStageOrThrow(stage.id())));
+  }
+
+  /**
+   * Returns {@code revisedPlan}, in which the stages of {@code startedStageIds} keep their splits.
+   */
+  public ExecutablePlan revise(QueryPlan revisedPlan, Set<Integer> startedStageIds, int slotCount) {
+    return assemblePlan(
+        revisedPlan,
+        tables,
+        settings,
+        record.toBuilder().setIsRevision(true),
+        (stage, table) ->
+            startedStageIds.contains(stage.id())
+                ? Objects.requireNonNull(getStage(stage.id()).scanLayout())
+                : ScanLayout.planSplits(stage, table, settings, slotCount));
+  }
+
+  /** Returns this plan with a catalog change that commits together with its result. */
+  public ExecutablePlan withCatalogChange(CatalogChange change) {
+    return new ExecutablePlan(
+        stages, tables, settings, record.toBuilder().setCatalogChange(change).build());
+  }
+
+  /** Returns this plan, marked so that {@link #withAnalysisStage} replaces its result. */
+  public ExecutablePlan withExplainAnalyze() {
+    return new ExecutablePlan(
+        stages, tables, settings, record.toBuilder().setIsExplainAnalyze(true).build());
+  }
+
+  /** Returns this plan with a last stage that writes the text of EXPLAIN ANALYZE. */
+  public ExecutablePlan withAnalysisStage(List<StageSummary> summaries) {
+    int stageId = summaries.stream().mapToInt(StageSummary::getPlanStageId).max().orElse(0) + 1;
+    PlannedStage analysis =
+        PlannedStage.of(TextStages.createAnalysisStage(stageId, getQueryPlan(), summaries), null);
+    return new ExecutablePlan(
+        Stream.concat(stages.stream(), Stream.of(analysis)).toList(),
+        tables,
+        settings,
+        record.toBuilder().setIsExplainAnalyze(false).build());
+  }
+
+  public QueryPlan getQueryPlan() {
+    return new QueryPlan(stages.stream().map(PlannedStage::stage).toList());
+  }
+
+  public List<Field> getResultFields() {
+    return ((StageOutput.Result) stages.getLast().stage().output()).fields();
+  }
+
+  private PlannedStage getStage(int stageId) {
+    return stages.stream().filter(stage -> stage.getId() == stageId).findFirst().orElseThrow();
+  }
+
+  private static ExecutablePlan assemblePlan(
+      QueryPlan plan,
+      Map<String, InputTable> tables,
+      QuerySettings settings,
+      PlanRecord.Builder record,
+      BiFunction<Stage, TableSnapshot, ScanLayout> scanPlanner) {
+    record.setPlan(ByteString.copyFrom(PlanCodec.encodePlan(plan))).clearSplitBytesByStage();
+    tables.forEach((name, table) -> record.putInputDigestsByTable(name, table.digest()));
+    List<PlannedStage> stages = new ArrayList<>();
+    for (Stage stage : plan.stages()) {
+      List<Scan> scans = stage.findNodes(Scan.class);
+      ScanLayout layout = null;
+      if (!scans.isEmpty()) {
+        layout =
+            scanPlanner.apply(
+                stage, Objects.requireNonNull(tables.get(scans.getFirst().tableName())).snapshot());
+        record.putSplitBytesByStage(stage.id(), layout.splitBytes());
+      }
+      stages.add(PlannedStage.of(stage, layout));
+    }
+    return new ExecutablePlan(List.copyOf(stages), tables, settings, record.build());
+  }
+}

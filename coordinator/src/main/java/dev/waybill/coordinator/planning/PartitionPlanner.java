@@ -1,0 +1,155 @@
+package dev.waybill.coordinator.planning;
+
+import dev.waybill.coordinator.record.PartitionRanges;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.protocol.worker.PartitionTotals;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Divides the partitions of a stage's inputs into tasks of similar cost: it coalesces adjacent
+ * small partitions, and splits a skewed one by map index where the plan permits.
+ */
+public final class PartitionPlanner {
+  /** The cost of processing a row, as bytes, in addition to its encoded size. */
+  private static final long ROW_COST = 16;
+
+  private static final long MIN_TASK_COST = 2L << 20;
+
+  /** Below this cost per slot, a second task per slot adds more fetch requests than it balances. */
+  private static final long SINGLE_TASK_SLOT_COST = 32L << 20;
+
+  private static final long MAX_TASK_COST = 512L << 20;
+  private static final long SLICE_COST = 2L << 20;
+
+  /** One read of a sealed shuffle. */
+  public record Input(ShuffleRead.Mode mode, int mapCount, PartitionTotals totals) {}
+
+  private final PartitionRanges.Builder ranges = PartitionRanges.newBuilder();
+  private final long[] costs;
+  private final long[] splittableCosts;
+  private int splittableMapCount = 1;
+  private long largestTaskCost;
+
+  private PartitionPlanner(List<Input> inputs) {
+    costs = new long[inputs.isEmpty() ? 0 : inputs.getFirst().totals().rowCounts().length];
+    splittableCosts = new long[costs.length];
+    for (Input input : inputs) {
+      PartitionTotals totals = input.totals();
+      if (totals.rowCounts().length != costs.length) {
+        throw new IllegalArgumentException(
+            "Inputs have %d and %d partitions".formatted(costs.length, totals.rowCounts().length));
+      }
+      for (int partitionIndex = 0; partitionIndex < costs.length; partitionIndex++) {
+        long cost =
+            totals.byteCounts()[partitionIndex] + ROW_COST * totals.rowCounts()[partitionIndex];
+        costs[partitionIndex] += cost;
+        if (input.mode() == ShuffleRead.Mode.SPLITTABLE) {
+          splittableCosts[partitionIndex] = cost;
+          splittableMapCount = input.mapCount();
+        }
+      }
+    }
+  }
+
+  /** Returns tasks that cover every partition, whatever the totals say. */
+  public static PartitionLayout planTasks(
+      List<Input> inputs, boolean coalescesPartitions, int slotCount) {
+    var planner =
+        new PartitionPlanner(
+            inputs.stream().filter(input -> input.mode() != ShuffleRead.Mode.BROADCAST).toList());
+    planner.addTasks(coalescesPartitions, slotCount);
+    long inputBytes =
+        inputs.stream().flatMapToLong(input -> Arrays.stream(input.totals().byteCounts())).sum();
+    return new PartitionLayout(planner.ranges.setInputBytes(inputBytes).build());
+  }
+
+  private void addTasks(boolean coalescesPartitions, int slotCount) {
+    long totalCost = Arrays.stream(costs).sum();
+    long taskCount = chooseTaskCount(totalCost, slotCount);
+    long targetCost = Math.max(1, Math.ceilDiv(totalCost, taskCount));
+    largestTaskCost = 2 * targetCost;
+    ranges.setPartitionsPerSlice(
+        Math.clamp(
+            SLICE_COST * costs.length / Math.max(1, totalCost), 1, Math.max(1, costs.length)));
+    if (coalescesPartitions || costs.length == 0) {
+      ranges.setTasksPerLaunch(1);
+      addCoalescedTasks(targetCost);
+    } else {
+      ranges.setTasksPerLaunch(
+          Math.clamp(
+              Math.ceilDiv(costs.length, Math.max(taskCount, slotCount)),
+              1,
+              TaskLayout.MAX_TASKS_PER_LAUNCH));
+      for (int partitionIndex = 0; partitionIndex < costs.length; partitionIndex++) {
+        addTask(partitionIndex, partitionIndex + 1, costs[partitionIndex]);
+      }
+    }
+  }
+
+  private static long chooseTaskCount(long totalCost, int slotCount) {
+    if (totalCost <= slotCount * SINGLE_TASK_SLOT_COST) {
+      return Math.clamp(totalCost / MIN_TASK_COST, 1, slotCount);
+    }
+    return slotCount * Math.max(2, Math.ceilDiv(totalCost, slotCount * MAX_TASK_COST));
+  }
+
+  private void addCoalescedTasks(long targetCost) {
+    int rangeStart = 0;
+    long rangeCost = 0;
+    // Each range compensates for the rounding of its predecessor, which keeps the task count.
+    long rangeTargetCost = targetCost;
+    for (int partitionIndex = 0; partitionIndex < costs.length; partitionIndex++) {
+      int splitCount = chooseSplitCount(partitionIndex, targetCost);
+      boolean isRangeFull =
+          rangeCost > 0 && rangeCost + costs[partitionIndex] / 2 > rangeTargetCost;
+      if (partitionIndex > rangeStart && (splitCount > 1 || isRangeFull)) {
+        addTask(rangeStart, partitionIndex, rangeCost);
+        rangeTargetCost =
+            targetCost + Math.clamp(rangeTargetCost - rangeCost, -targetCost / 2, targetCost / 2);
+        rangeStart = partitionIndex;
+        rangeCost = 0;
+      }
+      if (splitCount > 1) {
+        addSplitTasks(partitionIndex, splitCount);
+        rangeStart = partitionIndex + 1;
+      } else {
+        rangeCost += costs[partitionIndex];
+      }
+    }
+    if (rangeStart < costs.length || costs.length == 0) {
+      addTask(rangeStart, costs.length, rangeCost);
+    }
+  }
+
+  /** Every split reads the other inputs again, so a split is never smaller than they are. */
+  private int chooseSplitCount(int partitionIndex, long targetCost) {
+    long repeatedCost = costs[partitionIndex] - splittableCosts[partitionIndex];
+    return Math.clamp(
+        splittableCosts[partitionIndex] / Math.max(targetCost, repeatedCost),
+        1,
+        splittableMapCount);
+  }
+
+  private void addSplitTasks(int partitionIndex, int splitCount) {
+    for (long splitIndex = 0; splitIndex < splitCount; splitIndex++) {
+      ranges
+          .addPartitionStarts(partitionIndex)
+          .addPartitionCounts(1)
+          .addMapStarts((int) (splitIndex * splittableMapCount / splitCount))
+          .addMapEnds((int) ((splitIndex + 1) * splittableMapCount / splitCount));
+    }
+  }
+
+  private void addTask(int partitionStart, int partitionEnd, long cost) {
+    if (cost > largestTaskCost) {
+      largestTaskCost = cost;
+      ranges.setFirstTaskIndex(ranges.getPartitionStartsCount());
+    }
+    ranges
+        .addPartitionStarts(partitionStart)
+        .addPartitionCounts(partitionEnd - partitionStart)
+        .addMapStarts(0)
+        .addMapEnds(0);
+  }
+}

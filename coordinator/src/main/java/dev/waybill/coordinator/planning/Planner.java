@@ -1,0 +1,21 @@
+package dev.waybill.coordinator.planning;
+
+import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.plan.stage.StageStatistics;
+import dev.waybill.sql.ClusterShape;
+import java.util.Map;
+import java.util.Set;
+
+/** Plans statements for the scheduler, outside its thread. Thread-safe; may block on the store. */
+public interface Planner {
+  /** Fixes the input snapshot of {@code submission} and plans it. */
+  ExecutablePlan planQuery(Submission submission, Catalog catalog, ClusterShape shape);
+
+  /** Revises the stages that have not started. Returns {@code plan} itself if nothing changes. */
+  ExecutablePlan replanQuery(
+      ExecutablePlan plan,
+      Set<Integer> startedStageIds,
+      Map<Integer, StageStatistics> statistics,
+      ClusterShape shape);
+}

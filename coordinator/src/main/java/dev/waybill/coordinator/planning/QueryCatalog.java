@@ -1,0 +1,100 @@
+package dev.waybill.coordinator.planning;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.record.CatalogEntry;
+import dev.waybill.coordinator.record.SavedResult;
+import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.coordinator.state.QueryRecords;
+import dev.waybill.protocol.StoreKeys;
+import dev.waybill.storage.store.ObjectInfo;
+import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.table.DataFile;
+import dev.waybill.storage.table.FileCatalog;
+import dev.waybill.storage.table.FileList;
+import dev.waybill.storage.table.TableCatalog;
+import dev.waybill.storage.table.TableSchema;
+import dev.waybill.storage.table.TableSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The tables of one query: its extra tables, then the created tables, then the data roots. */
+final class QueryCatalog implements TableCatalog {
+  private final TableCatalog sourceTables;
+  private final Set<String> extraTableNames;
+  private final Catalog catalog;
+  private final ObjectStore store;
+  private final Map<String, TableSnapshot> createdTables = new ConcurrentHashMap<>();
+
+  QueryCatalog(
+      FileCatalog files, Map<String, String> extraTables, Catalog catalog, ObjectStore store) {
+    sourceTables = files.openQueryCatalog(extraTables);
+    extraTableNames =
+        extraTables.keySet().stream()
+            .map(name -> name.toLowerCase(Locale.ROOT))
+            .collect(Collectors.toSet());
+    this.catalog = catalog;
+    this.store = store;
+  }
+
+  @Override
+  public Optional<TableSnapshot> findTable(String name) {
+    CatalogEntry entry = catalog.entries().get(name.toLowerCase(Locale.ROOT));
+    return entry == null || !entry.hasTable() || extraTableNames.contains(entry.getName())
+        ? sourceTables.findTable(name)
+        : Optional.of(createdTables.computeIfAbsent(entry.getName(), _ -> loadCreatedTable(entry)));
+  }
+
+  @Override
+  public List<String> listTableNames() {
+    return Stream.concat(
+            sourceTables.listTableNames().stream(),
+            catalog.entries().values().stream()
+                .filter(CatalogEntry::hasTable)
+                .map(CatalogEntry::getName))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns whether the lower-case {@code name} resolves to a table that no statement created. */
+  boolean isSourceTable(String name) {
+    return extraTableNames.contains(name)
+        || (!catalog.entries().containsKey(name)
+            && sourceTables.listTableNames().stream().anyMatch(name::equalsIgnoreCase));
+  }
+
+  /** Reads exactly the committed files; the listing only supplies their versions. */
+  private TableSnapshot loadCreatedTable(CatalogEntry entry) {
+    String directory = StoreKeys.getResultDirectory(entry.getQueryId());
+    Map<String, ObjectInfo> objects =
+        store.listObjects(directory).stream()
+            .collect(Collectors.toMap(ObjectInfo::key, Function.identity()));
+    List<DataFile> files = new ArrayList<>();
+    for (SavedResult.File file : entry.getTable().getFilesList()) {
+      String key = directory + "/" + file.getName();
+      ObjectInfo object = objects.get(key);
+      if (object == null || object.size() != file.getSizeBytes()) {
+        throw new WaybillException(
+            ErrorCode.CORRUPT_FILE,
+            "File %s of table %s is missing or does not have %d bytes"
+                .formatted(store.resolveUri(key), entry.getName(), file.getSizeBytes()));
+      }
+      files.add(
+          new DataFile(file.getName(), object.size(), object.version(), file.getRowCount(), 0));
+    }
+    return TableSnapshot.of(
+        entry.getName(),
+        store.resolveUri(directory),
+        TableSchema.of(QueryRecords.decodeFields(entry.getTable())),
+        FileList.of(files));
+  }
+}

@@ -1,0 +1,97 @@
+package dev.waybill.coordinator.planning;
+
+import dev.waybill.common.io.FileSplit;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.protocol.TaskInput;
+import dev.waybill.storage.table.SplitPlan;
+import dev.waybill.storage.table.TableSnapshot;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The tasks of a scan stage: a function of the snapshot, the stage and {@code splitBytes}. */
+public record ScanLayout(SplitPlan splits, long splitBytes, long inputBytes, boolean isSingleTask)
+    implements TaskLayout {
+  private static final int TASKS_PER_SLOT = 2;
+  private static final long MIN_SPLIT_BYTES = 4L << 20;
+  private static final long PREFERRED_MAX_SPLIT_BYTES = 256L << 20;
+  private static final int PREFERRED_MAX_TASK_COUNT = 20_000;
+  private static final int MAX_SCAN_TASKS_PER_LAUNCH = 16;
+
+  /** Chooses a split size that gives each slot the same whole number of tasks. */
+  static ScanLayout planSplits(
+      Stage stage, TableSnapshot table, QuerySettings settings, int slotCount) {
+    Predicate<List<@Nullable Object>> filter = PartitionPruner.createFilter(stage, table);
+    long inputBytes =
+        table.schema().partitionFieldCount() == 0
+            ? table.files().getSizeBytes()
+            : sumBytes(table.planSplits(PREFERRED_MAX_SPLIT_BYTES, true, filter));
+    long tasksPerSlot =
+        Math.max(
+            TASKS_PER_SLOT,
+            Math.min(
+                Math.ceilDiv(inputBytes, slotCount * PREFERRED_MAX_SPLIT_BYTES),
+                PREFERRED_MAX_TASK_COUNT / slotCount));
+    long splitBytes = Math.max(MIN_SPLIT_BYTES, Math.ceilDiv(inputBytes, tasksPerSlot * slotCount));
+    return new ScanLayout(
+        table.planSplits(splitBytes, settings.get(QuerySettings.SCAN_COALESCE), filter),
+        splitBytes,
+        inputBytes,
+        stage.isSingleTask());
+  }
+
+  /** Recomputes the layout that {@link #planSplits} returned with {@code splitBytes}. */
+  static ScanLayout restoreSplits(
+      Stage stage, TableSnapshot table, QuerySettings settings, long splitBytes) {
+    SplitPlan splits =
+        table.planSplits(
+            splitBytes,
+            settings.get(QuerySettings.SCAN_COALESCE),
+            PartitionPruner.createFilter(stage, table));
+    return new ScanLayout(splits, splitBytes, sumBytes(splits), stage.isSingleTask());
+  }
+
+  @Override
+  public int getTaskCount() {
+    return isSingleTask ? 1 : splits.getTaskCount();
+  }
+
+  @Override
+  public TaskInput getInput(int taskIndex) {
+    return TaskInput.ofSplits(
+        isSingleTask ? streamSplits(splits).toList() : splits.getSplits(taskIndex));
+  }
+
+  @Override
+  public int getTasksPerLaunch() {
+    return Math.clamp(
+        Math.min(splitBytes, inputBytes / TASKS_PER_SLOT)
+            * getTaskCount()
+            / Math.max(1, inputBytes),
+        1,
+        MAX_SCAN_TASKS_PER_LAUNCH);
+  }
+
+  @Override
+  public int getFirstTaskIndex() {
+    return 0;
+  }
+
+  @Override
+  public long getInputBytes() {
+    return inputBytes;
+  }
+
+  private static long sumBytes(SplitPlan splits) {
+    return streamSplits(splits).mapToLong(FileSplit::length).sum();
+  }
+
+  private static Stream<FileSplit> streamSplits(SplitPlan splits) {
+    return IntStream.range(0, splits.getTaskCount())
+        .mapToObj(splits::getSplits)
+        .flatMap(List::stream);
+  }
+}

@@ -1,0 +1,262 @@
+package dev.waybill.coordinator.planning;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.type.Field;
+import dev.waybill.coordinator.query.TableInfo;
+import dev.waybill.coordinator.record.CatalogChange;
+import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.coordinator.state.QueryIds;
+import dev.waybill.coordinator.state.QueryRecords;
+import dev.waybill.plan.PlanPrinter;
+import dev.waybill.plan.stage.QueryPlan;
+import dev.waybill.plan.stage.StageStatistics;
+import dev.waybill.sql.ClusterShape;
+import dev.waybill.sql.QueryPlanner;
+import dev.waybill.sql.frontend.AnalysisContext;
+import dev.waybill.sql.frontend.AnalyzedStatement;
+import dev.waybill.sql.frontend.SqlFrontend;
+import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.table.FileCatalog;
+import dev.waybill.storage.table.TableCatalog;
+import dev.waybill.storage.table.TableSnapshot;
+import java.lang.ref.WeakReference;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Turns every kind of SQL statement into a plan that ends with an ordinary saved result. */
+public final class SqlPlanner implements Planner {
+  private static final String STATUS_COLUMN = "status";
+
+  private final FileCatalog files;
+  private final ObjectStore store;
+
+  /** The latest input of each table URI while any query holds it, so that queries share it. */
+  private final Map<String, WeakReference<InputTable>> sharedInputs = new ConcurrentHashMap<>();
+
+  public SqlPlanner(FileCatalog files, ObjectStore store) {
+    this.files = files;
+    this.store = store;
+  }
+
+  @Override
+  public ExecutablePlan planQuery(Submission submission, Catalog catalog, ClusterShape shape) {
+    var settings = new QuerySettings(submission.getSettingsMap());
+    QueryCatalog tables = openCatalog(submission, catalog);
+    AnalyzedStatement statement = analyzeStatement(submission, tables, catalog);
+    AnalyzedStatement.Query query = findQuery(statement);
+    if (findCatalogChange(statement) instanceof CatalogChange change) {
+      boolean hasEffect =
+          tables.isSourceTable(change.getName())
+              ? validateSourceTableChange(change)
+              : catalog.validateChange(change, submission.getRunKey());
+      if (!hasEffect) {
+        return createTextPlan(STATUS_COLUMN, "SKIPPED", settings);
+      }
+      return (query == null
+              ? createTextPlan(STATUS_COLUMN, "OK", settings)
+              : createQueryPlan(query, settings, shape))
+          .withCatalogChange(change);
+    }
+    ExecutablePlan plan = createQueryPlan(Objects.requireNonNull(query), settings, shape);
+    if (statement instanceof AnalyzedStatement.Explain explain) {
+      return explain.isAnalyze()
+          ? plan.withExplainAnalyze()
+          : createTextPlan(
+              TextStages.PLAN_COLUMN, PlanPrinter.formatPlan(plan.getQueryPlan()), settings);
+    }
+    return plan;
+  }
+
+  @Override
+  public ExecutablePlan replanQuery(
+      ExecutablePlan plan,
+      Set<Integer> startedStageIds,
+      Map<Integer, StageStatistics> statistics,
+      ClusterShape shape) {
+    QueryPlan revisedPlan =
+        QueryPlanner.replan(
+            plan.getQueryPlan(), startedStageIds, statistics, plan.settings(), shape);
+    return revisedPlan.equals(plan.getQueryPlan())
+        ? plan
+        : plan.revise(revisedPlan, startedStageIds, shape.slotCount());
+  }
+
+  /** Plans {@code submission} as if the earlier statements had created empty tables and views. */
+  public List<Field> checkQuery(
+      Submission submission,
+      List<String> precedingStatements,
+      Catalog catalog,
+      ClusterShape shape) {
+    Catalog assumedCatalog = catalog;
+    for (String sql : precedingStatements) {
+      assumedCatalog = assumeStatement(submission.toBuilder().setSql(sql).build(), assumedCatalog);
+    }
+    ExecutablePlan plan = planQuery(submission, assumedCatalog, shape);
+    return (plan.record().getIsExplainAnalyze() ? plan.withAnalysisStage(List.of()) : plan)
+        .getResultFields();
+  }
+
+  /** Returns a digest of the run key, text, parameters, views and input snapshot of a statement. */
+  public String computeFingerprint(Submission submission, Catalog catalog) {
+    AnalyzedStatement statement =
+        analyzeStatement(submission, openCatalog(submission, catalog), catalog);
+    List<String> parts = new ArrayList<>(List.of(submission.getRunKey(), submission.getSql()));
+    new TreeMap<>(submission.getParametersMap())
+        .forEach((name, value) -> parts.addAll(List.of(name, value)));
+    Set<String> viewTexts = new TreeSet<>();
+    collectViewTexts(submission.getSql(), catalog.getViews(), viewTexts);
+    parts.addAll(viewTexts);
+    if (findQuery(statement) instanceof AnalyzedStatement.Query query) {
+      Map<String, TableSnapshot> tables = new TreeMap<>(query.tables());
+      if (statement instanceof AnalyzedStatement.CreateTable create) {
+        // A statement that replaces its own input must not run a second time on its own output.
+        tables.remove(create.name());
+      } else if (statement instanceof AnalyzedStatement.ShowTables
+          || statement instanceof AnalyzedStatement.Describe) {
+        parts.add(query.root().toString());
+      }
+      tables.values().forEach(table -> parts.add(shareInput(table).digest()));
+    }
+    return QueryIds.deriveId(parts);
+  }
+
+  public List<TableInfo> listTables(Catalog catalog) {
+    Map<String, TableInfo> tables = new TreeMap<>();
+    openCatalog(Submission.getDefaultInstance(), catalog)
+        .listTableNames()
+        .forEach(name -> tables.put(name, new TableInfo(name, false)));
+    catalog.getViews().keySet().forEach(name -> tables.put(name, new TableInfo(name, true)));
+    return List.copyOf(tables.values());
+  }
+
+  private QueryCatalog openCatalog(Submission submission, Catalog catalog) {
+    return new QueryCatalog(files, submission.getExtraTablesMap(), catalog, store);
+  }
+
+  private static AnalyzedStatement analyzeStatement(
+      Submission submission, TableCatalog tables, Catalog catalog) {
+    return SqlFrontend.analyzeStatement(
+        submission.getSql(),
+        new AnalysisContext(
+            tables,
+            catalog.getViews(),
+            submission.getParametersMap(),
+            Instant.ofEpochMilli(submission.getTimeMillis())));
+  }
+
+  private Catalog assumeStatement(Submission submission, Catalog catalog) {
+    AnalyzedStatement statement;
+    try {
+      statement = analyzeStatement(submission, openCatalog(submission, catalog), catalog);
+    } catch (WaybillException e) {
+      // The check of that statement reports the error.
+      return catalog;
+    }
+    if (!(findCatalogChange(statement) instanceof CatalogChange change)) {
+      return catalog;
+    }
+    List<Field> fields =
+        findQuery(statement) instanceof AnalyzedStatement.Query query ? query.fields() : List.of();
+    return catalog.applyChange(
+        QuerySummary.newBuilder()
+            .setSubmission(submission)
+            .setCatalogChange(change)
+            .setResult(QueryRecords.encodeResult(fields, List.of()))
+            .build());
+  }
+
+  private ExecutablePlan createQueryPlan(
+      AnalyzedStatement.Query query, QuerySettings settings, ClusterShape shape) {
+    Map<String, InputTable> inputs = new TreeMap<>();
+    query.tables().forEach((name, snapshot) -> inputs.put(name, shareInput(snapshot)));
+    return ExecutablePlan.create(
+        QueryPlanner.planQuery(query, settings, shape), inputs, settings, shape.slotCount());
+  }
+
+  private static ExecutablePlan createTextPlan(
+      String columnName, String text, QuerySettings settings) {
+    return ExecutablePlan.create(
+        new QueryPlan(List.of(TextStages.createStage(0, columnName, text))), Map.of(), settings, 1);
+  }
+
+  private InputTable shareInput(TableSnapshot snapshot) {
+    sharedInputs.values().removeIf(reference -> reference.refersTo(null));
+    if (sharedInputs.get(snapshot.uri()) instanceof WeakReference<InputTable> reference
+        && reference.get() instanceof InputTable shared
+        && shared.hasContentOf(snapshot)) {
+      return shared;
+    }
+    InputTable input = InputTable.encodeSnapshot(snapshot);
+    sharedInputs.put(snapshot.uri(), new WeakReference<>(input));
+    return input;
+  }
+
+  private static boolean validateSourceTableChange(CatalogChange change) {
+    if (change.getIsConditional() && !change.getIsDrop()) {
+      return false;
+    }
+    throw new WaybillException(
+        change.getIsDrop() ? ErrorCode.INVALID_QUERY : ErrorCode.TABLE_ALREADY_EXISTS,
+        change.getName() + " is a source table, which statements cannot replace or drop");
+  }
+
+  private static void collectViewTexts(
+      String sql, Map<String, String> views, Set<String> viewTexts) {
+    for (String name : SqlFrontend.findNames(sql).readNames()) {
+      if (views.get(name) instanceof String text && viewTexts.add(name + "=" + text)) {
+        collectViewTexts(text, views, viewTexts);
+      }
+    }
+  }
+
+  private static AnalyzedStatement.@Nullable Query findQuery(AnalyzedStatement statement) {
+    return switch (statement) {
+      case AnalyzedStatement.Query query -> query;
+      case AnalyzedStatement.Explain explain -> explain.query();
+      case AnalyzedStatement.CreateTable create -> create.query();
+      case AnalyzedStatement.ShowTables show -> show.query();
+      case AnalyzedStatement.Describe describe -> describe.query();
+      case AnalyzedStatement.CreateView _, AnalyzedStatement.Drop _ -> null;
+    };
+  }
+
+  private static @Nullable CatalogChange findCatalogChange(AnalyzedStatement statement) {
+    return switch (statement) {
+      case AnalyzedStatement.CreateTable create ->
+          describeCreation(create.name(), create.mode()).build();
+      case AnalyzedStatement.CreateView create ->
+          describeCreation(create.name(), create.mode())
+              .setIsView(true)
+              .setViewText(create.queryText())
+              .build();
+      case AnalyzedStatement.Drop drop ->
+          CatalogChange.newBuilder()
+              .setName(drop.name())
+              .setIsDrop(true)
+              .setIsView(drop.isView())
+              .setIsConditional(drop.ignoresMissing())
+              .build();
+      default -> null;
+    };
+  }
+
+  private static CatalogChange.Builder describeCreation(
+      String name, AnalyzedStatement.CreateMode mode) {
+    return CatalogChange.newBuilder()
+        .setName(name)
+        .setReplacesExisting(mode == AnalyzedStatement.CreateMode.REPLACE)
+        .setIsConditional(mode == AnalyzedStatement.CreateMode.SKIP_IF_EXISTS);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.waybill.coordinator.scheduler;
+
+import dev.waybill.coordinator.query.QueryInfo;
+import dev.waybill.coordinator.query.QueryState;
+import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.state.QueryRecords;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A query from its submission until its terminal record is durable. */
+final class ActiveQuery {
+  final Submission submission;
+  final CompletableFuture<Void> submissionDurable = new CompletableFuture<>();
+  final CompletableFuture<QueryInfo> completion = new CompletableFuture<>();
+
+  /** Null until the query is planned. */
+  @Nullable QueryExecution execution;
+
+  /** The state that clients see. */
+  QueryState state = QueryState.QUEUED;
+
+  long timeoutMillis = Long.MAX_VALUE;
+
+  /** Whether the terminal record has been appended. */
+  boolean isFinishing;
+
+  ActiveQuery(Submission submission) {
+    this.submission = submission;
+  }
+
+  String getId() {
+    return submission.getQueryId();
+  }
+
+  QuerySummary.Builder createSummary(long wallClockMillis) {
+    return QuerySummary.newBuilder()
+        .setSubmission(submission)
+        .setEndTimeMillis(wallClockMillis)
+        .addAllStages(execution == null ? List.of() : execution.createSummaries());
+  }
+
+  QueryInfo describeQuery(long wallClockMillis) {
+    return QueryRecords.describeUnfinishedQuery(createSummary(wallClockMillis).build(), state);
+  }
+}

@@ -1,0 +1,150 @@
+package dev.waybill.coordinator.scheduler;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.query.QueryInfo;
+import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.coordinator.state.QueryRecords;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * The requests of clients. Methods must be called on the scheduler's thread. A future completes
+ * only when everything that its value reveals is durable.
+ */
+public final class ClientRequests {
+  private final SchedulerContext context;
+  private final QueryManager queries;
+  private final QueryHistory history;
+  private final ResultCleaner cleaner;
+
+  /** The latest submission of each id, while it checks the archive. */
+  private final Map<String, CompletableFuture<Optional<QueryInfo>>> pendingSubmissions =
+      new HashMap<>();
+
+  ClientRequests(
+      SchedulerContext context, QueryManager queries, QueryHistory history, ResultCleaner cleaner) {
+    this.context = context;
+    this.queries = queries;
+    this.history = history;
+    this.cleaner = cleaner;
+  }
+
+  /**
+   * Starts the query {@code queryId}, or returns the existing one. The result is empty if {@code
+   * request} has a run key and the existing query cannot be reused, so that it needs another id.
+   */
+  public CompletableFuture<Optional<QueryInfo>> submitQuery(String queryId, QueryRequest request) {
+    if (pendingSubmissions.get(queryId) instanceof CompletableFuture<Optional<QueryInfo>> pending) {
+      return pending
+          .handle((_, _) -> queryId)
+          .thenComposeAsync(_ -> submitQuery(queryId, request), context.environment.eventLoop());
+    }
+    if (queries.findQuery(queryId) instanceof ActiveQuery query) {
+      return describeWhenDurable(query).thenApply(Optional::of);
+    }
+    Submission submission =
+        QueryRecords.encodeSubmission(queryId, request, context.getWallClockMillis());
+    CompletableFuture<Optional<QueryInfo>> result =
+        findSummary(queryId)
+            .thenCompose(summary ->
+                summary.isEmpty()
+                    ? describeWhenDurable(queries.submitQuery(submission)).thenApply(Optional::of)
+                    : CompletableFuture.completedFuture(
+                        summary
+                            .filter(existing -> isReusable(existing, request))
+                            .map(existing -> QueryRecords.describeFinishedQuery(existing, true))));
+    pendingSubmissions.put(queryId, result);
+    var _ = result.whenComplete((_, _) -> pendingSubmissions.remove(queryId, result));
+    return result;
+  }
+
+  public CompletableFuture<QueryInfo> getQuery(String queryId) {
+    return queries.findQuery(queryId) instanceof ActiveQuery query
+        ? describeWhenDurable(query)
+        : getCompletion(queryId);
+  }
+
+  /** Returns the terminal state of the query. Callers share the future and must not complete it. */
+  public CompletableFuture<QueryInfo> getCompletion(String queryId) {
+    return queries.findQuery(queryId) instanceof ActiveQuery query
+        ? query.completion
+        : findSummary(queryId)
+            .thenApply(summary ->
+                QueryRecords.describeFinishedQuery(
+                    summary.orElseThrow(() -> QueryRecords.createNotFoundError(queryId)), true));
+  }
+
+  public CompletableFuture<QueryInfo> cancelQuery(String queryId) {
+    if (queries.findQuery(queryId) instanceof ActiveQuery query) {
+      queries.failQuery(query, new WaybillException(ErrorCode.CANCELED, "The query was canceled"));
+    }
+    return getCompletion(queryId);
+  }
+
+  public CompletableFuture<Void> deleteQuery(String queryId) {
+    if (queries.findQuery(queryId) != null) {
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT, "Query " + queryId + " has not finished; cancel it first");
+    }
+    if (context.state.getCatalog().findTableOwnedBy(queryId).orElse(null)
+        instanceof String tableName) {
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The result of query %s is the table %s; use DROP TABLE".formatted(queryId, tableName));
+    }
+    if (context.state.getDroppedTableQueryIds().contains(queryId)
+        && queries.mayReadResult(queryId)) {
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The result of query "
+              + queryId
+              + " is a dropped table; it is deleted when no query reads it");
+    }
+    return getCompletion(queryId).thenCompose(_ -> cleaner.deleteQuery(queryId));
+  }
+
+  /** Returns the unfinished queries and the history in memory, newest first. */
+  public List<QueryInfo> listQueries() {
+    Stream<QueryInfo> unfinished =
+        queries.getQueries().stream()
+            .filter(query -> query.submissionDurable.isDone())
+            .map(query -> query.describeQuery(context.getWallClockMillis()));
+    Stream<QueryInfo> finished =
+        history.getRecentSummaries().stream()
+            .filter(summary -> !summary.getIsDeleted())
+            .map(summary -> QueryRecords.describeFinishedQuery(summary, false));
+    return Stream.concat(unfinished, finished)
+        .sorted(Comparator.comparing(QueryInfo::submissionTime).reversed())
+        .toList();
+  }
+
+  public Catalog getCatalog() {
+    return context.state.getCatalog();
+  }
+
+  private boolean isReusable(QuerySummary summary, QueryRequest request) {
+    return request.runKey().isEmpty()
+        || summary.getSubmission().getRequestId().equals(request.requestId())
+        || (summary.hasResult() && getCatalog().reflectsQuery(summary));
+  }
+
+  private CompletableFuture<QueryInfo> describeWhenDurable(ActiveQuery query) {
+    return query.submissionDurable.thenApply(
+        _ -> query.describeQuery(context.getWallClockMillis()));
+  }
+
+  private CompletableFuture<Optional<QuerySummary>> findSummary(String queryId) {
+    var summary = new CompletableFuture<Optional<QuerySummary>>();
+    history.findSummary(queryId, summary::complete, summary::completeExceptionally);
+    return summary;
+  }
+}

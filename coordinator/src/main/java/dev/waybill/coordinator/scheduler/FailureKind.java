@@ -1,0 +1,47 @@
+package dev.waybill.coordinator.scheduler;
+
+import dev.waybill.common.error.ErrorCode;
+
+/** A cause of task failure and its retry policy. Each kind has its own count per task. */
+enum FailureKind {
+  /** The same input gives the same error. */
+  DETERMINISTIC(1, 0, Integer.MAX_VALUE),
+  INTERNAL(2, 0, Integer.MAX_VALUE),
+  /** Other tasks may have held the memory, so the last attempt runs alone. */
+  OUT_OF_MEMORY(3, 0, 2),
+  /** The delays add up to 51 seconds. */
+  TRANSIENT(10, 100, Integer.MAX_VALUE),
+  FETCH(20, 0, Integer.MAX_VALUE),
+  /**
+   * The worker process ended. The last attempt runs alone, so that only the task that causes
+   * crashes reaches the limit. The delay keeps the task from workers that crashed at the same time.
+   */
+  WORKER_CRASH(3, 300, 2);
+
+  final int maxFailureCount;
+  private final long initialDelayMillis;
+  private final int exclusiveFailureCount;
+
+  FailureKind(int maxFailureCount, long initialDelayMillis, int exclusiveFailureCount) {
+    this.maxFailureCount = maxFailureCount;
+    this.initialDelayMillis = initialDelayMillis;
+    this.exclusiveFailureCount = exclusiveFailureCount;
+  }
+
+  static FailureKind classifyError(ErrorCode code) {
+    return switch (code) {
+      case INTERNAL_ERROR -> INTERNAL;
+      case OUT_OF_MEMORY -> OUT_OF_MEMORY;
+      case IO_ERROR, DISK_FULL, STORE_UNAVAILABLE, FETCH_FAILED, CANCELED -> TRANSIENT;
+      default -> DETERMINISTIC;
+    };
+  }
+
+  long getRetryDelayMillis(int failureCount) {
+    return initialDelayMillis << (failureCount - 1);
+  }
+
+  boolean requiresExclusiveRetry(int failureCount) {
+    return failureCount >= exclusiveFailureCount;
+  }
+}

@@ -1,0 +1,314 @@
+package dev.waybill.coordinator.scheduler;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.planning.ExecutablePlan;
+import dev.waybill.coordinator.planning.InputTable;
+import dev.waybill.coordinator.query.QueryState;
+import dev.waybill.coordinator.record.LogRecord;
+import dev.waybill.coordinator.record.PlanRecord;
+import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.SavedResult;
+import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.coordinator.state.DurableState;
+import dev.waybill.coordinator.state.QueryRecords;
+import dev.waybill.protocol.StoreKeys;
+import dev.waybill.sql.ClusterShape;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The lifecycle of unfinished queries: admission, planning, timeouts and the terminal record. */
+final class QueryManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryManager.class);
+  private static final long MAX_SUBMISSION_BYTES = 32 << 20;
+  private static final Duration NO_WORKER_TIMEOUT = Duration.ofMinutes(2);
+
+  private final SchedulerContext context;
+  private final WorkerRegistry workers;
+  private final TaskLauncher launcher;
+  private final Consumer<QuerySummary> completionListener;
+  private final Map<String, ActiveQuery> queries = new LinkedHashMap<>();
+  private final LinkedHashSet<ActiveQuery> queuedQueries = new LinkedHashSet<>();
+  private final Set<ActiveQuery> admittedQueries = new LinkedHashSet<>();
+  private long submissionBytes;
+  private long lastUsableWorkerTickMillis;
+
+  QueryManager(
+      SchedulerContext context,
+      WorkerRegistry workers,
+      TaskLauncher launcher,
+      Consumer<QuerySummary> completionListener) {
+    this.context = context;
+    this.workers = workers;
+    this.launcher = launcher;
+    this.completionListener = completionListener;
+  }
+
+  /** Resumes the logged queries. One whose plan is absent or unusable starts from the beginning. */
+  void restoreQueries() {
+    Map<String, InputTable> tablesByDigest = new HashMap<>();
+    for (DurableState.LoggedQuery logged : List.copyOf(context.state.getUnfinishedQueries())) {
+      ActiveQuery query = enqueueQuery(logged.submission());
+      query.submissionDurable.complete(null);
+      try {
+        restoreExecution(query, logged, tablesByDigest);
+      } catch (RuntimeException e) {
+        LOGGER.warn("Query {} restarts from the beginning", query.getId(), e);
+      }
+    }
+  }
+
+  /** Logs and queues a query whose id has never been used. */
+  ActiveQuery submitQuery(Submission submission) {
+    if (queuedQueries.size() >= context.options.maxQueuedQueries()
+        || submissionBytes + submission.getSerializedSize() > MAX_SUBMISSION_BYTES) {
+      throw new WaybillException(
+          ErrorCode.QUEUE_FULL,
+          "The queue holds %d queries and %d bytes of requests; the limits are %d and %d"
+              .formatted(
+                  queuedQueries.size(),
+                  submissionBytes,
+                  context.options.maxQueuedQueries(),
+                  MAX_SUBMISSION_BYTES));
+    }
+    ActiveQuery query = enqueueQuery(submission);
+    query.timeoutMillis =
+        new QuerySettings(submission.getSettingsMap()).get(QuerySettings.QUERY_TIMEOUT).toMillis();
+    context.appendRecord(
+        LogRecord.newBuilder().setQuerySubmitted(submission),
+        () -> query.submissionDurable.complete(null));
+    return query;
+  }
+
+  @Nullable ActiveQuery findQuery(String queryId) {
+    return queries.get(queryId);
+  }
+
+  Collection<ActiveQuery> getQueries() {
+    return queries.values();
+  }
+
+  int getQueuedCount() {
+    return queuedQueries.size();
+  }
+
+  int getAdmittedCount() {
+    return admittedQueries.size();
+  }
+
+  /**
+   * Returns the planned queries in submission order. A query runs only once its submission is
+   * durable, so that every result file belongs to a logged query.
+   */
+  List<QueryExecution> getExecutions() {
+    List<QueryExecution> executions = new ArrayList<>(admittedQueries.size());
+    for (ActiveQuery query : admittedQueries) {
+      if (query.execution != null && query.submissionDurable.isDone()) {
+        executions.add(query.execution);
+      }
+    }
+    return executions;
+  }
+
+  /**
+   * Returns whether a query reads, or may yet be planned to read, the result of {@code queryId}.
+   */
+  boolean mayReadResult(String queryId) {
+    String directory = StoreKeys.getResultDirectory(queryId);
+    return admittedQueries.stream()
+        .anyMatch(query ->
+            query.execution == null
+                || query.execution.getPlan().tables().values().stream()
+                    .anyMatch(table -> table.snapshot().uri().contains(directory)));
+  }
+
+  /** Advances the running queries, finishes those that are done and admits others. */
+  void updateQueries() {
+    for (ActiveQuery query : List.copyOf(admittedQueries)) {
+      if (query.execution != null && query.submissionDurable.isDone()) {
+        updateQuery(query, query.execution);
+      }
+    }
+    while (!queuedQueries.isEmpty()
+        && admittedQueries.size() < context.options.maxRunningQueries()
+        && workers.hasUsableWorker()) {
+      startPlanning(queuedQueries.getFirst());
+    }
+  }
+
+  void enforceTimeouts() {
+    if (queries.isEmpty() || workers.hasUsableWorker()) {
+      lastUsableWorkerTickMillis = context.getTickMillis();
+    }
+    long millisWithoutWorker = context.getTickMillis() - lastUsableWorkerTickMillis;
+    long workerTimeoutMillis = context.options.workerTimeout().toMillis();
+    long nowMillis = context.getWallClockMillis();
+    for (ActiveQuery query : List.copyOf(queries.values())) {
+      long ageMillis = nowMillis - query.submission.getTimeMillis();
+      if (ageMillis >= query.timeoutMillis) {
+        failQuery(
+            query,
+            new WaybillException(
+                ErrorCode.QUERY_TIMEOUT,
+                "The query exceeded query.timeout of " + query.timeoutMillis + " ms"));
+      } else if (millisWithoutWorker > workerTimeoutMillis
+          && Math.min(ageMillis, nowMillis - context.state.getLastRemovalTimeMillis())
+              >= NO_WORKER_TIMEOUT.toMillis()) {
+        failQuery(
+            query,
+            new WaybillException(
+                ErrorCode.NO_WORKERS,
+                "No worker has been available for " + NO_WORKER_TIMEOUT.toSeconds() + " s"));
+      }
+    }
+    if (millisWithoutWorker > 2 * workerTimeoutMillis) {
+      // The workers may be able to reach only the standby.
+      boolean _ = context.environment.resignToStandby().getAsBoolean();
+    }
+  }
+
+  /** Fails {@code query} unless its terminal record is already appended. */
+  void failQuery(ActiveQuery query, WaybillException error) {
+    if (query.isFinishing) {
+      return;
+    }
+    if (error.getCode() == ErrorCode.INTERNAL_ERROR) {
+      LOGGER.error("Query {} failed", query.getId(), error);
+    } else {
+      LOGGER.info("Query {} ended with {}: {}", query.getId(), error.getCode(), error.getMessage());
+    }
+    finishQuery(
+        query,
+        QuerySummary.newBuilder()
+            .setFailure(
+                QuerySummary.Failure.newBuilder()
+                    .setErrorCode(error.getCode().name())
+                    .setMessage(error.getMessage()))
+            .build());
+  }
+
+  private ActiveQuery enqueueQuery(Submission submission) {
+    var query = new ActiveQuery(submission);
+    queries.put(query.getId(), query);
+    queuedQueries.add(query);
+    submissionBytes += submission.getSerializedSize();
+    return query;
+  }
+
+  private void admitQuery(ActiveQuery query, QueryState state) {
+    queuedQueries.remove(query);
+    admittedQueries.add(query);
+    query.state = state;
+  }
+
+  private void restoreExecution(
+      ActiveQuery query, DurableState.LoggedQuery logged, Map<String, InputTable> tablesByDigest) {
+    var settings = new QuerySettings(query.submission.getSettingsMap());
+    query.timeoutMillis = settings.get(QuerySettings.QUERY_TIMEOUT).toMillis();
+    if (logged.plan() == null
+        || !logged.plan().getBuildId().equals(context.environment.buildId())) {
+      return;
+    }
+    ExecutablePlan plan =
+        ExecutablePlan.restore(
+            logged.plan(),
+            digest ->
+                tablesByDigest.computeIfAbsent(
+                    digest,
+                    _ ->
+                        InputTable.decodeSnapshot(
+                            Objects.requireNonNull(context.state.getInputSnapshots().get(digest)),
+                            digest)),
+            settings);
+    var execution = new QueryExecution(query.getId(), plan, context, workers, launcher);
+    execution.restoreStages(logged.sealedStages());
+    query.execution = execution;
+    admitQuery(query, QueryState.RUNNING);
+  }
+
+  private void startPlanning(ActiveQuery query) {
+    admitQuery(query, QueryState.PLANNING);
+    Catalog catalog = context.state.getCatalog();
+    ClusterShape shape = workers.getClusterShape();
+    context.runInBackground(
+        context.environment.plannerPool(),
+        () -> context.environment.planner().planQuery(query.submission, catalog, shape),
+        plan -> startExecution(query, plan),
+        error -> failQuery(query, error));
+  }
+
+  private void startExecution(ActiveQuery query, ExecutablePlan plan) {
+    if (!query.isFinishing) {
+      query.state = QueryState.RUNNING;
+      query.execution = new QueryExecution(query.getId(), plan, context, workers, launcher);
+      query.execution.logPlan();
+    }
+  }
+
+  private void updateQuery(ActiveQuery query, QueryExecution execution) {
+    QuerySummary outcome = null;
+    try {
+      execution.update();
+      if (execution.findResult() instanceof SavedResult result) {
+        outcome = createSuccess(query, execution.getPlan().record(), result);
+      }
+    } catch (RuntimeException e) {
+      execution.fail(WaybillException.from(e));
+    }
+    if (execution.getFailure() instanceof WaybillException failure) {
+      failQuery(query, failure);
+    } else if (outcome != null) {
+      finishQuery(query, outcome);
+    }
+  }
+
+  /** Validates the catalog change again, because other statements may have committed meanwhile. */
+  private QuerySummary createSuccess(ActiveQuery query, PlanRecord plan, SavedResult result) {
+    var outcome = QuerySummary.newBuilder().setResult(result);
+    if (plan.hasCatalogChange()
+        && context
+            .state
+            .getCatalog()
+            .validateChange(plan.getCatalogChange(), query.submission.getRunKey())) {
+      outcome.setCatalogChange(plan.getCatalogChange());
+    }
+    return outcome.build();
+  }
+
+  /** Appends the one record that ends {@code query}. Clients see it only when it is durable. */
+  private void finishQuery(ActiveQuery query, QuerySummary outcome) {
+    query.isFinishing = true;
+    queuedQueries.remove(query);
+    admittedQueries.remove(query);
+    if (query.execution != null) {
+      query.execution.stop();
+    }
+    QuerySummary summary =
+        query.createSummary(context.getWallClockMillis()).mergeFrom(outcome).build();
+    context.appendRecord(
+        LogRecord.newBuilder().setQueryFinished(summary),
+        () -> {
+          queries.remove(query.getId());
+          submissionBytes -= query.submission.getSerializedSize();
+          context.addToCounter(
+              summary.hasResult() ? Metric.QUERIES_SUCCEEDED : Metric.QUERIES_FAILED, 1);
+          query.completion.complete(QueryRecords.describeFinishedQuery(summary, true));
+          completionListener.accept(summary);
+        });
+  }
+}

@@ -1,0 +1,14 @@
+package dev.waybill.coordinator.scheduler;
+
+import java.util.function.Supplier;
+
+/** The log as the scheduler sees it. If an append fails, the owner discards the scheduler. */
+public interface RecordLog {
+  /** Queues {@code record}. Callbacks run on the scheduler's thread, in append order. */
+  void appendRecord(byte[] record, Runnable onDurable);
+
+  boolean isSnapshotDue();
+
+  /** Compacts the log with {@code state}, which reflects exactly the records appended so far. */
+  void requestSnapshot(Supplier<byte[]> state);
+}

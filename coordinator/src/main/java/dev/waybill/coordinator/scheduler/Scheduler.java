@@ -1,0 +1,264 @@
+package dev.waybill.coordinator.scheduler;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.waybill.coordinator.cluster.ClusterStatus;
+import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.state.DurableState;
+import dev.waybill.protocol.message.CoordinatorMessage;
+import dev.waybill.protocol.message.LeaderAnnouncement;
+import dev.waybill.protocol.message.SealReply;
+import dev.waybill.protocol.message.WorkerMessage;
+import dev.waybill.protocol.transport.Connection;
+import dev.waybill.protocol.transport.ConnectionListener;
+import dev.waybill.sql.ClusterShape;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The leader's state machine for one epoch: events in, messages and log records out.
+ *
+ * <p>One thread calls every method. It delivers connection events, ticks, client requests and
+ * callbacks, and calls {@link #finishEvents} after each group of them, which batches the resulting
+ * launches. Nothing here blocks, reads a system clock or starts a thread, so a seeded simulation
+ * runs it unchanged.
+ */
+public final class Scheduler implements ConnectionListener {
+  /** The interval between calls of {@link #onTick}. */
+  public static final long TICK_MILLIS = 100;
+
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
+
+  private final SchedulerContext context;
+  private final WorkerPool pool = new WorkerPool();
+  private final WorkerRegistry workers;
+  private final TaskDispatcher dispatcher;
+  private final LinkFailureTracker linkFailures;
+  private final TaskOutcomeHandler outcomes;
+  private final QueryHistory history;
+  private final ResultCleaner cleaner;
+  private final QueryManager queries;
+  private final ClientRequests clientRequests;
+  private final Map<Connection, WorkerChannel> channels = new HashMap<>();
+  private final Set<Connection> unflushedConnections = new LinkedHashSet<>();
+
+  /** Resumes the workers and queries of {@code state}, of which it takes ownership. */
+  public Scheduler(SchedulerOptions options, SchedulerEnvironment environment, DurableState state) {
+    context = new SchedulerContext(options, environment, state);
+    workers = new WorkerRegistry(context, new MembershipListener());
+    var launcher = new TaskLauncher(context, pool);
+    dispatcher = new TaskDispatcher(context, pool, launcher);
+    linkFailures = new LinkFailureTracker(context, workers);
+    outcomes = new TaskOutcomeHandler(context, workers, launcher, dispatcher, linkFailures);
+    history = new QueryHistory(context);
+    cleaner = new ResultCleaner(context, history);
+    queries =
+        new QueryManager(
+            context,
+            workers,
+            launcher,
+            summary -> {
+              history.addSummary(summary);
+              cleaner.onQueryFinished(summary);
+            });
+    clientRequests = new ClientRequests(context, queries, history, cleaner);
+    queries.restoreQueries();
+  }
+
+  public ClientRequests getClientRequests() {
+    return clientRequests;
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    channels.put(connection, new WorkerChannel(connection, context, unflushedConnections));
+    // The stream digests start after the announcement.
+    connection.send(
+        CoordinatorMessage.newBuilder()
+            .setLeaderAnnouncement(
+                LeaderAnnouncement.newBuilder().setEpoch(context.environment.epoch()))
+            .build()
+            .toByteArray());
+    unflushedConnections.add(connection);
+  }
+
+  @Override
+  public void onFrame(Connection connection, byte[] frame) {
+    WorkerChannel channel = channels.get(connection);
+    if (channel == null || channel.isClosed) {
+      return;
+    }
+    context.addToCounter(Metric.CONTROL_RECEIVED_BYTES, Integer.BYTES + (long) frame.length);
+    try {
+      handleMessage(channel, WorkerMessage.parseFrom(frame));
+      channel.receivedDigest.addFrame(frame);
+    } catch (InvalidProtocolBufferException e) {
+      workers.closeChannel(channel);
+    }
+  }
+
+  @Override
+  public void onClosed(Connection connection) {
+    if (channels.remove(connection) instanceof WorkerChannel channel) {
+      if (channel.worker != null) {
+        channel.worker.hasClosedConnection = true;
+      }
+      workers.closeChannel(channel);
+    }
+  }
+
+  public void onTick() {
+    context.advanceTime(TICK_MILLIS);
+    workers.removeExpiredWorkers();
+    queries.enforceTimeouts();
+    if (context.getTickMillis() % MAINTENANCE_INTERVAL_MILLIS == 0) {
+      linkFailures.removeExpiredEntries();
+      history.archiveSummaries();
+      cleaner.startDueCleanups(queries::mayReadResult);
+      queries.getExecutions().forEach(QueryExecution::requestUpdate);
+      finishEvents();
+      dispatcher.speculateTasks(queries.getExecutions());
+    }
+  }
+
+  /** Advances the queries, assigns tasks and flushes the messages of the preceding events. */
+  public void finishEvents() {
+    if (workers.pollStatusChange()) {
+      pool.refreshEligibility(workers.getWorkers(), context.getTickMillis());
+    }
+    queries.updateQueries();
+    dispatcher.dispatchTasks(queries.getExecutions());
+    unflushedConnections.forEach(Connection::flush);
+    unflushedConnections.clear();
+  }
+
+  public ClusterShape getClusterShape() {
+    return workers.getClusterShape();
+  }
+
+  public ClusterStatus getClusterStatus(String leaderUrl) {
+    return new ClusterStatus(
+        true,
+        leaderUrl,
+        context.environment.epoch(),
+        workers.getWorkers().stream()
+            .filter(worker -> worker.isDurable)
+            .map(worker -> worker.describeWorker(context.getTickMillis()))
+            .toList(),
+        queries.getAdmittedCount(),
+        queries.getQueuedCount());
+  }
+
+  public Map<Metric, Long> getMetrics() {
+    Map<Metric, Long> metrics = new EnumMap<>(Metric.class);
+    for (Metric metric : Metric.values()) {
+      metrics.put(metric, context.getCounter(metric));
+    }
+    metrics.put(Metric.WORKERS, (long) workers.getWorkers().size());
+    metrics.put(Metric.RUNNING_QUERIES, (long) queries.getAdmittedCount());
+    metrics.put(Metric.QUEUED_QUERIES, (long) queries.getQueuedCount());
+    streamStages()
+        .filter(stage -> !stage.plan.writesResult())
+        .forEach(stage -> {
+          long partitionCount = stage.plan.stage().output().partitionCount();
+          metrics.merge(
+              Metric.SHUFFLE_LOCATIONS, partitionCount * stage.layout.getTaskCount(), Long::sum);
+          metrics.merge(
+              Metric.SHUFFLE_METADATA_BYTES,
+              stage.outputs.getRetainedBytes()
+                  + (stage.seal == null ? 0 : 2L * Long.BYTES * partitionCount),
+              Long::sum);
+          if (stage.outputs.getOutputCount() > 0) {
+            metrics.merge(Metric.LIVE_SHUFFLES, 1L, Long::sum);
+            metrics.merge(
+                Metric.LIVE_SHUFFLE_BYTES, stage.counters.getStatistics().byteCount(), Long::sum);
+          }
+        });
+    return metrics;
+  }
+
+  private void handleMessage(WorkerChannel channel, WorkerMessage message) {
+    WorkerState worker = channel.worker;
+    if (worker == null) {
+      if (message.hasRegistration()) {
+        workers.handleRegistration(channel, message.getRegistration());
+      } else {
+        workers.closeChannel(channel);
+      }
+      return;
+    }
+    workers.recordMessage(worker);
+    switch (message.getBodyCase()) {
+      case TASK_REPORT -> outcomes.handleReport(worker, message.getTaskReport());
+      case SEAL_REPLY -> handleSealReply(worker, message.getSealReply());
+      case HEARTBEAT ->
+          workers.handleHeartbeat(
+              channel,
+              worker,
+              message.getHeartbeat(),
+              message.getHeartbeat().getIsDraining() && isUnused(worker));
+      case REGISTRATION, BODY_NOT_SET -> workers.closeChannel(channel);
+    }
+  }
+
+  private void handleSealReply(WorkerState worker, SealReply reply) {
+    streamStages()
+        .filter(stage -> stage.id == reply.getShuffleId())
+        .forEach(stage -> {
+          if (stage.seal != null) {
+            stage.seal.addReply(worker.getId(), reply);
+            stage.query.requestUpdate();
+          }
+        });
+  }
+
+  /** Returns whether {@code worker} can leave without causing recomputation. */
+  private boolean isUnused(WorkerState worker) {
+    return worker.attempts.isEmpty()
+        && streamStages()
+            .noneMatch(stage ->
+                stage.isNeeded
+                    && !stage.plan.writesResult()
+                    && stage.outputs.findOutputsOn(worker.getId()).findAny().isPresent());
+  }
+
+  private Stream<StageState> streamStages() {
+    return queries.getExecutions().stream().flatMap(query -> query.getStages().stream());
+  }
+
+  /** Reconciles attempts and outputs with the workers that attach and leave. */
+  private final class MembershipListener implements WorkerRegistry.Listener {
+    @Override
+    public Set<Long> onWorkerAttached(WorkerState worker, Set<Long> heldStageIds) {
+      outcomes.abandonAttempts(worker);
+      linkFailures.onWorkerAttached(worker);
+      Set<Long> retainedStageIds = new HashSet<>();
+      streamStages()
+          .forEach(stage -> {
+            stage.query.requestUpdate();
+            if (!heldStageIds.contains(stage.id)) {
+              // An earlier leader released the stage after it logged the seal.
+              stage.discardOutputs(stage.outputs.findOutputsOn(worker.getId()));
+            } else if (stage.outputs.getOutputCount() > 0) {
+              retainedStageIds.add(stage.id);
+            }
+          });
+      return retainedStageIds;
+    }
+
+    @Override
+    public void onWorkerRemoved(WorkerState worker) {
+      outcomes.abandonAttempts(worker);
+      linkFailures.onWorkerRemoved(worker);
+      streamStages()
+          .forEach(stage ->
+              context.addToCounter(
+                  Metric.OUTPUTS_LOST,
+                  stage.discardOutputs(stage.outputs.findOutputsOn(worker.getId()))));
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.waybill.coordinator.scheduler;
+
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.record.LogRecord;
+import dev.waybill.coordinator.state.DurableState;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The log, time, counters and background execution that all parts of the scheduler share. */
+final class SchedulerContext {
+  final SchedulerOptions options;
+  final SchedulerEnvironment environment;
+  final DurableState state;
+
+  private final long[] counters = new long[Metric.values().length];
+  private long tickMillis;
+  private int stageCount;
+
+  SchedulerContext(SchedulerOptions options, SchedulerEnvironment environment, DurableState state) {
+    this.options = options;
+    this.environment = environment;
+    this.state = state;
+  }
+
+  /**
+   * Returns the time as counted by ticks. It stops while the coordinator is paused or overloaded,
+   * so that the coordinator's own delays never expire a worker.
+   */
+  long getTickMillis() {
+    return tickMillis;
+  }
+
+  void advanceTime(long elapsedMillis) {
+    tickMillis += elapsedMillis;
+  }
+
+  long getWallClockMillis() {
+    return environment.clock().millis();
+  }
+
+  long allocateStageId() {
+    stageCount = Math.incrementExact(stageCount);
+    return (environment.epoch() << Integer.SIZE) | stageCount;
+  }
+
+  /** Returns the number of epochs since {@code stageId} was allocated. */
+  long getEpochsSince(long stageId) {
+    return environment.epoch() - (stageId >>> Integer.SIZE);
+  }
+
+  void addToCounter(Metric metric, long amount) {
+    counters[metric.ordinal()] += amount;
+  }
+
+  long getCounter(Metric metric) {
+    return counters[metric.ordinal()];
+  }
+
+  /** Appends a record whose loss costs only time. */
+  void appendRecord(LogRecord.Builder record) {
+    appendRecord(record, () -> {});
+  }
+
+  /** Applies a record to {@link #state} now, and runs {@code onDurable} when it is durable. */
+  void appendRecord(LogRecord.Builder builder, Runnable onDurable) {
+    LogRecord record = builder.build();
+    state.applyRecord(record);
+    environment.log().appendRecord(record.toByteArray(), onDurable);
+    if (environment.log().isSnapshotDue()) {
+      environment.log().requestSnapshot(state.createSnapshot()::toByteArray);
+    }
+  }
+
+  /** Runs {@code work} on {@code pool}, then one of the callbacks on the scheduler's thread. */
+  <T> void runInBackground(
+      Executor pool,
+      Supplier<T> work,
+      Consumer<T> onSuccess,
+      Consumer<WaybillException> onFailure) {
+    pool.execute(() -> {
+      Runnable callback;
+      try {
+        T result = work.get();
+        callback = () -> onSuccess.accept(result);
+      } catch (RuntimeException | Error e) {
+        callback = () -> onFailure.accept(WaybillException.from(e));
+      }
+      environment.eventLoop().execute(callback);
+    });
+  }
+}

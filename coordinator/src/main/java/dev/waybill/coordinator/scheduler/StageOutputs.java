@@ -1,0 +1,118 @@
+package dev.waybill.coordinator.scheduler;
+
+import dev.waybill.metadata.LocationTable;
+import dev.waybill.metadata.WorkerEntry;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The accepted attempt of each task of a stage, and the table versions published from them. */
+final class StageOutputs {
+  private final long stageId;
+  private final int partitionCount;
+  private final @Nullable WorkerEntry[] writers;
+  private final int[] attempts;
+
+  /** The first table version that contains each output. */
+  private final int[] firstVersions;
+
+  private int outputCount;
+  private @Nullable PublishedTable publishedTable;
+  private boolean isPublished;
+
+  StageOutputs(long stageId, int taskCount, int partitionCount) {
+    this.stageId = stageId;
+    this.partitionCount = partitionCount;
+    writers = new WorkerEntry[taskCount];
+    attempts = new int[taskCount];
+    firstVersions = new int[taskCount];
+  }
+
+  /** Accepts the outputs of a logged table. */
+  void restoreTable(LocationTable table) {
+    for (int mapIndex = 0; mapIndex < writers.length; mapIndex++) {
+      acceptOutput(mapIndex, table.getWorker(mapIndex), table.getAttempt(mapIndex));
+    }
+    publishedTable = PublishedTable.encodeTable(table, null);
+    isPublished = true;
+  }
+
+  void acceptOutput(int taskIndex, WorkerEntry writer, int attempt) {
+    if (hasOutput(taskIndex)) {
+      throw new IllegalStateException(
+          "Task %d of stage %d already has an output".formatted(taskIndex, stageId));
+    }
+    writers[taskIndex] = writer;
+    attempts[taskIndex] = attempt;
+    firstVersions[taskIndex] = getNextVersion();
+    outputCount++;
+  }
+
+  void removeOutput(int taskIndex) {
+    writers[taskIndex] = null;
+    outputCount--;
+    isPublished = false;
+  }
+
+  boolean hasOutput(int taskIndex) {
+    return writers[taskIndex] != null;
+  }
+
+  /** Returns the tasks whose output is on {@code workerId}. */
+  IntStream findOutputsOn(int workerId) {
+    return IntStream.range(0, writers.length)
+        .filter(
+            index -> writers[index] instanceof WorkerEntry writer && writer.workerId() == workerId);
+  }
+
+  /** Returns whether version {@code tableVersion} contained the task's current output. */
+  boolean isOutputInVersion(int taskIndex, int tableVersion) {
+    return firstVersions[taskIndex] <= tableVersion;
+  }
+
+  int getOutputCount() {
+    return outputCount;
+  }
+
+  boolean isComplete() {
+    return outputCount == writers.length;
+  }
+
+  /** Returns whether the latest table version names exactly the current outputs. */
+  boolean isPublished() {
+    return isPublished;
+  }
+
+  /** Creates the next table version from the complete outputs. */
+  void publishTable() {
+    LocationTable table =
+        LocationTable.build(
+            stageId,
+            getNextVersion(),
+            partitionCount,
+            writers.length,
+            index -> Objects.requireNonNull(writers[index]),
+            index -> attempts[index]);
+    publishedTable = PublishedTable.encodeTable(table, publishedTable);
+    isPublished = true;
+  }
+
+  boolean hasPublishedVersion() {
+    return publishedTable != null;
+  }
+
+  PublishedTable getPublishedTable() {
+    return Objects.requireNonNull(publishedTable);
+  }
+
+  /** Returns the size of the arrays, the table, its frame and the logged copy of that frame. */
+  long getRetainedBytes() {
+    long arrayBytes = (long) Integer.BYTES * writers.length;
+    return 3 * arrayBytes
+        + (publishedTable == null ? 0 : arrayBytes + 2L * publishedTable.snapshot().frame().length);
+  }
+
+  private int getNextVersion() {
+    return publishedTable == null ? 1 : publishedTable.locations().getVersion() + 1;
+  }
+}

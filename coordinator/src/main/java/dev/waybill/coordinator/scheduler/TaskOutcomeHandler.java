@@ -1,0 +1,194 @@
+package dev.waybill.coordinator.scheduler;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.message.TaskReport;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies the end of an attempt: accepts its output, retries its task or fails its query. */
+final class TaskOutcomeHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskOutcomeHandler.class);
+  private static final long FULL_DISK_EXCLUSION_MILLIS = 5000;
+
+  /** From this many fetch failures of a task, all outputs on the source count as lost. */
+  private static final int SOURCE_INVALIDATION_FAILURE_COUNT = 2;
+
+  private final SchedulerContext context;
+  private final WorkerRegistry workers;
+  private final TaskLauncher launcher;
+  private final TaskDispatcher dispatcher;
+  private final LinkFailureTracker linkFailures;
+
+  TaskOutcomeHandler(
+      SchedulerContext context,
+      WorkerRegistry workers,
+      TaskLauncher launcher,
+      TaskDispatcher dispatcher,
+      LinkFailureTracker linkFailures) {
+    this.context = context;
+    this.workers = workers;
+    this.launcher = launcher;
+    this.dispatcher = dispatcher;
+    this.linkFailures = linkFailures;
+  }
+
+  /** Ignores a report about an attempt that {@code worker} is not currently assigned. */
+  void handleReport(WorkerState worker, TaskReport report) {
+    Attempt attempt =
+        worker.attempts.get(
+            new AttemptId(report.getStageId(), report.getTaskIndex(), report.getAttempt()));
+    if (attempt == null) {
+      return;
+    }
+    if (report.hasSuccess()) {
+      acceptAttempt(attempt, report.getSuccess());
+      return;
+    }
+    endFailedAttempt(attempt);
+    if (report.hasFetchFailure()) {
+      handleFetchFailure(attempt, report.getFetchFailure());
+    } else if (report.hasFailure()) {
+      handleError(
+          attempt,
+          ErrorCode.valueOf(report.getFailure().getErrorCode()),
+          report.getFailure().getMessage());
+    } else {
+      Objects.requireNonNull(worker.channel).invalidateMetadata(attempt.stage());
+      retryWithoutPenalty(attempt);
+    }
+  }
+
+  /** Ends the attempts of a worker that reconnected or was removed. */
+  void abandonAttempts(WorkerState worker) {
+    for (Attempt attempt : List.copyOf(worker.attempts.values())) {
+      endFailedAttempt(attempt);
+      if (worker.hasClosedConnection) {
+        retryTask(
+            attempt,
+            FailureKind.WORKER_CRASH,
+            ErrorCode.TASK_CRASHED_WORKERS,
+            "its worker process ended, most recently worker %d on %s"
+                .formatted(worker.getId(), worker.entry.host()));
+      } else {
+        retryWithoutPenalty(attempt);
+      }
+    }
+  }
+
+  private void acceptAttempt(Attempt attempt, TaskReport.Success success) {
+    StageState stage = attempt.stage();
+    stage.acceptAttempt(attempt, success);
+    stage.counters.recordSuccess(
+        attempt.getTaskIndex(),
+        success,
+        context.getTickMillis() - attempt.launchMillis(),
+        context.getWallClockMillis());
+    launcher.endAttempt(attempt);
+    stage.getAttempts(attempt.getTaskIndex()).forEach(launcher::cancelAttempt);
+    if (stage.outputs.isComplete()) {
+      stage.query.requestUpdate();
+    }
+  }
+
+  private void endFailedAttempt(Attempt attempt) {
+    launcher.endAttempt(attempt);
+    attempt.stage().counters.recordFailure();
+    context.addToCounter(Metric.TASKS_FAILED, 1);
+  }
+
+  private void handleError(Attempt attempt, ErrorCode code, String message) {
+    LOGGER.info(
+        "Query {}: {} failed on worker {} with {}: {}",
+        attempt.stage().query.queryId,
+        attempt.stage().describeTask(attempt.getTaskIndex()),
+        attempt.worker().getId(),
+        code,
+        message);
+    if (code == ErrorCode.DISK_FULL) {
+      workers.excludeWorker(attempt.worker(), FULL_DISK_EXCLUSION_MILLIS);
+    }
+    retryTask(attempt, FailureKind.classifyError(code), code, message);
+  }
+
+  private void handleFetchFailure(Attempt attempt, TaskReport.FetchFailure failure) {
+    context.addToCounter(Metric.FETCH_FAILURES, 1);
+    StageState input =
+        attempt.stage().inputs.stream()
+            .filter(stage -> stage.id == failure.getShuffleId())
+            .findFirst()
+            .orElseThrow();
+    int failureCount =
+        attempt
+            .stage()
+            .getFailureHistory(attempt.getTaskIndex())
+            .getFailureCount(FailureKind.FETCH);
+    Set<Integer> reportedIndexes = new HashSet<>(failure.getMapIndexesList());
+    int[] affectedIndexes =
+        input
+            .outputs
+            .findOutputsOn(failure.getSourceWorkerId())
+            .filter(
+                mapIndex -> input.outputs.isOutputInVersion(mapIndex, failure.getTableVersion()))
+            .toArray();
+    int[] lostIndexes =
+        Arrays.stream(affectedIndexes)
+            .filter(mapIndex -> reportedIndexes.isEmpty() || reportedIndexes.contains(mapIndex))
+            .toArray();
+    WorkerState source = workers.findWorker(failure.getSourceWorkerId());
+    if (source == null || lostIndexes.length == 0) {
+      // The reported locations are already superseded.
+      retryWithoutPenalty(attempt);
+      return;
+    }
+    LOGGER.info(
+        "Query {}: worker {} cannot read stage {} from worker {}: {}",
+        input.query.queryId,
+        attempt.worker().getId(),
+        input.plan.getId(),
+        source.getId(),
+        failure.getMessage());
+    retryTask(attempt, FailureKind.FETCH, ErrorCode.RETRIES_EXHAUSTED, failure.getMessage());
+    if (failure.getIsOutputLost()) {
+      int[] discardedIndexes =
+          failureCount < SOURCE_INVALIDATION_FAILURE_COUNT ? lostIndexes : affectedIndexes;
+      context.addToCounter(
+          Metric.OUTPUTS_LOST, input.discardOutputs(Arrays.stream(discardedIndexes)));
+    } else if (linkFailures.recordFailure(attempt.worker(), source, failureCount)) {
+      workers.removeWorker(source, "other workers cannot reach it");
+    }
+  }
+
+  private void retryTask(Attempt attempt, FailureKind kind, ErrorCode code, String message) {
+    StageState stage = attempt.stage();
+    FailureHistory history = stage.getFailureHistory(attempt.getTaskIndex());
+    int failureCount = history.recordFailure(kind);
+    if (failureCount < kind.maxFailureCount) {
+      dispatcher.scheduleRetry(
+          attempt, kind.getRetryDelayMillis(failureCount), history.requiresExclusiveRetry());
+    } else {
+      stage.query.fail(
+          new WaybillException(
+              code,
+              failureCount == 1
+                  ? message
+                  : "%s failed %d times: %s"
+                      .formatted(
+                          stage.describeTask(attempt.getTaskIndex()), failureCount, message)));
+    }
+  }
+
+  /** The ended attempt's task is already pending; one that must run alone keeps that constraint. */
+  private void retryWithoutPenalty(Attempt attempt) {
+    if (attempt.isExclusive()) {
+      dispatcher.scheduleRetry(attempt, 0, true);
+    }
+  }
+}

@@ -1,0 +1,326 @@
+package dev.waybill.coordinator.scheduler;
+
+import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.cluster.WorkerInfo;
+import dev.waybill.coordinator.record.LogRecord;
+import dev.waybill.coordinator.record.WorkerRemoval;
+import dev.waybill.coordinator.state.DurableState;
+import dev.waybill.metadata.DirectoryUpdate;
+import dev.waybill.metadata.WorkerDirectory;
+import dev.waybill.metadata.WorkerEntry;
+import dev.waybill.protocol.MetadataMessages;
+import dev.waybill.protocol.message.CoordinatorMessage;
+import dev.waybill.protocol.message.DirectoryEntry;
+import dev.waybill.protocol.message.Heartbeat;
+import dev.waybill.protocol.message.HeartbeatReply;
+import dev.waybill.protocol.message.Registration;
+import dev.waybill.protocol.message.RegistrationReply;
+import dev.waybill.protocol.message.WorkerDescription;
+import dev.waybill.sql.ClusterShape;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Registers workers, answers their heartbeats and removes those that stop sending them. */
+final class WorkerRegistry {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerRegistry.class);
+
+  /** How long a worker whose connection closed has to reconnect. */
+  private static final long RECONNECT_TIMEOUT_MILLIS = 1000;
+
+  /** Receives the changes that affect tasks and outputs. */
+  interface Listener {
+    /** Returns the elements of {@code heldStageIds} that the worker must keep. */
+    Set<Long> onWorkerAttached(WorkerState worker, Set<Long> heldStageIds);
+
+    void onWorkerRemoved(WorkerState worker);
+  }
+
+  private final SchedulerContext context;
+  private final Listener listener;
+  private final Map<Integer, WorkerState> workersById = new LinkedHashMap<>();
+
+  /** Also holds removed workers until their removal is durable. */
+  private final Map<UUID, WorkerState> workersByIncarnation = new HashMap<>();
+
+  /** The directory as of the last durable record, which is the one that workers see. */
+  private final WorkerDirectory durableDirectory;
+
+  private boolean hasStatusChanged;
+
+  WorkerRegistry(SchedulerContext context, Listener listener) {
+    this.context = context;
+    this.listener = listener;
+    WorkerDirectory directory = context.state.getDirectory();
+    durableDirectory =
+        new WorkerDirectory(
+            directory.getVersion(),
+            directory.getLastWorkerId(),
+            List.copyOf(directory.getEntries()));
+    for (WorkerEntry entry : directory.getEntries()) {
+      WorkerState worker = addWorker(entry);
+      worker.isDurable = true;
+      worker.removalDeadlineMillis = context.options.workerTimeout().toMillis() / 2;
+    }
+  }
+
+  Collection<WorkerState> getWorkers() {
+    return workersById.values();
+  }
+
+  @Nullable WorkerState findWorker(int workerId) {
+    return workersById.get(workerId);
+  }
+
+  void forEachChannel(Consumer<WorkerChannel> action) {
+    for (WorkerState worker : workersById.values()) {
+      if (worker.findAttachedChannel() instanceof WorkerChannel channel) {
+        action.accept(channel);
+      }
+    }
+  }
+
+  /** Returns whether any worker can run tasks. */
+  boolean hasUsableWorker() {
+    return workersById.values().stream()
+        .anyMatch(worker ->
+            worker.isResponsive(context.getTickMillis()) && !worker.heartbeat.getIsDraining());
+  }
+
+  boolean isAnyDiskLow() {
+    return workersById.values().stream().anyMatch(worker -> worker.heartbeat.getIsDiskLow());
+  }
+
+  /** Includes disconnected workers, which after a failover are about to reattach. */
+  ClusterShape getClusterShape() {
+    List<WorkerState> workers =
+        workersById.values().stream().filter(worker -> !worker.heartbeat.getIsDraining()).toList();
+    return new ClusterShape(
+        workers.size(),
+        workers.stream().mapToInt(worker -> worker.entry.slotCount()).sum(),
+        workers.stream()
+            .mapToLong(worker -> worker.registration.getMemoryBytes())
+            .filter(bytes -> bytes > 0)
+            .min()
+            .orElse(0));
+  }
+
+  /** Returns whether the status of a worker may have changed since the last call. */
+  boolean pollStatusChange() {
+    boolean result = hasStatusChanged;
+    hasStatusChanged = false;
+    return result;
+  }
+
+  /** Gives {@code worker} no tasks for {@code durationMillis}; 0 ends an exclusion. */
+  void excludeWorker(WorkerState worker, long durationMillis) {
+    worker.excludedUntilMillis = context.getTickMillis() + durationMillis;
+    hasStatusChanged = true;
+  }
+
+  void handleRegistration(WorkerChannel channel, Registration registration) {
+    WorkerState known =
+        workersByIncarnation.get(MetadataMessages.decodeIncarnation(registration.getWorker()));
+    if (findRefusalReason(registration) instanceof String reason) {
+      LOGGER.warn("Refused the worker on {}: {}", registration.getWorker().getHost(), reason);
+      sendReply(
+          channel,
+          RegistrationReply.newBuilder()
+              .setStatus(RegistrationReply.Status.REFUSED)
+              .setRefusalReason(reason));
+      closeChannel(channel);
+    } else if (known == null && registration.getWorkerId() != 0) {
+      sendReply(
+          channel, RegistrationReply.newBuilder().setStatus(RegistrationReply.Status.REMOVED));
+      closeChannel(channel);
+    } else if (known != null && known.isRemoved) {
+      closeChannel(channel);
+    } else {
+      bindChannel(
+          known == null ? registerIncarnation(registration.getWorker()) : known,
+          channel,
+          registration);
+    }
+  }
+
+  /** Records that {@code worker} is alive. */
+  void recordMessage(WorkerState worker) {
+    worker.lastMessageMillis = context.getTickMillis();
+    worker.removalDeadlineMillis =
+        worker.lastMessageMillis + context.options.workerTimeout().toMillis();
+  }
+
+  void handleHeartbeat(
+      WorkerChannel channel, WorkerState worker, Heartbeat heartbeat, boolean isDrained) {
+    if (heartbeat.getStreamDigest() != channel.receivedDigest.getValue()) {
+      LOGGER.info(
+          "Closing the connection to worker {}: a message was lost or repeated", worker.getId());
+      closeChannel(channel);
+      return;
+    }
+    hasStatusChanged |= heartbeat.getIsDraining() != worker.heartbeat.getIsDraining();
+    worker.heartbeat = heartbeat;
+    if (worker.isDurable) {
+      DirectoryUpdate update = durableDirectory.createUpdate(heartbeat.getDirectoryVersion());
+      channel.sendMessage(
+          CoordinatorMessage.newBuilder()
+              .setHeartbeatReply(
+                  HeartbeatReply.newBuilder()
+                      .setStreamDigest(channel.sentDigest.getValue())
+                      .setDirectoryVersion(update.version())
+                      .setIsDirectorySnapshot(update.isSnapshot())
+                      .addAllWorkerIds(update.workerIds())
+                      .setIsDrained(isDrained)));
+    }
+  }
+
+  /** Closes {@code channel}. Its worker keeps its outputs if it reconnects in time. */
+  void closeChannel(WorkerChannel channel) {
+    channel.isClosed = true;
+    channel.connection.close();
+    if (channel.worker instanceof WorkerState worker) {
+      channel.worker = null;
+      worker.channel = null;
+      worker.removalDeadlineMillis = context.getTickMillis() + RECONNECT_TIMEOUT_MILLIS;
+      hasStatusChanged = true;
+    }
+  }
+
+  void removeExpiredWorkers() {
+    hasStatusChanged = true;
+    long nowMillis = context.getTickMillis();
+    List<WorkerState> expiredWorkers =
+        workersById.values().stream()
+            .filter(worker -> nowMillis >= worker.removalDeadlineMillis)
+            .toList();
+    if (expiredWorkers.isEmpty()) {
+      return;
+    }
+    // If most workers time out at once, the likely fault is this coordinator's own link.
+    long suspectedCount =
+        workersById.values().stream()
+            .filter(worker -> worker.getStatus(nowMillis) == WorkerInfo.Status.SUSPECTED)
+            .count();
+    if (2 * suspectedCount > workersById.size()
+        && context.environment.resignToStandby().getAsBoolean()) {
+      return;
+    }
+    for (WorkerState worker : expiredWorkers) {
+      removeWorker(
+          worker, worker.channel == null ? "it did not reconnect" : "its heartbeats stopped");
+    }
+  }
+
+  /** Removes {@code worker} permanently. Recomputation starts before the record is durable. */
+  void removeWorker(WorkerState worker, String reason) {
+    LOGGER.info(
+        "Removing worker {} at {}:{} because {}",
+        worker.getId(),
+        worker.entry.host(),
+        worker.entry.shufflePort(),
+        reason);
+    worker.isRemoved = true;
+    workersById.remove(worker.getId());
+    if (worker.channel != null) {
+      closeChannel(worker.channel);
+    }
+    context.addToCounter(Metric.WORKERS_REMOVED, 1);
+    context.appendRecord(
+        LogRecord.newBuilder()
+            .setWorkerRemoved(
+                WorkerRemoval.newBuilder()
+                    .setWorkerId(worker.getId())
+                    .setTimeMillis(context.getWallClockMillis())),
+        () -> {
+          durableDirectory.removeWorker(worker.getId());
+          workersByIncarnation.remove(worker.entry.incarnation());
+        });
+    listener.onWorkerRemoved(worker);
+  }
+
+  private @Nullable String findRefusalReason(Registration registration) {
+    if (!registration.getBuildId().equals(context.environment.buildId())) {
+      return "The worker runs build %s, but the coordinator runs build %s"
+          .formatted(registration.getBuildId(), context.environment.buildId());
+    }
+    if (!registration.getClusterId().equals(context.environment.clusterId())) {
+      return "The worker's store is not the coordinator's: its cluster id is '%s'; expected '%s'"
+          .formatted(registration.getClusterId(), context.environment.clusterId());
+    }
+    return registration.getWorker().getSlotCount() > 0 ? null : "The worker has no task slots";
+  }
+
+  private WorkerState registerIncarnation(WorkerDescription description) {
+    workersById.values().stream()
+        .filter(worker ->
+            worker.entry.shufflePort() == description.getShufflePort()
+                && worker.entry.host().equals(description.getHost()))
+        .findAny()
+        .ifPresent(predecessor -> removeWorker(predecessor, "a new incarnation has its address"));
+    WorkerEntry entry =
+        MetadataMessages.decodeEntry(
+            DirectoryEntry.newBuilder()
+                .setWorkerId(Math.incrementExact(context.state.getDirectory().getLastWorkerId()))
+                .setWorker(description)
+                .build());
+    WorkerState worker = addWorker(entry);
+    context.appendRecord(
+        LogRecord.newBuilder().setWorkerAdded(DurableState.encodeWorker(entry)),
+        () -> {
+          durableDirectory.addWorker(entry);
+          worker.isDurable = true;
+          acceptRegistration(worker);
+        });
+    return worker;
+  }
+
+  private WorkerState addWorker(WorkerEntry entry) {
+    var worker = new WorkerState(entry);
+    workersById.put(entry.workerId(), worker);
+    workersByIncarnation.put(entry.incarnation(), worker);
+    return worker;
+  }
+
+  private void bindChannel(WorkerState worker, WorkerChannel channel, Registration registration) {
+    if (worker.channel != null) {
+      closeChannel(worker.channel);
+    }
+    channel.worker = worker;
+    worker.channel = channel;
+    worker.registration = registration;
+    worker.hasClosedConnection = false;
+    recordMessage(worker);
+    acceptRegistration(worker);
+  }
+
+  /** Replies to the registration if the worker is both connected and durable. */
+  private void acceptRegistration(WorkerState worker) {
+    if (!(worker.findAttachedChannel() instanceof WorkerChannel channel)) {
+      return;
+    }
+    List<Long> heldStageIds = worker.registration.getHeldStageIdsList();
+    Set<Long> retainedStageIds = listener.onWorkerAttached(worker, Set.copyOf(heldStageIds));
+    retainedStageIds.forEach(channel::addHeldStage);
+    sendReply(
+        channel,
+        RegistrationReply.newBuilder()
+            .setWorkerId(worker.getId())
+            .addAllReleasedStageIds(
+                heldStageIds.stream()
+                    .filter(stageId -> !retainedStageIds.contains(stageId))
+                    .toList()));
+    hasStatusChanged = true;
+  }
+
+  private static void sendReply(WorkerChannel channel, RegistrationReply.Builder reply) {
+    channel.sendMessage(CoordinatorMessage.newBuilder().setRegistrationReply(reply));
+  }
+}

@@ -1,0 +1,228 @@
+package dev.waybill.coordinator.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.log.FencedLog;
+import dev.waybill.coordinator.record.CatalogEntry;
+import dev.waybill.coordinator.record.InputSnapshot;
+import dev.waybill.coordinator.record.LogRecord;
+import dev.waybill.coordinator.record.PlanRecord;
+import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.SealRecord;
+import dev.waybill.coordinator.record.StateSnapshot;
+import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.record.WorkerRecord;
+import dev.waybill.metadata.WorkerDirectory;
+import dev.waybill.metadata.WorkerEntry;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that the log describes. A leader applies each record when it appends it, and reveals
+ * the effect only when the record is durable. Not thread-safe.
+ */
+public final class DurableState {
+  /** The logged progress of an unfinished query. {@code sealedStages} is keyed by plan stage id. */
+  public record LoggedQuery(
+      Submission submission, @Nullable PlanRecord plan, Map<Integer, SealRecord> sealedStages) {}
+
+  private final WorkerDirectory directory;
+  private final Map<String, LoggedQuery> unfinishedQueries = new LinkedHashMap<>();
+  private final Map<String, QuerySummary> finishedQueries = new LinkedHashMap<>();
+  private final Map<String, ByteString> inputSnapshots = new LinkedHashMap<>();
+
+  private final Set<String> droppedTableQueryIds;
+  private Catalog catalog;
+  private long lastRemovalTimeMillis;
+
+  private DurableState(StateSnapshot snapshot) {
+    directory =
+        new WorkerDirectory(
+            snapshot.getDirectoryVersion(),
+            snapshot.getLastWorkerId(),
+            snapshot.getWorkersList().stream().map(DurableState::decodeWorker).toList());
+    lastRemovalTimeMillis = snapshot.getLastRemovalTimeMillis();
+    droppedTableQueryIds = new LinkedHashSet<>(snapshot.getDroppedTableQueryIdsList());
+    catalog =
+        new Catalog(
+            snapshot.getCatalogEntriesList().stream()
+                .collect(Collectors.toMap(CatalogEntry::getName, entry -> entry)));
+    snapshot.getRecordsList().forEach(this::applyRecord);
+  }
+
+  /** Rebuilds the state from a recovered snapshot and the records after it. */
+  public static DurableState replayLog(FencedLog.Recovery recovery) {
+    try {
+      var state =
+          new DurableState(StateSnapshot.parseFrom(recovery.snapshot().orElse(new byte[0])));
+      for (byte[] record : recovery.records()) {
+        state.applyRecord(LogRecord.parseFrom(record));
+      }
+      return state;
+    } catch (InvalidProtocolBufferException e) {
+      throw new WaybillException(
+          ErrorCode.CORRUPT_FILE, "A log record is malformed: " + e.getMessage(), e);
+    }
+  }
+
+  public static WorkerRecord encodeWorker(WorkerEntry entry) {
+    return WorkerRecord.newBuilder()
+        .setWorkerId(entry.workerId())
+        .setIncarnation(entry.incarnation().toString())
+        .setHost(entry.host())
+        .setShufflePort(entry.shufflePort())
+        .setSlotCount(entry.slotCount())
+        .build();
+  }
+
+  public void applyRecord(LogRecord record) {
+    switch (record.getBodyCase()) {
+      case WORKER_ADDED -> directory.addWorker(decodeWorker(record.getWorkerAdded()));
+      case WORKER_REMOVED -> {
+        directory.removeWorker(record.getWorkerRemoved().getWorkerId());
+        lastRemovalTimeMillis = record.getWorkerRemoved().getTimeMillis();
+      }
+      case QUERY_SUBMITTED ->
+          unfinishedQueries.put(
+              record.getQuerySubmitted().getQueryId(),
+              new LoggedQuery(record.getQuerySubmitted(), null, new TreeMap<>()));
+      case INPUT_SNAPSHOT ->
+          inputSnapshots.put(
+              record.getInputSnapshot().getDigest(), record.getInputSnapshot().getContent());
+      case QUERY_PLANNED -> applyPlan(record.getQueryPlanned());
+      case STAGE_SEALED ->
+          getUnfinishedQuery(record.getStageSealed().getQueryId())
+              .sealedStages()
+              .put(record.getStageSealed().getSummary().getPlanStageId(), record.getStageSealed());
+      case QUERY_FINISHED -> applySummary(record.getQueryFinished());
+      case ARCHIVED_QUERY_ID -> finishedQueries.remove(record.getArchivedQueryId());
+      case BODY_NOT_SET ->
+          throw new WaybillException(
+              ErrorCode.UNSUPPORTED_FEATURE,
+              "The log has a record type from a later version of Waybill");
+    }
+  }
+
+  /** Returns an immutable copy, which shares its messages with this state. */
+  public StateSnapshot createSnapshot() {
+    var snapshot =
+        StateSnapshot.newBuilder()
+            .setDirectoryVersion(directory.getVersion())
+            .setLastWorkerId(directory.getLastWorkerId())
+            .setLastRemovalTimeMillis(lastRemovalTimeMillis)
+            .addAllCatalogEntries(catalog.entries().values())
+            .addAllDroppedTableQueryIds(droppedTableQueryIds);
+    directory.getEntries().forEach(entry -> snapshot.addWorkers(encodeWorker(entry)));
+    finishedQueries
+        .values()
+        .forEach(summary -> snapshot.addRecords(LogRecord.newBuilder().setQueryFinished(summary)));
+    inputSnapshots.forEach((digest, content) ->
+        snapshot.addRecords(
+            LogRecord.newBuilder()
+                .setInputSnapshot(
+                    InputSnapshot.newBuilder().setDigest(digest).setContent(content))));
+    for (LoggedQuery query : unfinishedQueries.values()) {
+      snapshot.addRecords(LogRecord.newBuilder().setQuerySubmitted(query.submission()));
+      if (query.plan() != null) {
+        snapshot.addRecords(LogRecord.newBuilder().setQueryPlanned(query.plan()));
+      }
+      query
+          .sealedStages()
+          .values()
+          .forEach(seal -> snapshot.addRecords(LogRecord.newBuilder().setStageSealed(seal)));
+    }
+    return snapshot.build();
+  }
+
+  public WorkerDirectory getDirectory() {
+    return directory;
+  }
+
+  public long getLastRemovalTimeMillis() {
+    return lastRemovalTimeMillis;
+  }
+
+  /** Returns the unfinished queries in submission order. */
+  public Collection<LoggedQuery> getUnfinishedQueries() {
+    return Collections.unmodifiableCollection(unfinishedQueries.values());
+  }
+
+  /** Returns the finished queries that are not archived, by id, oldest first. */
+  public Map<String, QuerySummary> getFinishedQueries() {
+    return Collections.unmodifiableMap(finishedQueries);
+  }
+
+  /** Returns the encoded table snapshots of unfinished queries, by digest. */
+  public Map<String, ByteString> getInputSnapshots() {
+    return Collections.unmodifiableMap(inputSnapshots);
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  /** Returns the queries whose table was dropped or replaced, and whose files still exist. */
+  public Set<String> getDroppedTableQueryIds() {
+    return Collections.unmodifiableSet(droppedTableQueryIds);
+  }
+
+  private static WorkerEntry decodeWorker(WorkerRecord worker) {
+    return new WorkerEntry(
+        worker.getWorkerId(),
+        UUID.fromString(worker.getIncarnation()),
+        worker.getHost(),
+        worker.getShufflePort(),
+        worker.getSlotCount());
+  }
+
+  private LoggedQuery getUnfinishedQuery(String queryId) {
+    return Objects.requireNonNull(unfinishedQueries.get(queryId), queryId);
+  }
+
+  private void applyPlan(PlanRecord plan) {
+    LoggedQuery query = getUnfinishedQuery(plan.getQueryId());
+    unfinishedQueries.put(
+        plan.getQueryId(),
+        new LoggedQuery(
+            query.submission(),
+            plan,
+            plan.getIsRevision() ? query.sealedStages() : new TreeMap<>()));
+  }
+
+  private void applySummary(QuerySummary summary) {
+    String queryId = summary.getSubmission().getQueryId();
+    finishedQueries.put(queryId, summary);
+    if (summary.getIsDeleted()) {
+      droppedTableQueryIds.remove(queryId);
+    }
+    if (unfinishedQueries.remove(queryId) == null) {
+      return;
+    }
+    if (summary.hasCatalogChange()) {
+      CatalogEntry previous = catalog.entries().get(summary.getCatalogChange().getName());
+      if (previous != null && previous.hasTable()) {
+        droppedTableQueryIds.add(previous.getQueryId());
+      }
+      catalog = catalog.applyChange(summary);
+    }
+    Set<String> referencedDigests = new HashSet<>();
+    for (LoggedQuery query : unfinishedQueries.values()) {
+      if (query.plan() != null) {
+        referencedDigests.addAll(query.plan().getInputDigestsByTableMap().values());
+      }
+    }
+    inputSnapshots.keySet().retainAll(referencedDigests);
+  }
+}

@@ -1,0 +1,111 @@
+package dev.waybill.coordinator.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.record.ArchivedQuery;
+import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.protocol.StoreKeys;
+import dev.waybill.storage.store.ObjectInfo;
+import dev.waybill.storage.store.ObjectStore;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+
+/**
+ * The stored summaries and result files of finished queries. Operations block.
+ *
+ * <p>The log does not fence these writes, so each is harmless when a former leader performs it at
+ * any later time: it follows from a durable summary, a summary changes only to a tombstone, and
+ * nothing overwrites a tombstone.
+ */
+public final class QueryArchive {
+  private static final int FORMAT_VERSION = 1;
+  private static final String SUMMARY_PREFIX = "queries/";
+
+  private final ObjectStore store;
+
+  public QueryArchive(ObjectStore store) {
+    this.store = store;
+  }
+
+  public Optional<QuerySummary> readSummary(String queryId) {
+    return QueryIds.isValid(queryId)
+        ? store.readObject(SUMMARY_PREFIX + queryId).map(bytes -> decodeSummary(queryId, bytes))
+        : Optional.empty();
+  }
+
+  /** Stores {@code summary}, which must be durable in the log. */
+  public void writeSummary(QuerySummary summary) {
+    String key = SUMMARY_PREFIX + summary.getSubmission().getQueryId();
+    ByteString bytes = summary.toByteString();
+    byte[] content =
+        ArchivedQuery.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setSummary(bytes)
+            .setChecksum(computeChecksum(bytes))
+            .build()
+            .toByteArray();
+    if (summary.getIsDeleted()) {
+      store.putObject(key, content);
+    } else {
+      boolean _ = store.putIfAbsent(key, content);
+    }
+  }
+
+  /** Deletes the query's files that {@code summary}, which must be durable, does not name. */
+  public void deleteExcludedFiles(QuerySummary summary) {
+    String directory = StoreKeys.getResultDirectory(summary.getSubmission().getQueryId());
+    if (!summary.hasResult()) {
+      store.deleteDirectory(directory);
+      return;
+    }
+    Set<String> committedKeys =
+        summary.getResult().getFilesList().stream()
+            .map(file -> directory + "/" + file.getName())
+            .collect(Collectors.toSet());
+    for (ObjectInfo object : store.listObjects(directory)) {
+      if (!committedKeys.contains(object.key())) {
+        store.deleteObject(object.key());
+      }
+    }
+  }
+
+  /** Returns the ids of the queries that have a result directory. */
+  public List<String> listResultQueryIds() {
+    return store.listChildren(StoreKeys.RESULTS_DIRECTORY).stream()
+        .map(name -> name.replace("/", ""))
+        .filter(QueryIds::isValid)
+        .toList();
+  }
+
+  private QuerySummary decodeSummary(String queryId, byte[] content) {
+    String uri = store.resolveUri(SUMMARY_PREFIX + queryId);
+    try {
+      ArchivedQuery archived = ArchivedQuery.parseFrom(content);
+      if (archived.getFormatVersion() != FORMAT_VERSION) {
+        throw new WaybillException(
+            ErrorCode.CORRUPT_FILE,
+            "%s has format version %d; expected %d"
+                .formatted(uri, archived.getFormatVersion(), FORMAT_VERSION));
+      }
+      if (archived.getSummary().isEmpty()
+          || archived.getChecksum() != computeChecksum(archived.getSummary())) {
+        throw new WaybillException(ErrorCode.CORRUPT_FILE, uri + " has a wrong checksum");
+      }
+      return QuerySummary.parseFrom(archived.getSummary());
+    } catch (InvalidProtocolBufferException e) {
+      throw new WaybillException(
+          ErrorCode.CORRUPT_FILE, uri + " is malformed: " + e.getMessage(), e);
+    }
+  }
+
+  private static int computeChecksum(ByteString bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes.asReadOnlyByteBuffer());
+    return (int) checksum.getValue();
+  }
+}

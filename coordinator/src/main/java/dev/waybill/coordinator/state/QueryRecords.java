@@ -1,0 +1,158 @@
+package dev.waybill.coordinator.state;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Field;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.type.TypeKind;
+import dev.waybill.coordinator.query.QueryError;
+import dev.waybill.coordinator.query.QueryInfo;
+import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.coordinator.query.QueryResult;
+import dev.waybill.coordinator.query.QueryState;
+import dev.waybill.coordinator.query.ResultFile;
+import dev.waybill.coordinator.query.StageInfo;
+import dev.waybill.coordinator.record.CatalogChange;
+import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.SavedResult;
+import dev.waybill.coordinator.record.StageSummary;
+import dev.waybill.coordinator.record.Submission;
+import dev.waybill.protocol.StoreKeys;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between stored query records and the records that clients see. */
+public final class QueryRecords {
+  private QueryRecords() {}
+
+  public static Submission encodeSubmission(String queryId, QueryRequest request, long timeMillis) {
+    return Submission.newBuilder()
+        .setQueryId(queryId)
+        .setRequestId(request.requestId())
+        .setName(request.name())
+        .setSql(request.sql())
+        .putAllParameters(request.parameters())
+        .putAllSettings(request.settings().overrides())
+        .putAllExtraTables(request.extraTables())
+        .setRunKey(request.runKey())
+        .setTimeMillis(timeMillis)
+        .build();
+  }
+
+  public static SavedResult encodeResult(List<Field> fields, List<SavedResult.File> files) {
+    var result = SavedResult.newBuilder().addAllFiles(files);
+    for (Field field : fields) {
+      result.addColumns(
+          SavedResult.Column.newBuilder()
+              .setName(field.name())
+              .setTypeKind(field.type().kind().name())
+              .setPrecision(field.type().precision())
+              .setScale(field.type().scale()));
+    }
+    return result.build();
+  }
+
+  public static List<Field> decodeFields(SavedResult result) {
+    return result.getColumnsList().stream()
+        .map(column ->
+            new Field(
+                column.getName(),
+                new Type(
+                    TypeKind.valueOf(column.getTypeKind()),
+                    column.getPrecision(),
+                    column.getScale())))
+        .toList();
+  }
+
+  public static WaybillException createNotFoundError(String queryId) {
+    return new WaybillException(
+        ErrorCode.QUERY_NOT_FOUND, "Query " + queryId + " does not exist or was deleted");
+  }
+
+  /** Describes a finished query; throws QUERY_NOT_FOUND for a tombstone. */
+  public static QueryInfo describeFinishedQuery(QuerySummary summary, boolean includesFiles) {
+    Submission submission = summary.getSubmission();
+    return switch (summary.getOutcomeCase()) {
+      case RESULT ->
+          describeQuery(summary, QueryState.SUCCEEDED, null, decodeResult(summary, includesFiles));
+      case FAILURE -> {
+        var error =
+            new QueryError(
+                ErrorCode.valueOf(summary.getFailure().getErrorCode()),
+                summary.getFailure().getMessage());
+        yield describeQuery(
+            summary,
+            error.code() == ErrorCode.CANCELED ? QueryState.CANCELED : QueryState.FAILED,
+            error,
+            null);
+      }
+      case IS_DELETED, OUTCOME_NOT_SET -> throw createNotFoundError(submission.getQueryId());
+    };
+  }
+
+  /** Describes an unfinished query from a summary whose end time is the current time. */
+  public static QueryInfo describeUnfinishedQuery(QuerySummary summary, QueryState state) {
+    return describeQuery(summary, state, null, null);
+  }
+
+  private static QueryInfo describeQuery(
+      QuerySummary summary,
+      QueryState state,
+      @Nullable QueryError error,
+      @Nullable QueryResult result) {
+    Submission submission = summary.getSubmission();
+    return new QueryInfo(
+        submission.getQueryId(),
+        submission.getName(),
+        submission.getSql(),
+        state,
+        Instant.ofEpochMilli(submission.getTimeMillis()),
+        Duration.ofMillis(Math.max(0, summary.getEndTimeMillis() - submission.getTimeMillis())),
+        error,
+        result,
+        summary.getStagesList().stream()
+            .map(stage -> decodeStage(stage, submission.getTimeMillis()))
+            .toList());
+  }
+
+  private static QueryResult decodeResult(QuerySummary summary, boolean includesFiles) {
+    String prefix = StoreKeys.getResultDirectory(summary.getSubmission().getQueryId()) + "/";
+    List<SavedResult.File> files = summary.getResult().getFilesList();
+    CatalogChange change = summary.getCatalogChange();
+    boolean isTable = summary.hasCatalogChange() && !change.getIsDrop() && !change.getIsView();
+    return new QueryResult(
+        decodeFields(summary.getResult()),
+        files.stream().mapToLong(SavedResult.File::getRowCount).sum(),
+        includesFiles
+            ? files.stream()
+                .map(file ->
+                    new ResultFile(
+                        prefix + file.getName(), file.getSizeBytes(), file.getRowCount()))
+                .toList()
+            : List.of(),
+        isTable ? change.getName() : null);
+  }
+
+  private static StageInfo decodeStage(StageSummary stage, long submissionMillis) {
+    return new StageInfo(
+        stage.getPlanStageId(),
+        stage.getInputStageIdsList(),
+        stage.getTaskCount(),
+        stage.getCompletedTaskCount(),
+        stage.getRunningTaskCount(),
+        stage.getAttemptCount(),
+        stage.getFailedAttemptCount(),
+        stage.getOutputPartitionCount(),
+        stage.getOutputRowCount(),
+        stage.getOutputBytes(),
+        stage.getShuffleReadBytes(),
+        stage.getSpilledBytes(),
+        Math.max(0, stage.getStartTimeMillis() - submissionMillis),
+        stage.getElapsedMillis(),
+        stage.getTaskNanos(),
+        stage.getMaxTaskNanos(),
+        stage.getCpuNanos());
+  }
+}
