@@ -2,6 +2,7 @@ package dev.waybill.common.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waybill.common.encoding.LittleEndian;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import java.util.Arrays;
@@ -50,12 +51,12 @@ public final class ByteWriter {
   }
 
   public void writeInt(int value) {
-    LittleEndian.setInt(reserveBytes(Integer.BYTES), size, value);
+    LittleEndian.putInt(reserveBytes(Integer.BYTES), size, value);
     size += Integer.BYTES;
   }
 
   public void writeLong(long value) {
-    LittleEndian.setLong(reserveBytes(Long.BYTES), size, value);
+    LittleEndian.putLong(reserveBytes(Long.BYTES), size, value);
     size += Long.BYTES;
   }
 

@@ -1,7 +1,15 @@
 package dev.waybill.storage.scan;
 
+import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.type.Field;
+import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.storage.parquet.ParquetColumn;
+import dev.waybill.storage.parquet.ParquetFile;
+import dev.waybill.storage.store.ObjectInfo;
+import dev.waybill.storage.store.ObjectStores;
+import java.util.Arrays;
 import java.util.List;
 
 /** Reads whole Parquet files by URI, for clients and tests. */
@@ -10,11 +18,28 @@ public final class ParquetFiles {
 
   /** Returns the readable columns of a file. */
   public static List<Field> readFields(String uri) {
-    throw new UnsupportedOperationException("Not implemented yet");
+    try (ParquetFile file = ParquetFile.open(ObjectStores.open(uri), "")) {
+      return file.getFooter().schema().columns().stream().map(ParquetColumn::toField).toList();
+    }
+  }
+
+  /** Returns a split that covers the current version of a file. */
+  public static FileSplit createSplit(String uri) {
+    ObjectInfo object = ObjectStores.open(uri).getObjectInfo("");
+    return new FileSplit(uri, object.size(), object.version(), 0, 0, object.size());
   }
 
   /** Pushes all readable columns of each file to {@code sink}, in order. */
   public static void readBatches(List<String> uris, BatchSink sink) {
-    throw new UnsupportedOperationException("Not implemented yet");
+    for (String uri : uris) {
+      List<Field> fields = readFields(uri);
+      try (var cursor = new ScanCursor(uri, fields, List.of(), List.of(createSplit(uri)))) {
+        for (int rowCount = cursor.nextBatch(); rowCount > 0; rowCount = cursor.nextBatch()) {
+          var columns = new Vector[fields.size()];
+          Arrays.setAll(columns, cursor::readColumn);
+          sink.addBatch(new Batch(rowCount, columns));
+        }
+      }
+    }
   }
 }

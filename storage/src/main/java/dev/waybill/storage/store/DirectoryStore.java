@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A store in a local or shared directory. A write goes to a temporary file that is synchronized and
@@ -103,10 +104,19 @@ final class DirectoryStore implements ObjectStore {
 
   @Override
   public void visitObjects(String directory, Consumer<ObjectInfo> visitor) {
+    visitObjects(directory, _ -> true, visitor);
+  }
+
+  @Override
+  public void visitObjects(
+      String directory, Predicate<String> nameFilter, Consumer<ObjectInfo> visitor) {
     for (DirectoryEntry entry : readEntries(resolvePath(directory))) {
+      if (!nameFilter.test(entry.name())) {
+        continue;
+      }
       String key = ObjectStores.joinPath(directory, entry.name());
       if (key.endsWith("/")) {
-        visitObjects(key, visitor);
+        visitObjects(key, nameFilter, visitor);
       } else {
         visitor.accept(new ObjectInfo(key, entry.size(), Long.toString(entry.modifiedNanos())));
       }

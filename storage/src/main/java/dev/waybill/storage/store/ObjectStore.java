@@ -1,9 +1,12 @@
 package dev.waybill.storage.store;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Durable objects below one root. Every write is atomic, and durable when it returns. Thread-safe.
@@ -21,6 +24,14 @@ public interface ObjectStore {
   }
 
   Optional<ObjectInfo> findObject(String key);
+
+  /** Returns the current version of an object that is required to exist. */
+  default ObjectInfo getObjectInfo(String key) {
+    return findObject(key)
+        .orElseThrow(() ->
+            new WaybillException(
+                ErrorCode.IO_ERROR, "File " + resolveUri(key) + " does not exist"));
+  }
 
   /** Returns the whole content of a small object, or empty if it does not exist. */
   Optional<byte[]> readObject(String key);
@@ -46,6 +57,21 @@ public interface ObjectStore {
    */
   void visitObjects(String directory, Consumer<ObjectInfo> visitor);
 
+  /**
+   * Visits only the objects for which {@code nameFilter} accepts each path segment below {@code
+   * directory}. The name of a directory ends with a slash.
+   */
+  default void visitObjects(
+      String directory, Predicate<String> nameFilter, Consumer<ObjectInfo> visitor) {
+    visitObjects(
+        directory,
+        object -> {
+          if (acceptsSegments(object.key().substring(directory.length()), nameFilter)) {
+            visitor.accept(object);
+          }
+        });
+  }
+
   /** Returns the objects of {@link #visitObjects} for a directory that is known to be small. */
   default List<ObjectInfo> listObjects(String directory) {
     List<ObjectInfo> objects = new ArrayList<>();
@@ -62,5 +88,18 @@ public interface ObjectStore {
   /** Deletes every object and unfinished write below {@code directory}. */
   default void deleteDirectory(String directory) {
     visitObjects(directory, object -> deleteObject(object.key()));
+  }
+
+  private static boolean acceptsSegments(String path, Predicate<String> nameFilter) {
+    int start = path.startsWith("/") ? 1 : 0;
+    for (int slashIndex = path.indexOf('/', start);
+        slashIndex >= 0;
+        slashIndex = path.indexOf('/', start)) {
+      if (!nameFilter.test(path.substring(start, slashIndex + 1))) {
+        return false;
+      }
+      start = slashIndex + 1;
+    }
+    return nameFilter.test(path.substring(start));
   }
 }

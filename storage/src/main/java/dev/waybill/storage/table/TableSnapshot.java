@@ -14,12 +14,7 @@ public record TableSnapshot(
     String name, String uri, TableSchema schema, FileList files, TableStatistics statistics) {
   /** Returns a snapshot whose statistics are sampled from {@code files} on demand. */
   public static TableSnapshot of(String name, String uri, TableSchema schema, FileList files) {
-    return new TableSnapshot(
-        name,
-        uri,
-        schema,
-        files,
-        _ -> new ColumnStatistics(files.getRowCount(), 0, null, null, 8, 0));
+    return new TableSnapshot(name, uri, schema, files, new SampledStatistics(uri, schema, files));
   }
 
   public List<Field> getFields() {

@@ -1,23 +1,76 @@
 package dev.waybill.storage.writer;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Field;
+import dev.waybill.storage.parquet.ParquetFile;
+import dev.waybill.storage.parquet.ParquetFooter;
+import dev.waybill.storage.store.ObjectReader.ByteRange;
 import dev.waybill.storage.store.ObjectStore;
 import java.io.OutputStream;
 import java.util.List;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
 
 /**
  * Joins files that a {@link ParquetWriter} wrote for the same fields, by copying their row groups
  * without decoding them. Without any input the result has a schema and no rows.
  */
 public final class ParquetConcatenator {
-  public ParquetConcatenator(List<Field> fields, OutputStream output) {}
+  private final List<SchemaElement> columns;
+  private final FileAssembler target;
+  private final byte[] copyBuffer = new byte[256 << 10];
+
+  public ParquetConcatenator(List<Field> fields, OutputStream output) {
+    columns = SchemaEncoder.encodeFields(fields);
+    target = new FileAssembler(columns, output);
+  }
 
   public void appendFile(ObjectStore store, String key) {
-    throw new UnsupportedOperationException("Not implemented yet");
+    try (ParquetFile source = ParquetFile.open(store, key)) {
+      ParquetFooter footer = source.getFooter();
+      List<SchemaElement> schema = footer.metadata().getSchema();
+      if (!schema.subList(1, schema.size()).equals(columns)) {
+        throw new WaybillException(
+            ErrorCode.SCHEMA_CONFLICT,
+            "File %s does not have the columns of the result".formatted(store.resolveUri(key)));
+      }
+      long shift = target.getPosition() - Integer.BYTES;
+      // The pages lie between the leading magic number and the footer with its two trailing words.
+      copyRange(
+          source,
+          new ByteRange(
+              Integer.BYTES, footer.fileSize() - footer.serializedSize() - 3 * Integer.BYTES));
+      source.verifyUnchanged();
+      footer.getRowGroups().forEach(rowGroup -> target.addRowGroup(shiftOffsets(rowGroup, shift)));
+    }
   }
 
   /** Writes the footer and returns the size of the file. The output stays open. */
   public long finishFile() {
-    throw new UnsupportedOperationException("Not implemented yet");
+    return target.finishFile();
+  }
+
+  private void copyRange(ParquetFile source, ByteRange range) {
+    source.prefetchRanges(List.of(range));
+    for (long copiedBytes = 0; copiedBytes < range.length(); copiedBytes += copyBuffer.length) {
+      int length = (int) Math.min(copyBuffer.length, range.length() - copiedBytes);
+      source.readFully(range.offset() + copiedBytes, copyBuffer, 0, length);
+      target.writeBytes(copyBuffer, length);
+    }
+  }
+
+  private static RowGroup shiftOffsets(RowGroup original, long shift) {
+    RowGroup shifted = original.deepCopy().setFile_offset(original.getFile_offset() + shift);
+    for (ColumnChunk chunk : shifted.getColumns()) {
+      ColumnMetaData metadata = chunk.getMeta_data();
+      metadata.setData_page_offset(metadata.getData_page_offset() + shift);
+      if (metadata.isSetDictionary_page_offset()) {
+        metadata.setDictionary_page_offset(metadata.getDictionary_page_offset() + shift);
+      }
+    }
+    return shifted;
   }
 }

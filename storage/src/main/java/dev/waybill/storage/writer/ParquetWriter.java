@@ -4,27 +4,87 @@ import dev.waybill.common.type.Field;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
 
 /** Writes batches as one Parquet file. It never closes its output. Not thread-safe. */
 public final class ParquetWriter implements BatchSink {
-  /** Creates a writer with the default row group size. */
-  public ParquetWriter(List<Field> fields, OutputStream output) {}
+  private static final long DEFAULT_ROW_GROUP_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 128, 2 << 20, 32 << 20);
+  private static final int MAX_ROW_GROUP_ROW_COUNT = 1 << 20;
+  private static final int MIN_PAGE_BYTES = 8 << 10;
+  private static final int MAX_PAGE_BYTES = 256 << 10;
+
+  private final FileAssembler file;
+  private final List<ColumnWriter> columns = new ArrayList<>();
+  private final long rowGroupBytes;
+  private long rowCount;
+  private long rowGroupRowCount;
+
+  /** Creates a writer with a row group size that suits the heap. */
+  public ParquetWriter(List<Field> fields, OutputStream output) {
+    this(fields, output, DEFAULT_ROW_GROUP_BYTES);
+  }
 
   /** Creates a writer that buffers about {@code rowGroupBytes} before it writes a row group. */
-  public ParquetWriter(List<Field> fields, OutputStream output, long rowGroupBytes) {}
+  public ParquetWriter(List<Field> fields, OutputStream output, long rowGroupBytes) {
+    if (fields.isEmpty()) {
+      throw new IllegalArgumentException("A Parquet file requires at least one field");
+    }
+    this.rowGroupBytes = rowGroupBytes;
+    List<SchemaElement> elements = SchemaEncoder.encodeFields(fields);
+    file = new FileAssembler(elements, output);
+    var compressor = new PageCompressor();
+    int pageBytes =
+        Math.clamp(rowGroupBytes / (2L * fields.size()), MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+    for (int index = 0; index < fields.size(); index++) {
+      columns.add(
+          new ColumnWriter(fields.get(index).type(), elements.get(index), compressor, pageBytes));
+    }
+  }
 
   @Override
   public void addBatch(Batch batch) {
-    throw new UnsupportedOperationException("Not implemented yet");
+    long bufferedBytes = 0;
+    for (int index = 0; index < columns.size(); index++) {
+      columns.get(index).addRows(batch.getColumn(index), batch.rowCount());
+      bufferedBytes += columns.get(index).getBufferedBytes();
+    }
+    rowCount += batch.rowCount();
+    rowGroupRowCount += batch.rowCount();
+    if (bufferedBytes >= rowGroupBytes || rowGroupRowCount >= MAX_ROW_GROUP_ROW_COUNT) {
+      writeRowGroup();
+    }
   }
 
   public long getRowCount() {
-    return 0;
+    return rowCount;
   }
 
   /** Writes the buffered rows and the footer, and returns the size of the file. */
   public long finishFile() {
-    throw new UnsupportedOperationException("Not implemented yet");
+    writeRowGroup();
+    return file.finishFile();
+  }
+
+  private void writeRowGroup() {
+    if (rowGroupRowCount == 0) {
+      return;
+    }
+    long offset = file.getPosition();
+    List<ColumnChunk> chunks = new ArrayList<>();
+    long uncompressedBytes = 0;
+    for (ColumnWriter column : columns) {
+      chunks.add(column.writeChunk(file, rowGroupRowCount));
+      uncompressedBytes += chunks.getLast().getMeta_data().getTotal_uncompressed_size();
+    }
+    file.addRowGroup(
+        new RowGroup(chunks, uncompressedBytes, rowGroupRowCount)
+            .setFile_offset(offset)
+            .setTotal_compressed_size(file.getPosition() - offset));
+    rowGroupRowCount = 0;
   }
 }

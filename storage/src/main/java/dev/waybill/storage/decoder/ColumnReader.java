@@ -1,0 +1,163 @@
+package dev.waybill.storage.decoder;
+
+import dev.waybill.common.type.PhysicalType;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.storage.parquet.ParquetColumn;
+import dev.waybill.storage.parquet.ParquetFile;
+import java.util.Arrays;
+import java.util.Objects;
+import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
+
+/** Reads selected rows of the successive chunks of one table column. Not thread-safe. */
+public final class ColumnReader implements AutoCloseable {
+  private static final int BITMAP_WORD_COUNT = Batch.MAX_ROW_COUNT / Long.SIZE + 1;
+
+  private final Type type;
+  private final ValueDecoder decoder;
+  private final PageLoader.Buffers buffers = new PageLoader.Buffers();
+  private final boolean[] nulls = new boolean[Batch.MAX_ROW_COUNT];
+  private final int[] valueIndexes = new int[Batch.MAX_ROW_COUNT];
+
+  // Bit i is set if row i of the current span is not NULL; wordRanks counts the bits before a word.
+  private final long[] validity = new long[BITMAP_WORD_COUNT];
+  private final int[] wordRanks = new int[BITMAP_WORD_COUNT];
+
+  private @Nullable PageLoader loader;
+  private @Nullable RleDecoder definitionLevels;
+  private long nextRow;
+  private boolean hasNulls;
+
+  public ColumnReader(Type type) {
+    this.type = type;
+    decoder =
+        type.getPhysicalType() == PhysicalType.BYTES
+            ? new StringDecoder()
+            : new FixedWidthDecoder(type.getPhysicalType() == PhysicalType.INT128);
+  }
+
+  /** Positions the reader before the first row of a chunk, without I/O. */
+  public void startChunk(ParquetFile file, RowGroup rowGroup, ParquetColumn column) {
+    loader = new PageLoader(file, rowGroup, column, type, decoder, buffers);
+    nextRow = 0;
+  }
+
+  /**
+   * Returns the rows {@code firstRow + rows[i]} of the chunk for {@code i} in {@code [0, count)},
+   * valid until the next call. The rows strictly ascend, also from one call to the next, and each
+   * element of {@code rows} is less than {@link Batch#MAX_ROW_COUNT}.
+   */
+  public Vector readRows(long firstRow, int[] rows, int count) {
+    if (hasNulls) {
+      Arrays.fill(nulls, false);
+      hasNulls = false;
+    }
+    int start = 0;
+    while (start < count) {
+      long pageEnd = seekRow(firstRow + rows[start]) - firstRow;
+      int end = count;
+      if (rows[count - 1] >= pageEnd) {
+        int searchResult = Arrays.binarySearch(rows, start, count, (int) pageEnd);
+        end = searchResult < 0 ? -searchResult - 1 : searchResult;
+      }
+      readSpan(rows, start, end);
+      start = end;
+    }
+    return decoder.finishBatch(count, hasNulls ? nulls : null);
+  }
+
+  public long getRetainedBytes() {
+    return buffers.getRetainedBytes() + decoder.getRetainedBytes();
+  }
+
+  @Override
+  public void close() {
+    loader = null;
+    buffers.close();
+  }
+
+  /** Advances to {@code rowIndex} and returns the index of the first row after its page. */
+  private long seekRow(long rowIndex) {
+    PageLoader pages = Objects.requireNonNull(loader, "no current chunk");
+    if (rowIndex >= pages.getPageEndRow()) {
+      pages.loadPage(rowIndex);
+      nextRow = pages.getPageStartRow();
+      definitionLevels = pages.getDefinitionLevels();
+    }
+    while (nextRow < rowIndex) {
+      decoder.skipValues(readValidity((int) Math.min(rowIndex - nextRow, Batch.MAX_ROW_COUNT)));
+    }
+    return pages.getPageEndRow();
+  }
+
+  /** Consumes the levels of {@code rowCount} rows and returns how many of them have a value. */
+  private int readValidity(int rowCount) {
+    nextRow += rowCount;
+    return definitionLevels == null || definitionLevels.trySkipRepeated(1, rowCount)
+        ? rowCount
+        : definitionLevels.readBitmap(rowCount, validity);
+  }
+
+  /** Reads {@code rows[start, end)}, which lie in the current page and begin at its next row. */
+  private void readSpan(int[] rows, int start, int end) {
+    int count = end - start;
+    int origin = rows[start];
+    int spanRowCount = rows[end - 1] - origin + 1;
+    int valueCount = readValidity(spanRowCount);
+    if (valueCount == 0) {
+      Arrays.fill(nulls, start, end, true);
+      hasNulls = true;
+      decoder.fillNullRows(count, start);
+    } else if (valueCount < spanRowCount) {
+      if (count == spanRowCount) {
+        rankAllRows(start, count);
+      } else {
+        rankSelectedRows(rows, start, count);
+      }
+      // A NULL row takes the next value, which does not exist after the last one.
+      for (int index = count - 1; index >= 0 && valueIndexes[index] == valueCount; index--) {
+        valueIndexes[index]--;
+      }
+      decoder.gatherValues(valueCount, valueIndexes, count, start, nulls);
+    } else if (count == spanRowCount) {
+      decoder.readValues(count, start);
+    } else {
+      for (int index = 0; index < count; index++) {
+        valueIndexes[index] = rows[start + index] - origin;
+      }
+      decoder.gatherValues(valueCount, valueIndexes, count, start, null);
+    }
+  }
+
+  /** Stores the NULL flag of each row of the span, and the number of values before the row. */
+  private void rankAllRows(int start, int count) {
+    int rank = 0;
+    for (int index = 0; index < count; index++) {
+      int validBit = (int) (validity[index >>> 6] >>> index) & 1;
+      nulls[start + index] = validBit == 0;
+      valueIndexes[index] = rank;
+      rank += validBit;
+    }
+    hasNulls = true;
+  }
+
+  /** Like {@link #rankAllRows}, for the rows {@code rows[start, start + count)}. */
+  private void rankSelectedRows(int[] rows, int start, int count) {
+    for (int wordIndex = 1; wordIndex < BITMAP_WORD_COUNT; wordIndex++) {
+      wordRanks[wordIndex] = wordRanks[wordIndex - 1] + Long.bitCount(validity[wordIndex - 1]);
+    }
+    int origin = rows[start];
+    int allValidBit = 1;
+    for (int index = 0; index < count; index++) {
+      int bitIndex = rows[start + index] - origin;
+      long word = validity[bitIndex >>> 6];
+      int validBit = (int) (word >>> bitIndex) & 1;
+      nulls[start + index] = validBit == 0;
+      valueIndexes[index] = wordRanks[bitIndex >>> 6] + Long.bitCount(word & ~(-1L << bitIndex));
+      allValidBit &= validBit;
+    }
+    hasNulls |= allValidBit == 0;
+  }
+}

@@ -1,0 +1,205 @@
+package dev.waybill.storage.decoder;
+
+import dev.waybill.common.io.ByteReader;
+import dev.waybill.common.type.Type;
+import dev.waybill.storage.parquet.ParquetColumn;
+import dev.waybill.storage.parquet.ParquetErrors;
+import dev.waybill.storage.parquet.ParquetFile;
+import dev.waybill.storage.parquet.ValueLayout;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the page of a row in one column chunk, decompresses it and hands its values to a {@link
+ * ValueDecoder}. Of the data pages before that page, only the headers are read.
+ */
+final class PageLoader {
+  /** The buffers that the successive chunks of one column reuse. */
+  record Buffers(
+      PageBuffer stored,
+      PageDecompressor decompressor,
+      PlainTranscoder transcoder,
+      PageBuffer converted)
+      implements AutoCloseable {
+    Buffers() {
+      this(new PageBuffer(), new PageDecompressor(), new PlainTranscoder(), new PageBuffer());
+    }
+
+    long getRetainedBytes() {
+      return stored.getRetainedBytes()
+          + decompressor.getRetainedBytes()
+          + transcoder.getRetainedBytes()
+          + converted.getRetainedBytes();
+    }
+
+    @Override
+    public void close() {
+      stored.close();
+      decompressor.close();
+      transcoder.close();
+      converted.close();
+    }
+  }
+
+  private final ParquetColumn column;
+  private final ValueConverter converter;
+  private final ValueDecoder decoder;
+  private final Buffers buffers;
+  private final PageReader pages;
+  private final CompressionCodec codec;
+  private final long chunkRowCount;
+  private long pageStartRow;
+  private long pageEndRow;
+  private @Nullable RleDecoder definitionLevels;
+
+  PageLoader(
+      ParquetFile file,
+      RowGroup rowGroup,
+      ParquetColumn column,
+      Type tableType,
+      ValueDecoder decoder,
+      Buffers buffers) {
+    this.column = column;
+    this.decoder = decoder;
+    this.buffers = buffers;
+    converter = new ValueConverter(column, tableType);
+    ColumnMetaData chunk = file.getFooter().getChunk(rowGroup, column);
+    pages = new PageReader(file, file.getFooter().getChunkRange(chunk), buffers.stored());
+    codec = chunk.getCodec();
+    chunkRowCount = rowGroup.getNum_rows();
+    decoder.startChunk(converter.getOutputWidth());
+    if (column.layout() == ValueLayout.BOOLEAN) {
+      // A Boolean is decoded as a one-bit id into the dictionary (false, true).
+      decoder.loadDictionary(
+          converter.convertValues(new ByteReader(new byte[] {0, 1}), buffers.converted()), 2);
+    }
+  }
+
+  long getPageStartRow() {
+    return pageStartRow;
+  }
+
+  long getPageEndRow() {
+    return pageEndRow;
+  }
+
+  /** Returns the current page's levels (0 is NULL), or null if the column is required. */
+  @Nullable RleDecoder getDefinitionLevels() {
+    return definitionLevels;
+  }
+
+  /** Loads the page that contains {@code rowIndex}, which follows the current page. */
+  void loadPage(long rowIndex) {
+    PageHeader header;
+    do {
+      header = pages.readHeader();
+      if (header.getType() == PageType.DICTIONARY_PAGE) {
+        loadDictionary(header);
+      }
+      pageStartRow = pageEndRow;
+      pageEndRow += getRowCount(header);
+    } while (pageEndRow <= rowIndex);
+    if (header.getType() == PageType.DATA_PAGE) {
+      loadVersion1Page(header.getData_page_header(), readDecompressedBody(header));
+    } else {
+      loadVersion2Page(header);
+    }
+  }
+
+  private int getRowCount(PageHeader header) {
+    int rowCount =
+        switch (header.getType()) {
+          case DATA_PAGE -> header.getData_page_header().getNum_values();
+          case DATA_PAGE_V2 -> header.getData_page_header_v2().getNum_values();
+          case DICTIONARY_PAGE, INDEX_PAGE -> 0;
+        };
+    if (rowCount < 0 || rowCount > chunkRowCount - pageEndRow) {
+      throw ParquetErrors.createCorruptionError(
+          "a page of column %s has %d values, but %d remain in its row group",
+          column.name(), rowCount, chunkRowCount - pageEndRow);
+    }
+    return rowCount;
+  }
+
+  private ByteReader readDecompressedBody(PageHeader header) {
+    return buffers
+        .decompressor()
+        .decompressPage(codec, pages.readBody(header), header.getUncompressed_page_size());
+  }
+
+  private void loadDictionary(PageHeader header) {
+    if (pageEndRow > 0 || column.layout() == ValueLayout.BOOLEAN) {
+      throw ParquetErrors.createCorruptionError(
+          "column %s has an unexpected dictionary page", column.name());
+    }
+    decoder.loadDictionary(
+        converter.convertValues(readDecompressedBody(header), buffers.converted()),
+        header.getDictionary_page_header().getNum_values());
+  }
+
+  private void loadVersion1Page(DataPageHeader header, ByteReader body) {
+    if (column.isOptional()) {
+      definitionLevels =
+          header.getDefinition_level_encoding() == Encoding.BIT_PACKED
+              ? readLegacyLevels(body.readSlice(Math.ceilDiv(header.getNum_values(), 8)))
+              : new RleDecoder(body.readSlice(body.readInt()), 1);
+    }
+    loadValues(header.getEncoding(), body, header.getNum_values());
+  }
+
+  private void loadVersion2Page(PageHeader pageHeader) {
+    DataPageHeaderV2 header = pageHeader.getData_page_header_v2();
+    ByteReader body = pages.readBody(pageHeader);
+    body.consumeBytes(header.getRepetition_levels_byte_length());
+    ByteReader levels = body.readSlice(header.getDefinition_levels_byte_length());
+    if (column.isOptional()) {
+      definitionLevels = new RleDecoder(levels, 1);
+    }
+    int valuesSize =
+        pageHeader.getUncompressed_page_size()
+            - header.getRepetition_levels_byte_length()
+            - header.getDefinition_levels_byte_length();
+    ByteReader values =
+        header.isIs_compressed()
+            ? buffers.decompressor().decompressPage(codec, body, valuesSize)
+            : body;
+    loadValues(header.getEncoding(), values, header.getNum_values());
+  }
+
+  private void loadValues(Encoding encoding, ByteReader values, int maxCount) {
+    if (values.getRemainingBytes() == 0) {
+      decoder.startPlainPage(values);
+    } else if (column.layout() == ValueLayout.BOOLEAN) {
+      decoder.startDictionaryPage(
+          switch (encoding) {
+            case PLAIN -> RleDecoder.ofPackedBits(values);
+            case RLE -> new RleDecoder(values.readSlice(values.readInt()), 1);
+            default ->
+                throw ParquetErrors.createUnsupportedError("the BOOLEAN encoding " + encoding);
+          });
+    } else if (encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY) {
+      decoder.startDictionaryPage(new RleDecoder(values, values.readUnsignedByte()));
+    } else {
+      ByteReader plain =
+          buffers.transcoder().transcodePage(encoding, values, column.valueWidth(), maxCount);
+      decoder.startPlainPage(converter.convertValues(plain, buffers.converted()));
+    }
+  }
+
+  /** The deprecated BIT_PACKED encoding fills each byte from its most significant bit. */
+  private static RleDecoder readLegacyLevels(ByteReader levels) {
+    byte[] data = levels.getBuffer();
+    int end = levels.getPosition() + levels.getRemainingBytes();
+    for (int index = levels.getPosition(); index < end; index++) {
+      data[index] = (byte) (Integer.reverse(data[index]) >>> 24);
+    }
+    return RleDecoder.ofPackedBits(levels);
+  }
+}

@@ -1,0 +1,181 @@
+package dev.waybill.storage.decoder;
+
+import dev.waybill.common.encoding.LittleEndian;
+import dev.waybill.common.io.ByteReader;
+import dev.waybill.storage.parquet.ParquetErrors;
+import java.util.Arrays;
+
+/** Decodes Parquet's hybrid of run-length and bit-packed runs from a padded page buffer. */
+final class RleDecoder {
+  /** The most bits that one unaligned 64-bit load provides at any bit position. */
+  private static final int BITS_PER_LOAD = 56;
+
+  private final ByteReader input;
+  private final byte[] data;
+  private final int bitWidth;
+  private final int mask;
+  private int remainingInRun;
+  private boolean isPackedRun;
+  private int repeatedValue;
+  private long bitPosition;
+
+  RleDecoder(ByteReader input, int bitWidth) {
+    if (bitWidth > Integer.SIZE) {
+      throw ParquetErrors.createCorruptionError("the bit width %d exceeds 32", bitWidth);
+    }
+    this.input = input;
+    this.bitWidth = bitWidth;
+    data = input.getBuffer();
+    mask = (int) ((1L << bitWidth) - 1);
+  }
+
+  /** Returns a decoder of the bits of {@code input}, which has no run header. */
+  static RleDecoder ofPackedBits(ByteReader input) {
+    var decoder = new RleDecoder(input, 1);
+    decoder.startPackedRun(input.getRemainingBytes());
+    return decoder;
+  }
+
+  void skipValues(int count) {
+    for (int remaining = count; remaining > 0; ) {
+      int length = getRunLength(remaining);
+      advance(length);
+      remaining -= length;
+    }
+  }
+
+  void readValues(int count, int[] target, int targetOffset) {
+    int end = targetOffset + count;
+    for (int start = targetOffset; start < end; ) {
+      int length = getRunLength(end - start);
+      if (isPackedRun) {
+        unpackValues(target, start, start + length);
+      } else {
+        Arrays.fill(target, start, start + length, repeatedValue);
+      }
+      advance(length);
+      start += length;
+    }
+  }
+
+  /**
+   * Consumes {@code valueCount} values and stores those at the sorted {@code indexes[0, count)}.
+   */
+  void gatherValues(int valueCount, int[] indexes, int count, int[] target, int targetOffset) {
+    int selectionIndex = 0;
+    for (int start = 0; start < valueCount; ) {
+      int length = getRunLength(valueCount - start);
+      int end = start + length;
+      if (isPackedRun) {
+        long origin = bitPosition - (long) start * bitWidth;
+        for (; selectionIndex < count && indexes[selectionIndex] < end; selectionIndex++) {
+          target[targetOffset + selectionIndex] =
+              (int) loadBits(origin + (long) indexes[selectionIndex] * bitWidth) & mask;
+        }
+      } else {
+        for (; selectionIndex < count && indexes[selectionIndex] < end; selectionIndex++) {
+          target[targetOffset + selectionIndex] = repeatedValue;
+        }
+      }
+      advance(length);
+      start = end;
+    }
+  }
+
+  /**
+   * Reads {@code count} values of width 1 into {@code words}, which requires one word more than the
+   * values fill, and returns the number of ones.
+   */
+  int readBitmap(int count, long[] words) {
+    Arrays.fill(words, 0);
+    int oneCount = 0;
+    for (int start = 0; start < count; ) {
+      int length = getRunLength(Math.min(count - start, BITS_PER_LOAD));
+      long bits = (isPackedRun ? loadBits(bitPosition) : -repeatedValue) & ((1L << length) - 1);
+      words[start >>> 6] |= bits << start;
+      words[(start >>> 6) + 1] |= bits >>> 1 >>> ~start;
+      oneCount += Long.bitCount(bits);
+      advance(length);
+      start += length;
+    }
+    return oneCount;
+  }
+
+  /** Consumes the next {@code count} values only if they are one repetition of {@code value}. */
+  boolean trySkipRepeated(int value, int count) {
+    boolean isRepeated = getRunLength(count) == count && !isPackedRun && repeatedValue == value;
+    if (isRepeated) {
+      advance(count);
+    }
+    return isRepeated;
+  }
+
+  /** Returns the number of values, from 1 to {@code limit}, that the current run provides. */
+  private int getRunLength(int limit) {
+    while (remainingInRun == 0) {
+      startRun();
+    }
+    return Math.min(remainingInRun, limit);
+  }
+
+  private void advance(int count) {
+    remainingInRun -= count;
+    bitPosition += (long) count * bitWidth;
+  }
+
+  private void startRun() {
+    long header = input.readVarLong();
+    int length = Math.toIntExact(header >>> 1);
+    if ((header & 1) != 0) {
+      startPackedRun(length);
+      return;
+    }
+    int valueBytes = (bitWidth + 7) >>> 3;
+    long value =
+        LittleEndian.getLong(data, input.consumeBytes(valueBytes)) & ((1L << (8 * valueBytes)) - 1);
+    if (value >>> bitWidth != 0) {
+      throw ParquetErrors.createCorruptionError(
+          "the run value %d exceeds %d bits", value, bitWidth);
+    }
+    isPackedRun = false;
+    repeatedValue = (int) value;
+    remainingInRun = length;
+  }
+
+  private void startPackedRun(long groupCount) {
+    long byteCount = groupCount * bitWidth;
+    long valueCount = 8 * groupCount;
+    if (byteCount > input.getRemainingBytes()) {
+      // Some writers omit the unused end of the last run.
+      byteCount = input.getRemainingBytes();
+      valueCount = 8 * byteCount / bitWidth;
+    }
+    isPackedRun = true;
+    bitPosition = 8L * input.consumeBytes(byteCount);
+    remainingInRun = Math.toIntExact(valueCount);
+  }
+
+  private long loadBits(long position) {
+    return LittleEndian.getLong(data, (int) (position >>> 3)) >>> (position & 7);
+  }
+
+  private void unpackValues(int[] target, int start, int end) {
+    int width = bitWidth;
+    long position = bitPosition;
+    int index = start;
+    if (4 * width <= BITS_PER_LOAD) {
+      for (; index < end - 3; index += 4, position += 4L * width) {
+        long bits = loadBits(position);
+        target[index] = (int) bits & mask;
+        bits >>>= width;
+        target[index + 1] = (int) bits & mask;
+        bits >>>= width;
+        target[index + 2] = (int) bits & mask;
+        target[index + 3] = (int) (bits >>> width) & mask;
+      }
+    }
+    for (; index < end; index++, position += width) {
+      target[index] = (int) loadBits(position) & mask;
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package dev.waybill.storage.decoder;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waybill.common.encoding.LittleEndian;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.io.ByteReader;
+import dev.waybill.common.math.Int128;
+import dev.waybill.common.type.Interval;
+import dev.waybill.common.type.PhysicalType;
+import dev.waybill.common.type.Type;
+import dev.waybill.storage.parquet.ParquetColumn;
+import dev.waybill.storage.parquet.TypeWidening;
+import dev.waybill.storage.parquet.ValueLayout;
+import java.math.BigInteger;
+import java.util.UUID;
+
+/**
+ * Converts the PLAIN values of a file's column to the vector encoding of the table's type. Data
+ * pages, dictionaries and statistics all pass through it, so they cannot disagree.
+ *
+ * <p>The output has little-endian values of {@link #getOutputWidth} bytes, or length-prefixed
+ * strings. The common types are already in that form and are not copied.
+ */
+final class ValueConverter {
+  static final int INT128_BYTES = 16;
+
+  private static final int JULIAN_DAY_OF_EPOCH = 2_440_588;
+  private static final int UUID_TEXT_LENGTH = 36;
+
+  private final ValueLayout layout;
+  private final int inputWidth;
+  private final int outputWidth;
+  private final boolean convertsToDouble;
+
+  /** The factor from the file's unit to the table's: a decimal scale or the length of a day. */
+  private final BigInteger multiplier;
+
+  private final boolean isIdentity;
+
+  ValueConverter(ParquetColumn column, Type tableType) {
+    Type fileType = column.type();
+    if (!tableType.equals(TypeWidening.findCommonType(fileType, tableType))) {
+      throw new WaybillException(
+          ErrorCode.SCHEMA_CONFLICT,
+          "column %s has type %s; expected %s".formatted(column.name(), fileType, tableType));
+    }
+    layout = column.layout();
+    inputWidth = column.valueWidth();
+    convertsToDouble = tableType.isFloatingPoint() && !fileType.isFloatingPoint();
+    multiplier =
+        fileType.equals(Type.DATE) && !tableType.equals(Type.DATE)
+            ? BigInteger.valueOf(Interval.MICROS_PER_DAY)
+            : BigInteger.TEN.pow(tableType.scale() - fileType.scale());
+    isIdentity =
+        switch (layout) {
+          case FLOAT64 -> true;
+          case BYTES -> inputWidth == 0;
+          case SIGNED_INTEGER ->
+              !convertsToDouble
+                  && multiplier.equals(BigInteger.ONE)
+                  && tableType.getPhysicalType() == PhysicalType.LONG;
+          default -> false;
+        };
+    outputWidth =
+        switch (tableType.getPhysicalType()) {
+          case LONG -> isIdentity ? inputWidth : Long.BYTES;
+          case INT128 -> INT128_BYTES;
+          case BYTES -> 0;
+        };
+  }
+
+  int getOutputWidth() {
+    return outputWidth;
+  }
+
+  /** Returns all values of {@code input}, in {@code buffer} if they require conversion. */
+  ByteReader convertValues(ByteReader input, PageBuffer buffer) {
+    if (isIdentity) {
+      return input;
+    }
+    if (outputWidth == 0) {
+      return convertFixedLengthStrings(input, buffer);
+    }
+    int count = inputWidth > 0 ? input.getRemainingBytes() / inputWidth : countByteArrays(input);
+    byte[] target = buffer.reserveArray((long) count * outputWidth);
+    int size = count * outputWidth;
+    if (outputWidth == Long.BYTES) {
+      convertToLongs(input, target, size);
+    } else {
+      convertToInt128s(input, target, size);
+    }
+    return new ByteReader(target, 0, size);
+  }
+
+  private void convertToLongs(ByteReader input, byte[] target, int size) {
+    long factor = multiplier.longValueExact();
+    for (int offset = 0; offset < size; offset += Long.BYTES) {
+      int length = inputWidth > 0 ? inputWidth : input.readInt();
+      long value = decodeLong(input.getBuffer(), input.consumeBytes(length), length);
+      LittleEndian.putLong(
+          target,
+          offset,
+          convertsToDouble
+              ? Double.doubleToRawLongBits((double) value)
+              : Math.multiplyExact(value, factor));
+    }
+  }
+
+  private long decodeLong(byte[] data, int offset, int length) {
+    return switch (layout) {
+      case BOOLEAN -> data[offset] & 1;
+      case SIGNED_INTEGER -> getSignedInteger(data, offset);
+      case UNSIGNED_INTEGER -> Integer.toUnsignedLong(LittleEndian.getInt(data, offset));
+      case FLOAT16 ->
+          Double.doubleToRawLongBits(
+              Float.float16ToFloat((short) LittleEndian.getInt(data, offset)));
+      case FLOAT32 ->
+          Double.doubleToRawLongBits(Float.intBitsToFloat(LittleEndian.getInt(data, offset)));
+      case MILLISECONDS -> Math.multiplyExact(getSignedInteger(data, offset), 1000L);
+      case NANOSECONDS -> getSignedInteger(data, offset) / 1000;
+      case INT96_TIMESTAMP ->
+          (LittleEndian.getInt(data, offset + Long.BYTES) - (long) JULIAN_DAY_OF_EPOCH)
+                  * Interval.MICROS_PER_DAY
+              + LittleEndian.getLong(data, offset) / 1000;
+      case BINARY_DECIMAL -> getBigEndianLong(data, offset, length);
+      default -> throw new IllegalStateException("No 64-bit conversion for " + layout);
+    };
+  }
+
+  private void convertToInt128s(ByteReader input, byte[] target, int size) {
+    byte[] data = input.getBuffer();
+    long factorLow = multiplier.longValue();
+    long factorHigh = multiplier.shiftRight(Long.SIZE).longValue();
+    boolean isRescaled = !multiplier.equals(BigInteger.ONE);
+    for (int offset = 0; offset < size; offset += INT128_BYTES) {
+      int length = inputWidth > 0 ? inputWidth : input.readInt();
+      int start = input.consumeBytes(length);
+      long low;
+      long high;
+      if (layout == ValueLayout.INTERVAL) {
+        high = Long.rotateLeft(LittleEndian.getLong(data, start), Integer.SIZE);
+        low = Integer.toUnsignedLong(LittleEndian.getInt(data, start + Long.BYTES)) * 1000;
+      } else if (layout == ValueLayout.UNSIGNED_INTEGER && length == Long.BYTES) {
+        low = LittleEndian.getLong(data, start);
+        high = 0;
+      } else {
+        low = decodeLong(data, start, length);
+        high = length > Long.BYTES ? getBigEndianLong(data, start, length - Long.BYTES) : low >> 63;
+      }
+      if (isRescaled) {
+        // The table's precision holds the product, so its low 128 bits are exact.
+        high = Int128.multiplyHigh(high, low, factorHigh, factorLow);
+        low *= factorLow;
+      }
+      LittleEndian.putLong(target, offset, low);
+      LittleEndian.putLong(target, offset + Long.BYTES, high);
+    }
+  }
+
+  private ByteReader convertFixedLengthStrings(ByteReader input, PageBuffer buffer) {
+    int count = input.getRemainingBytes() / inputWidth;
+    int length = layout == ValueLayout.UUID ? UUID_TEXT_LENGTH : inputWidth;
+    byte[] target = buffer.reserveArray(count * (Integer.BYTES + (long) length));
+    int offset = 0;
+    for (int index = 0; index < count; index++) {
+      LittleEndian.putInt(target, offset, length);
+      offset += Integer.BYTES;
+      if (layout == ValueLayout.UUID) {
+        var uuid =
+            new UUID(Long.reverseBytes(input.readLong()), Long.reverseBytes(input.readLong()));
+        System.arraycopy(uuid.toString().getBytes(UTF_8), 0, target, offset, length);
+      } else {
+        System.arraycopy(input.getBuffer(), input.consumeBytes(length), target, offset, length);
+      }
+      offset += length;
+    }
+    return new ByteReader(target, 0, offset);
+  }
+
+  private long getSignedInteger(byte[] data, int offset) {
+    return inputWidth == Long.BYTES
+        ? LittleEndian.getLong(data, offset)
+        : LittleEndian.getInt(data, offset);
+  }
+
+  /** Returns the low 64 bits of a big-endian two's complement integer of {@code length} bytes. */
+  private static long getBigEndianLong(byte[] data, int offset, int length) {
+    int usedLength = Math.min(length, Long.BYTES);
+    long word = Long.reverseBytes(LittleEndian.getLong(data, offset + length - usedLength));
+    return usedLength == 0 ? 0 : word >> (8 * (Long.BYTES - usedLength));
+  }
+
+  private static int countByteArrays(ByteReader input) {
+    var values = new ByteReader(input.getBuffer(), input.getPosition(), input.getRemainingBytes());
+    int count = 0;
+    while (values.getRemainingBytes() > 0) {
+      values.consumeBytes(values.readInt());
+      count++;
+    }
+    return count;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.waybill.storage.decoder;
+
+import dev.waybill.common.io.ByteReader;
+import dev.waybill.common.vector.Vector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the non-NULL values of the current page into the arrays of a batch. A page has either
+ * converted PLAIN values or dictionary ids, and a batch may combine both kinds.
+ */
+abstract sealed class ValueDecoder permits FixedWidthDecoder, StringDecoder {
+  ByteReader plainValues = new ByteReader(new byte[0]);
+  @Nullable RleDecoder dictionaryIds;
+
+  final void startPlainPage(ByteReader values) {
+    plainValues = values;
+    dictionaryIds = null;
+  }
+
+  final void startDictionaryPage(RleDecoder ids) {
+    dictionaryIds = ids;
+  }
+
+  /** Discards the dictionary and sets the width of the values in PLAIN pages and dictionaries. */
+  abstract void startChunk(int valueWidth);
+
+  abstract void loadDictionary(ByteReader values, int entryCount);
+
+  abstract void skipValues(int count);
+
+  /** Stores the next {@code count} values in the rows from {@code targetOffset}. */
+  abstract void readValues(int count, int targetOffset);
+
+  /**
+   * Consumes {@code valueCount} values and stores those at {@code indexes[0, count)}, which do not
+   * descend, in the rows from {@code targetOffset}. A row marked in {@code nulls} may be left
+   * empty.
+   */
+  abstract void gatherValues(
+      int valueCount, int[] indexes, int count, int targetOffset, boolean @Nullable [] nulls);
+
+  /** Makes {@code count} NULL rows from {@code targetOffset} safe to read. */
+  abstract void fillNullRows(int count, int targetOffset);
+
+  /** Returns the batch and prepares for the next. */
+  abstract Vector finishBatch(int rowCount, boolean @Nullable [] nulls);
+
+  abstract long getRetainedBytes();
+}

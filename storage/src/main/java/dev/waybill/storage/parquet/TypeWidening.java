@@ -1,0 +1,55 @@
+package dev.waybill.storage.parquet;
+
+import dev.waybill.common.type.Type;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The lossless conversions between the types that one column has in different files. */
+public final class TypeWidening {
+  private static final List<List<Type>> WIDENING_CHAINS =
+      List.of(
+          List.of(Type.TINYINT, Type.SMALLINT, Type.INTEGER, Type.BIGINT),
+          List.of(Type.TINYINT, Type.SMALLINT, Type.REAL, Type.DOUBLE),
+          List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ),
+          List.of(Type.VARCHAR, Type.VARBINARY));
+
+  private static final Set<Type> EXACT_AS_DOUBLE = Set.of(Type.INTEGER, Type.REAL, Type.DOUBLE);
+
+  private TypeWidening() {}
+
+  /** Returns the narrowest type that holds every value of both types exactly, or null. */
+  public static @Nullable Type findCommonType(Type left, Type right) {
+    if (left.equals(right)) {
+      return left;
+    }
+    for (List<Type> chain : WIDENING_CHAINS) {
+      if (chain.contains(left) && chain.contains(right)) {
+        return chain.get(Math.max(chain.indexOf(left), chain.indexOf(right)));
+      }
+    }
+    if (EXACT_AS_DOUBLE.contains(left) && EXACT_AS_DOUBLE.contains(right)) {
+      return Type.DOUBLE;
+    }
+    if (!isExactNumeric(left) || !isExactNumeric(right)) {
+      return null;
+    }
+    int scale = Math.max(left.scale(), right.scale());
+    int precision = Math.max(getIntegerDigits(left), getIntegerDigits(right)) + scale;
+    return precision <= Type.MAX_DECIMAL_PRECISION ? Type.ofDecimal(precision, scale) : null;
+  }
+
+  private static boolean isExactNumeric(Type type) {
+    return type.isInteger() || type.isDecimal();
+  }
+
+  private static int getIntegerDigits(Type type) {
+    return switch (type.kind()) {
+      case TINYINT -> 3;
+      case SMALLINT -> 5;
+      case INTEGER -> 10;
+      case BIGINT -> 19;
+      default -> type.precision() - type.scale();
+    };
+  }
+}

@@ -1,0 +1,119 @@
+package dev.waybill.storage.writer;
+
+import dev.waybill.common.encoding.LittleEndian;
+import dev.waybill.common.io.ByteWriter;
+import java.util.Arrays;
+
+/** Assigns dense ids to the distinct PLAIN values of one column chunk. */
+final class DictionaryEncoder {
+  private static final int MAX_ENTRY_COUNT = 16 << 10;
+  private static final int MAX_DICTIONARY_BYTES = 512 << 10;
+
+  /** A dictionary is abandoned if nearly all of its first values, this many, are distinct. */
+  private static final int TRIAL_VALUE_COUNT = 2048;
+
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private final int valueWidth;
+  private final ByteWriter entries = new ByteWriter();
+  private int[] entryOffsets = new int[17];
+
+  /** The bits of each entry of up to 8 bytes, or the hash of a longer entry. */
+  private long[] entryKeys = new long[16];
+
+  /** An open-addressing table of ids plus one. */
+  private short[] slots = new short[64];
+
+  private int entryCount;
+  private long valueCount;
+
+  DictionaryEncoder(int valueWidth) {
+    this.valueWidth = valueWidth;
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  /** Returns the body of the dictionary page. */
+  ByteWriter getEntries() {
+    return entries;
+  }
+
+  long getRetainedBytes() {
+    return entries.getBuffer().length
+        + (long) (Long.BYTES + Integer.BYTES) * entryKeys.length
+        + (long) Short.BYTES * slots.length;
+  }
+
+  /** Stores the ids of the {@code count} values, or returns false if too many are distinct. */
+  boolean tryEncodeValues(ByteWriter values, int count, int[] ids) {
+    byte[] data = values.reserveBytes(Long.BYTES);
+    int start = 0;
+    for (int index = 0; index < count; index++) {
+      int end =
+          start + (valueWidth > 0 ? valueWidth : Integer.BYTES + LittleEndian.getInt(data, start));
+      ids[index] = findOrAddEntry(data, start, end);
+      start = end;
+      if (ids[index] < 0
+          || (++valueCount == TRIAL_VALUE_COUNT && entryCount > 0.93 * TRIAL_VALUE_COUNT)) {
+        return false;
+      }
+    }
+    return entryCount <= 0.75 * (double) valueCount;
+  }
+
+  /** Returns the id of a value, or -1 if the dictionary is full. */
+  private int findOrAddEntry(byte[] data, int start, int end) {
+    long key = computeKey(data, start, end);
+    boolean isKeyExact = valueWidth > 0 && valueWidth <= Long.BYTES;
+    int slot = getFirstSlot(key);
+    for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
+      int id = slots[slot] - 1;
+      if (entryKeys[id] == key
+          && (isKeyExact
+              || Arrays.equals(
+                  data, start, end, entries.getBuffer(), entryOffsets[id], entryOffsets[id + 1]))) {
+        return id;
+      }
+    }
+    if (entryCount == MAX_ENTRY_COUNT || end - start > MAX_DICTIONARY_BYTES - entries.getSize()) {
+      return -1;
+    }
+    if (entryCount == entryKeys.length) {
+      growTable();
+      return findOrAddEntry(data, start, end);
+    }
+    entries.writeBytes(data, start, end - start);
+    entryKeys[entryCount++] = key;
+    entryOffsets[entryCount] = entries.getSize();
+    slots[slot] = (short) entryCount;
+    return entryCount - 1;
+  }
+
+  private void growTable() {
+    entryKeys = Arrays.copyOf(entryKeys, 4 * entryKeys.length);
+    entryOffsets = Arrays.copyOf(entryOffsets, entryKeys.length + 1);
+    slots = new short[4 * entryKeys.length];
+    for (int id = 0; id < entryCount; id++) {
+      int slot = getFirstSlot(entryKeys[id]);
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      slots[slot] = (short) (id + 1);
+    }
+  }
+
+  private int getFirstSlot(long key) {
+    return (int) ((key * HASH_MULTIPLIER) >>> Long.numberOfLeadingZeros(slots.length - 1L));
+  }
+
+  private static long computeKey(byte[] data, int start, int end) {
+    long key = 0;
+    int offset = start;
+    for (; offset < end - Long.BYTES; offset += Long.BYTES) {
+      key = Long.rotateLeft((key ^ LittleEndian.getLong(data, offset)) * HASH_MULTIPLIER, 29);
+    }
+    return key ^ (LittleEndian.getLong(data, offset) & (-1L >>> (8 * (offset - end))));
+  }
+}

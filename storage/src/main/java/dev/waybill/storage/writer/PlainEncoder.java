@@ -1,0 +1,244 @@
+package dev.waybill.storage.writer;
+
+import dev.waybill.common.encoding.LittleEndian;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.io.ByteWriter;
+import dev.waybill.common.math.Int128;
+import dev.waybill.common.type.Interval;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Int128Vector;
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.StringVector;
+import dev.waybill.common.vector.Vector;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the values of one column chunk as PLAIN and tracks their bounds. */
+sealed interface PlainEncoder {
+  static PlainEncoder create(Type type, SchemaElement element) {
+    return switch (element.getType()) {
+      case BOOLEAN -> new IntegerEncoder(1);
+      case INT32 -> new IntegerEncoder(Integer.BYTES);
+      case INT64 -> new IntegerEncoder(Long.BYTES);
+      case FLOAT -> new FloatingPointEncoder(Float.BYTES);
+      case DOUBLE -> new FloatingPointEncoder(Double.BYTES);
+      case BYTE_ARRAY -> new StringEncoder();
+      case FIXED_LEN_BYTE_ARRAY, INT96 ->
+          type.isDecimal() ? new WideDecimalEncoder() : new IntervalEncoder(element.getName());
+    };
+  }
+
+  /** Returns the bytes per value, or 0 for length-prefixed values. A Boolean takes one byte. */
+  int getValueWidth();
+
+  /** Appends the rows {@code rows[0, count)} of {@code vector}, none of which is NULL. */
+  void encodeValues(Vector vector, int[] rows, int count, ByteWriter output);
+
+  /** Sets the minimum and maximum of the encoded values, of which there is at least one. */
+  void setBounds(Statistics statistics);
+
+  private static byte[] toLittleEndian(long bits, int width) {
+    byte[] bytes = new byte[Long.BYTES];
+    LittleEndian.putLong(bytes, 0, bits);
+    return Arrays.copyOf(bytes, width);
+  }
+
+  /** Booleans, integers, decimals of up to 18 digits, dates and times. */
+  final class IntegerEncoder implements PlainEncoder {
+    private final int width;
+    private long minimum = Long.MAX_VALUE;
+    private long maximum = Long.MIN_VALUE;
+
+    IntegerEncoder(int width) {
+      this.width = width;
+    }
+
+    @Override
+    public int getValueWidth() {
+      return width;
+    }
+
+    @Override
+    public void encodeValues(Vector vector, int[] rows, int count, ByteWriter output) {
+      long[] values = ((LongVector) vector).values();
+      byte[] target = output.reserveBytes(count * width + Long.BYTES);
+      int offset = output.getSize();
+      for (int index = 0; index < count; index++, offset += width) {
+        long value = values[rows[index]];
+        minimum = Math.min(minimum, value);
+        maximum = Math.max(maximum, value);
+        LittleEndian.putLong(target, offset, value);
+      }
+      output.setSize(offset);
+    }
+
+    @Override
+    public void setBounds(Statistics statistics) {
+      statistics
+          .setMin_value(toLittleEndian(minimum, width))
+          .setMax_value(toLittleEndian(maximum, width));
+    }
+  }
+
+  /** A chunk with a NaN has no bounds, because readers disagree about their meaning. */
+  final class FloatingPointEncoder implements PlainEncoder {
+    private final int width;
+    private double minimum = Double.POSITIVE_INFINITY;
+    private double maximum = Double.NEGATIVE_INFINITY;
+
+    FloatingPointEncoder(int width) {
+      this.width = width;
+    }
+
+    @Override
+    public int getValueWidth() {
+      return width;
+    }
+
+    @Override
+    public void encodeValues(Vector vector, int[] rows, int count, ByteWriter output) {
+      byte[] target = output.reserveBytes(count * width + Long.BYTES);
+      int offset = output.getSize();
+      for (int index = 0; index < count; index++, offset += width) {
+        double value = ((LongVector) vector).getDouble(rows[index]);
+        minimum = Math.min(minimum, value);
+        maximum = Math.max(maximum, value);
+        LittleEndian.putLong(target, offset, toBits(value));
+      }
+      output.setSize(offset);
+    }
+
+    @Override
+    public void setBounds(Statistics statistics) {
+      if (!Double.isNaN(minimum)) {
+        statistics.setMin_value(toLittleEndian(toBits(minimum == 0 ? -0.0 : minimum), width));
+        statistics.setMax_value(toLittleEndian(toBits(maximum == 0 ? 0.0 : maximum), width));
+      }
+    }
+
+    private long toBits(double value) {
+      return width == Float.BYTES
+          ? Float.floatToRawIntBits((float) value)
+          : Double.doubleToRawLongBits(value);
+    }
+  }
+
+  /** Decimals of more than 18 digits, as 16 big-endian bytes. */
+  final class WideDecimalEncoder implements PlainEncoder {
+    private long minimumHigh = Long.MAX_VALUE;
+    private long minimumLow = -1;
+    private long maximumHigh = Long.MIN_VALUE;
+    private long maximumLow;
+
+    @Override
+    public int getValueWidth() {
+      return 2 * Long.BYTES;
+    }
+
+    @Override
+    public void encodeValues(Vector vector, int[] rows, int count, ByteWriter output) {
+      var values = (Int128Vector) vector;
+      for (int index = 0; index < count; index++) {
+        long high = values.getHigh(rows[index]);
+        long low = values.low()[rows[index]];
+        if (Int128.compare(high, low, minimumHigh, minimumLow) < 0) {
+          minimumHigh = high;
+          minimumLow = low;
+        }
+        if (Int128.compare(high, low, maximumHigh, maximumLow) > 0) {
+          maximumHigh = high;
+          maximumLow = low;
+        }
+        output.writeLong(Long.reverseBytes(high));
+        output.writeLong(Long.reverseBytes(low));
+      }
+    }
+
+    @Override
+    public void setBounds(Statistics statistics) {
+      statistics
+          .setMin_value(toBigEndian(minimumHigh, minimumLow))
+          .setMax_value(toBigEndian(maximumHigh, maximumLow));
+    }
+
+    private byte[] toBigEndian(long high, long low) {
+      return ByteBuffer.allocate(getValueWidth()).putLong(high).putLong(low).array();
+    }
+  }
+
+  /** Months, days and unsigned milliseconds. A value that this form would change is an error. */
+  record IntervalEncoder(String columnName) implements PlainEncoder {
+    @Override
+    public int getValueWidth() {
+      return 3 * Integer.BYTES;
+    }
+
+    @Override
+    public void encodeValues(Vector vector, int[] rows, int count, ByteWriter output) {
+      var values = (Int128Vector) vector;
+      for (int index = 0; index < count; index++) {
+        Interval interval =
+            Interval.fromWords(values.getHigh(rows[index]), values.low()[rows[index]]);
+        int millis = (int) (interval.micros() / 1000);
+        if (Integer.toUnsignedLong(millis) * 1000 != interval.micros()) {
+          throw new WaybillException(
+              ErrorCode.UNSUPPORTED_FEATURE,
+              ("Column %s has an INTERVAL with a time part of %d microseconds, but Parquet stores only"
+                      + " whole, non-negative milliseconds; cast it to VARCHAR or use extract(EPOCH FROM ...)")
+                  .formatted(columnName, interval.micros()));
+        }
+        output.writeInt(interval.months());
+        output.writeInt(interval.days());
+        output.writeInt(millis);
+      }
+    }
+
+    @Override
+    public void setBounds(Statistics statistics) {
+      // Parquet defines no order for intervals.
+    }
+  }
+
+  /** Length-prefixed bytes. Long bounds are omitted, to keep the footer small. */
+  final class StringEncoder implements PlainEncoder {
+    private static final int MAX_BOUND_BYTES = 256;
+
+    private byte @Nullable [] minimum;
+    private byte[] maximum = new byte[0];
+
+    @Override
+    public int getValueWidth() {
+      return 0;
+    }
+
+    @Override
+    public void encodeValues(Vector vector, int[] rows, int count, ByteWriter output) {
+      var strings = (StringVector) vector;
+      byte[] data = strings.data();
+      for (int index = 0; index < count; index++) {
+        int start = strings.getStart(rows[index]);
+        int end = strings.getEnd(rows[index]);
+        if (minimum == null
+            || Arrays.compareUnsigned(data, start, end, minimum, 0, minimum.length) < 0) {
+          minimum = Arrays.copyOfRange(data, start, end);
+        }
+        if (Arrays.compareUnsigned(data, start, end, maximum, 0, maximum.length) > 0) {
+          maximum = Arrays.copyOfRange(data, start, end);
+        }
+        output.writeInt(end - start);
+        output.writeBytes(data, start, end - start);
+      }
+    }
+
+    @Override
+    public void setBounds(Statistics statistics) {
+      if (minimum != null && Math.max(minimum.length, maximum.length) <= MAX_BOUND_BYTES) {
+        statistics.setMin_value(minimum).setMax_value(maximum);
+      }
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package dev.waybill.storage.writer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.type.Field;
+import dev.waybill.common.type.Interval;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Values;
+import dev.waybill.storage.DuckDbFixture;
+import dev.waybill.storage.SampleQueries;
+import dev.waybill.storage.ScanFixture;
+import dev.waybill.storage.parquet.ParquetFile;
+import dev.waybill.storage.scan.ParquetFiles;
+import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectStores;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.parquet.format.Encoding;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ParquetWriterTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 32 << 20})
+  void writesEveryTypeSoThatDuckDbReadsIt(long rowGroupBytes) throws IOException {
+    Path source =
+        DuckDbFixture.writeFile(directory.resolve("source"), SampleQueries.selectAllTypes(7000));
+    List<Field> fields = ParquetFiles.readFields(source.toString());
+    Path copy = directory.resolve("copy");
+    try (OutputStream output = Files.newOutputStream(copy)) {
+      var writer = new ParquetWriter(fields, output, rowGroupBytes);
+      ParquetFiles.readBatches(List.of(source.toString()), writer);
+      assertThat(writer.finishFile()).isEqualTo(Files.size(copy));
+    }
+
+    List<List<Object>> expectedRows = DuckDbFixture.readRows(source, fields);
+    assertThat(ParquetFiles.readFields(copy.toString())).isEqualTo(fields);
+    ScanFixture.assertSameRows(DuckDbFixture.readRows(copy, fields), expectedRows);
+    ScanFixture.assertSameRows(ScanFixture.readRows(copy), expectedRows);
+  }
+
+  @Test
+  void fallsBackFromDictionaryToPlainInsideAReadBatch() throws IOException {
+    List<Field> fields = List.of(new Field("text", Type.VARCHAR));
+    List<String> values =
+        IntStream.range(0, 70_000)
+            .mapToObj(index -> index % 11 == 0 ? null : "v" + (index < 40_000 ? index % 5 : index))
+            .toList();
+    Path file = directory.resolve("data");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      var writer = new ParquetWriter(fields, output);
+      for (int start = 0; start < values.size(); start += 1000) {
+        writer.addBatch(
+            new Batch(
+                1000, Values.createVector(Type.VARCHAR, values.subList(start, start + 1000))));
+      }
+      writer.finishFile();
+    }
+
+    try (ParquetFile parquet = ParquetFile.open(ObjectStores.open(file.toString()), "")) {
+      assertThat(
+              parquet
+                  .getFooter()
+                  .getRowGroups()
+                  .getFirst()
+                  .getColumns()
+                  .getFirst()
+                  .getMeta_data()
+                  .getEncodings())
+          .contains(Encoding.RLE_DICTIONARY);
+    }
+    List<List<Object>> expectedRows =
+        values.stream().map(Collections::<Object>singletonList).toList();
+    ScanFixture.assertSameRows(DuckDbFixture.readRows(file, fields), expectedRows);
+    ScanFixture.assertSameRows(ScanFixture.readRows(file), expectedRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 4})
+  void concatenatesFilesInOrder(int fileCount) throws IOException {
+    List<Field> fields = List.of(new Field("id", Type.BIGINT), new Field("ID", Type.VARCHAR));
+    ObjectStore store = ObjectStores.open(directory.toString());
+    List<List<Object>> expectedRows = new ArrayList<>();
+    var output = new ByteArrayOutputStream();
+    var concatenator = new ParquetConcatenator(fields, output);
+    for (int fileIndex = 0; fileIndex < fileCount; fileIndex++) {
+      String key = "part" + fileIndex;
+      List<List<Object>> rows =
+          LongStream.range(0, 1500L * fileIndex)
+              .mapToObj(id -> ScanFixture.createRow(id, key))
+              .toList();
+      store.putObject(key, ScanFixture.encodeRows(fields, rows, 1));
+      concatenator.appendFile(store, key);
+      expectedRows.addAll(rows);
+    }
+    concatenator.finishFile();
+    Path result = Files.write(directory.resolve("result"), output.toByteArray());
+
+    List<Field> resultFields = ParquetFiles.readFields(result.toString());
+    assertThat(resultFields).extracting(Field::name).containsExactly("id", "ID_1");
+    ScanFixture.assertSameRows(DuckDbFixture.readRows(result, resultFields), expectedRows);
+    ScanFixture.assertSameRows(ScanFixture.readRows(result), expectedRows);
+  }
+
+  @Test
+  void refusesToConcatenateAnotherSchema() {
+    ObjectStore store = ObjectStores.open(directory.toString());
+    store.putObject("part", ScanFixture.encodeColumn("a", Type.INTEGER, 1L));
+    var concatenator =
+        new ParquetConcatenator(List.of(new Field("a", Type.DATE)), new ByteArrayOutputStream());
+
+    assertThatThrownBy(() -> concatenator.appendFile(store, "part"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.SCHEMA_CONFLICT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1000, 1, 1000L << 32})
+  void refusesIntervalsThatParquetCannotStore(long micros) {
+    assertThatThrownBy(
+            () -> ScanFixture.encodeColumn("elapsed", Type.INTERVAL, new Interval(0, 0, micros)))
+        .hasMessageContaining("Column elapsed has an INTERVAL");
+  }
+}
