@@ -14,5 +14,9 @@
       <groupId>dev.waybill</groupId>
       <artifactId>waybill-metadata</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
+    </dependency>
   </dependencies>
 </project>

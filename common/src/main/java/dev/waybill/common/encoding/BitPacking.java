@@ -65,6 +65,15 @@ public final class BitPacking {
     unpackUngrouped(data, valuesOffset, tailBitIndex, base, width, target, groupedEnd, targetEnd);
   }
 
+  /** Returns one value of the block at {@code offset}. */
+  public static long getValue(byte[] data, int offset, int index) {
+    int width = data[offset];
+    long base = LittleEndian.getLong(data, offset + 1);
+    return width == 0
+        ? base
+        : base + extractBits(data, offset + HEADER_BYTES, index * width, width);
+  }
+
   /** Returns the offset after the block of {@code count} values that starts at {@code offset}. */
   public static int skipBlock(byte[] data, int offset, int count) {
     return offset + getBlockBytes(data[offset], count);
@@ -208,9 +217,13 @@ public final class BitPacking {
       int start,
       int end) {
     for (int index = start; index < end; index++, bitIndex += width) {
-      long word = LittleEndian.getLong(data, offset + (bitIndex >>> 3));
-      target[index] = base + ((word >>> (bitIndex & 7)) & getMask(width));
+      target[index] = base + extractBits(data, offset, bitIndex, width);
     }
+  }
+
+  private static long extractBits(byte[] data, int offset, int bitIndex, int width) {
+    return (LittleEndian.getLong(data, offset + (bitIndex >>> 3)) >>> (bitIndex & 7))
+        & getMask(width);
   }
 
   private static long getMask(int width) {

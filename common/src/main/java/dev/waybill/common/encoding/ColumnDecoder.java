@@ -18,6 +18,9 @@ abstract class ColumnDecoder {
   int valuesOffset;
   int endOffset;
 
+  /** The size of the plain strings in the current vector. */
+  int stringBytes;
+
   private int nullsOffset;
   private boolean[] nulls = {};
   private boolean hasNulls;

@@ -14,10 +14,13 @@ import java.util.stream.IntStream;
  * <p>Every {@code data} array requires {@link ByteOutput#PADDING_BYTES} after the page.
  */
 public final class PageDecoder {
+  private static final int MAX_BATCH_STRING_BYTES = 1024 * 1024;
+
   private final ColumnDecoder[] columnDecoders;
   private final int[] columnIndexes;
   private final int[] columnOffsets;
   private int rowCount;
+  private long stringBytes;
 
   /** Creates a decoder of all columns. */
   public PageDecoder(List<Type> types) {
@@ -57,6 +60,12 @@ public final class PageDecoder {
     return rowCount;
   }
 
+  /** Returns whether the current batch has reached its limit of rows or of string bytes. */
+  public boolean isBatchFull() {
+    return rowCount == Batch.MAX_ROW_COUNT
+        || (rowCount > 0 && stringBytes >= MAX_BATCH_STRING_BYTES);
+  }
+
   /**
    * Appends the rows {@code [start, start + count)} of the page at {@code offset} to the current
    * batch, which holds at most {@link Batch#MAX_ROW_COUNT} rows.
@@ -65,6 +74,7 @@ public final class PageDecoder {
     try {
       int pageRowCount = readRowCount(data, offset);
       Objects.checkFromIndexSize(start, count, pageRowCount);
+      stringBytes = 0;
       columnOffsets[0] = offset + Integer.BYTES;
       for (int index = 1; index < columnOffsets.length; index++) {
         columnOffsets[index] =
@@ -79,6 +89,7 @@ public final class PageDecoder {
             columnOffsets[columnIndex + 1],
             pageRowCount);
         decoder.decodeRows(start, count, rowCount);
+        stringBytes += decoder.stringBytes;
       }
       rowCount += count;
     } catch (IndexOutOfBoundsException e) {

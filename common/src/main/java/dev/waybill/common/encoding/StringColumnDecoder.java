@@ -46,6 +46,7 @@ final class StringColumnDecoder extends ColumnDecoder {
       convertToPlain(targetIndex);
       expandDictionary(blockEnd, start, count, targetIndex);
     }
+    stringBytes = isPlain ? bytes.getSize() : 0;
   }
 
   @Override

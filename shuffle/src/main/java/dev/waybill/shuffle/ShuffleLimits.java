@@ -1,0 +1,28 @@
+package dev.waybill.shuffle;
+
+import java.time.Duration;
+
+/**
+ * The resources of a {@link ShuffleService}.
+ *
+ * @param outputMemoryBytes off-heap memory for outputs; further outputs go to files
+ * @param writerBufferBytes heap memory of one writer
+ * @param fetchWindowBytes heap memory of one reader
+ * @param arrayPoolBytes idle heap arrays that are kept for reuse
+ * @param threadCount the number of network threads, and of merge threads
+ * @param mergeThresholdBytes runs are merged if each holds less than this of a slice, on average
+ * @param fetchTimeout how long a connection with pending requests may receive nothing
+ */
+public record ShuffleLimits(
+    long outputMemoryBytes,
+    long writerBufferBytes,
+    long fetchWindowBytes,
+    long arrayPoolBytes,
+    int threadCount,
+    long mergeThresholdBytes,
+    Duration fetchTimeout) {
+  /** The measured break-even size; see journal/small-blocks.md. */
+  public static final long DEFAULT_MERGE_THRESHOLD_BYTES = 512;
+
+  public static final Duration DEFAULT_FETCH_TIMEOUT = Duration.ofSeconds(20);
+}

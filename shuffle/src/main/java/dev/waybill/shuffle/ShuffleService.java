@@ -1,0 +1,214 @@
+package dev.waybill.shuffle;
+
+import dev.waybill.metadata.LocationTable;
+import dev.waybill.metadata.OutputSource;
+import dev.waybill.metadata.WorkerEntry;
+import dev.waybill.shuffle.output.FetchListener;
+import dev.waybill.shuffle.output.OutputSet;
+import dev.waybill.shuffle.output.OutputStore;
+import dev.waybill.shuffle.output.RunMerger;
+import dev.waybill.shuffle.page.ArrayPool;
+import dev.waybill.shuffle.page.PartitionRange;
+import dev.waybill.shuffle.page.Projection;
+import dev.waybill.shuffle.read.ChunkSource;
+import dev.waybill.shuffle.read.ReaderFactory;
+import dev.waybill.shuffle.read.ShuffleReader;
+import dev.waybill.shuffle.read.StagedInput;
+import dev.waybill.shuffle.run.BlockPool;
+import dev.waybill.shuffle.run.DiskQuota;
+import dev.waybill.shuffle.run.RunSet;
+import dev.waybill.shuffle.run.RunStorage;
+import dev.waybill.shuffle.run.RunStorageFactory;
+import dev.waybill.shuffle.transport.ChannelSecurity;
+import dev.waybill.shuffle.transport.ShuffleClient;
+import dev.waybill.shuffle.transport.ShuffleServer;
+import dev.waybill.shuffle.write.ShuffleWriter;
+import dev.waybill.shuffle.write.WriterFactory;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+
+/** The shuffle of one worker: it stores and serves outputs, and reads inputs. Thread-safe. */
+public final class ShuffleService implements AutoCloseable {
+  private static final long IDLE_THREAD_TIMEOUT_SECONDS = 30;
+
+  private final ArrayPool pool;
+  private final WriterFactory writerFactory;
+  private final ReaderFactory readerFactory;
+  private final RunStorageFactory storageFactory;
+  private final RunMerger merger;
+  private final Executor statisticsExecutor;
+  private final FetchListener listener;
+  private final EventLoopGroup eventLoops;
+  private final ShuffleClient client;
+  private final ShuffleServer server;
+  private volatile OutputStore store;
+
+  /** Starts listening on {@code bindAddress}. Files are created in {@code directory}. */
+  public ShuffleService(
+      Path directory,
+      DiskQuota diskQuota,
+      ShuffleLimits limits,
+      InetSocketAddress bindAddress,
+      ChannelSecurity security,
+      FetchListener listener) {
+    this.listener = listener;
+    pool = new ArrayPool(limits.arrayPoolBytes());
+    writerFactory = new WriterFactory(pool, limits.writerBufferBytes());
+    readerFactory = new ReaderFactory(pool, limits.fetchWindowBytes());
+    storageFactory =
+        new RunStorageFactory(
+            directory,
+            new BlockPool(limits.outputMemoryBytes()),
+            diskQuota,
+            createExecutor("shuffle-delete", 1));
+    merger =
+        new RunMerger(
+            writerFactory,
+            readerFactory,
+            createExecutor("shuffle-merge", limits.threadCount()),
+            limits.mergeThresholdBytes());
+    statisticsExecutor = createExecutor("shuffle-seal", limits.threadCount());
+    store = new OutputStore(storageFactory, writerFactory, merger);
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            limits.threadCount(),
+            new DefaultThreadFactory("shuffle-io", true),
+            NioIoHandler.newFactory());
+    client = new ShuffleClient(eventLoops, security, pool, limits.fetchTimeout());
+    try {
+      server =
+          new ShuffleServer(
+              eventLoops, bindAddress, security, this::getStore, listener, limits.fetchTimeout());
+    } catch (RuntimeException e) {
+      stopEventLoops();
+      throw e;
+    }
+  }
+
+  public int getPort() {
+    return server.getPort();
+  }
+
+  /** Returns the outputs of the current incarnation. */
+  public OutputStore getStore() {
+    return store;
+  }
+
+  /** Deletes all outputs and continues as a new incarnation on the same port. */
+  public synchronized void restartIncarnation() {
+    OutputStore previousStore = store;
+    store = new OutputStore(storageFactory, writerFactory, merger);
+    previousStore.close();
+  }
+
+  /**
+   * Applies {@code factory} to the row count and encoded size of each partition of {@code outputs}.
+   */
+  public <T> CompletableFuture<T> computeTotals(
+      OutputSet outputs, BiFunction<long[], long[], T> factory) {
+    return CompletableFuture.supplyAsync(
+        () -> store.resolveOutputs(outputs, Integer.MAX_VALUE).join().computeTotals(factory),
+        statisticsExecutor);
+  }
+
+  /** Returns the input that consists of the maps {@code [mapStart, mapEnd)} of {@code table}. */
+  public ShuffleInput createInput(LocationTable table, int mapStart, int mapEnd) {
+    List<OutputSource> outputSources = table.getSources(mapStart, mapEnd);
+    ShuffleInput.verifyMapCoverage(table.getShuffleId(), outputSources, mapStart, mapEnd);
+    List<ChunkSource> sources = new ArrayList<>();
+    for (OutputSource source : outputSources) {
+      WorkerEntry worker = source.worker();
+      OutputSet outputs =
+          OutputSet.of(
+              worker.incarnation(), table.getShuffleId(), source.mapIndexes(), source.attempts());
+      sources.add(createSource(worker, outputs));
+    }
+    // Each worker starts at a different source, which spreads the load.
+    Collections.rotate(sources, store.getIncarnation().hashCode());
+    sources.sort(Comparator.comparing(source -> source instanceof RemoteSource));
+    return new ShuffleInput(table.getPartitionCount(), sources);
+  }
+
+  /**
+   * Returns whether {@link #openReader} would exceed the fetch window, so the caller must stage.
+   */
+  public boolean requiresStaging(ShuffleInput input, PartitionRange range) {
+    return range.getSliceCount() > 1 && !readerFactory.canBufferAllSources(input.sources().size());
+  }
+
+  /** Returns a reader whose methods throw {@link FetchFailedException} if a source fails. */
+  public ShuffleReader openReader(
+      ShuffleInput input, Projection projection, PartitionRange range, Runnable cancellationCheck) {
+    return readerFactory.createReader(input.sources(), projection, range, cancellationCheck);
+  }
+
+  /** Fetches the partitions {@code [start, end)} once from each source, into local storage. */
+  public StagedInput stageInput(
+      ShuffleInput input, Projection projection, int start, int end, Runnable cancellationCheck) {
+    RunStorage storage = storageFactory.createStorage(store.getIncarnation() + "-staged");
+    try (ShuffleReader reader =
+            openReader(
+                input, projection, PartitionRange.ofSingleSlice(start, end), cancellationCheck);
+        ShuffleWriter writer =
+            writerFactory.createWriter(projection.types(), input.partitionCount(), storage)) {
+      reader.copyRows(writer);
+      return new StagedInput(
+          storage,
+          new RunSet(writer.finishRuns(), end - start, 0),
+          projection.types(),
+          readerFactory);
+    } catch (RuntimeException | Error e) {
+      storage.release();
+      throw e;
+    }
+  }
+
+  /** Fails the fetches from a worker that was removed from the cluster. */
+  public void disconnectWorker(WorkerEntry worker) {
+    client.disconnectWorker(worker);
+  }
+
+  @Override
+  public void close() {
+    stopEventLoops();
+    store.close();
+  }
+
+  ChunkSource createSource(WorkerEntry worker, OutputSet outputs) {
+    return worker.incarnation().equals(store.getIncarnation())
+        ? new LocalSource(worker, outputs, store, pool, listener)
+        : new RemoteSource(worker, outputs, client);
+  }
+
+  private void stopEventLoops() {
+    eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  /** Returns an executor that needs no shutdown, because its threads end when idle. */
+  private static Executor createExecutor(String threadName, int threadCount) {
+    var executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            IDLE_THREAD_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory(threadName, true));
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+}

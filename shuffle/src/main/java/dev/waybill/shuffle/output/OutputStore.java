@@ -1,0 +1,117 @@
+package dev.waybill.shuffle.output;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.shuffle.page.ChunkRequest;
+import dev.waybill.shuffle.run.ChunkPlan;
+import dev.waybill.shuffle.run.RunSet;
+import dev.waybill.shuffle.run.RunStorage;
+import dev.waybill.shuffle.run.RunStorageFactory;
+import dev.waybill.shuffle.write.WriterFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+
+/**
+ * The shuffle outputs of one worker incarnation. Every read, local or remote, passes its
+ * incarnation check. Indexes exist only in memory, so no other process can serve its files.
+ * Thread-safe.
+ */
+public final class OutputStore implements AutoCloseable {
+  private final UUID incarnation = UUID.randomUUID();
+  private final RunStorageFactory storageFactory;
+  private final WriterFactory writerFactory;
+  private final RunMerger merger;
+  private final Map<Long, ShuffleOutputs> shuffles = new ConcurrentHashMap<>();
+
+  public OutputStore(
+      RunStorageFactory storageFactory, WriterFactory writerFactory, RunMerger merger) {
+    this.storageFactory = storageFactory;
+    this.writerFactory = writerFactory;
+    this.merger = merger;
+  }
+
+  /** The runs that hold a requested set of outputs. They may be released at any time. */
+  public record ResolvedOutputs(
+      UUID writerIncarnation, OutputSet outputs, ShuffleOutputs shuffle, RunSet runs) {
+    /** Plans the response to {@code request} and reports it to {@code listener}. */
+    public ServedChunk serveChunk(ChunkRequest request, FetchListener listener) {
+      ChunkPlan plan = runs.planChunk(request);
+      listener.onChunkServed(writerIncarnation, outputs, request);
+      return new ServedChunk(plan, shuffle.retainStorage());
+    }
+
+    /** Applies {@code factory} to the row count and the encoded size of each partition. */
+    public <T> T computeTotals(BiFunction<long[], long[], T> factory) {
+      long[] rowCounts = new long[shuffle.getPartitionCount()];
+      long[] byteCounts = new long[shuffle.getPartitionCount()];
+      RunStorage storage = shuffle.retainStorage();
+      try {
+        runs.addPartitionTotals(rowCounts, byteCounts);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      } finally {
+        storage.release();
+      }
+      return factory.apply(rowCounts, byteCounts);
+    }
+  }
+
+  public UUID getIncarnation() {
+    return incarnation;
+  }
+
+  /** Returns the outputs of a shuffle, which is created if absent. */
+  public ShuffleOutputs openShuffle(long shuffleId, List<Type> types, int partitionCount) {
+    return shuffles.computeIfAbsent(
+        shuffleId,
+        _ ->
+            new ShuffleOutputs(
+                shuffleId,
+                types,
+                partitionCount,
+                storageFactory.createStorage(incarnation + "-" + shuffleId),
+                writerFactory,
+                merger));
+  }
+
+  /**
+   * Finds {@code outputs} for a reader of slices of {@code sliceWidth}. The result is incomplete
+   * only during a merge.
+   *
+   * @throws FetchRefusedException if this incarnation does not hold all of {@code outputs}
+   */
+  public CompletableFuture<ResolvedOutputs> resolveOutputs(OutputSet outputs, int sliceWidth) {
+    if (!outputs.incarnation().equals(incarnation)) {
+      throw new FetchRefusedException(
+          FetchStatus.INCARNATION_MISMATCH,
+          "Incarnation mismatch: the request names %s, but the worker is %s"
+              .formatted(outputs.incarnation(), incarnation));
+    }
+    ShuffleOutputs shuffle = shuffles.get(outputs.shuffleId());
+    if (shuffle == null) {
+      throw new FetchRefusedException(
+          FetchStatus.OUTPUT_LOST, "The worker holds no output of shuffle " + outputs.shuffleId());
+    }
+    return shuffle
+        .resolveRuns(outputs, sliceWidth)
+        .thenApply(runs -> new ResolvedOutputs(incarnation, outputs, shuffle, runs));
+  }
+
+  /** Deletes the outputs of a shuffle, once its open writers and served chunks are closed. */
+  public void releaseShuffle(long shuffleId) {
+    ShuffleOutputs shuffle = shuffles.remove(shuffleId);
+    if (shuffle != null) {
+      shuffle.release();
+    }
+  }
+
+  @Override
+  public void close() {
+    shuffles.keySet().forEach(this::releaseShuffle);
+  }
+}

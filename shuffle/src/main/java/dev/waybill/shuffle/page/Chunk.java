@@ -1,0 +1,126 @@
+package dev.waybill.shuffle.page;
+
+import dev.waybill.common.encoding.CorruptPageException;
+import dev.waybill.common.vector.BatchSink;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * The verified response to a {@link ChunkRequest}: either whole slices, or a part of one slice.
+ *
+ * <pre>
+ * int headerChecksum, int segmentCount, the fields of {@link Header}
+ * per segment: int byteLength, int salt
+ * the segments, each of which is consecutive pages of one run
+ * </pre>
+ */
+public final class Chunk {
+  /** The size of the description of one segment. */
+  public static final int SEGMENT_ENTRY_BYTES = 2 * Integer.BYTES;
+
+  /** The size of a chunk without segments. */
+  public static final int FIXED_HEADER_BYTES = 4 * Integer.BYTES + 3 * Long.BYTES;
+
+  /**
+   * Describes the content of a chunk.
+   *
+   * @param outputDigest the digest of the map outputs that the source read
+   * @param layoutId identifies the sequence of runs to which cursors refer
+   * @param nextCursor 0 if the chunk completes the partitions {@code [partitionStart,
+   *     partitionEnd)}
+   */
+  public record Header(
+      long outputDigest, long layoutId, long nextCursor, int partitionStart, int partitionEnd) {}
+
+  /** The position of consecutive pages in a chunk. */
+  public interface SegmentEntry {
+    int byteLength();
+
+    /** Returns the value with which the checksums of the pages are combined. */
+    int salt();
+  }
+
+  private final byte[] data;
+  private final int byteLength;
+  private final Header header;
+  private final int[] segmentPositions;
+  private final int[] segmentEnds;
+
+  /** Parses {@code data[0, byteLength)}; throws CorruptPageException unless all of it is intact. */
+  public Chunk(byte[] data, int byteLength) {
+    this.data = data;
+    this.byteLength = byteLength;
+    ByteBuffer buffer = ByteBuffer.wrap(data).position(Integer.BYTES);
+    int segmentCount = buffer.getInt();
+    if (segmentCount < 0
+        || FIXED_HEADER_BYTES + (long) segmentCount * SEGMENT_ENTRY_BYTES > byteLength) {
+      throw new CorruptPageException(
+          "A chunk of %d bytes declares %d segments".formatted(byteLength, segmentCount));
+    }
+    int offset = FIXED_HEADER_BYTES + segmentCount * SEGMENT_ENTRY_BYTES;
+    Checksums.verifyChecksum(data, 0, offset, 0, "chunk header");
+    header =
+        new Header(
+            buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getInt(), buffer.getInt());
+    segmentPositions = new int[segmentCount];
+    segmentEnds = new int[segmentCount];
+    for (int segmentIndex = 0; segmentIndex < segmentCount; segmentIndex++) {
+      int segmentLength = buffer.getInt();
+      if (segmentLength < 0 || segmentLength > byteLength - offset) {
+        throw new CorruptPageException(
+            "A segment has the length %d, with %d bytes remaining"
+                .formatted(segmentLength, byteLength - offset));
+      }
+      ShufflePage.verifyPages(data, offset, offset + segmentLength, buffer.getInt());
+      segmentPositions[segmentIndex] = offset;
+      offset += segmentLength;
+      segmentEnds[segmentIndex] = offset;
+    }
+  }
+
+  /** Returns the bytes that precede the first segment. */
+  public static byte[] encodeHeader(Header header, List<? extends SegmentEntry> segments) {
+    ByteBuffer buffer =
+        ByteBuffer.allocate(FIXED_HEADER_BYTES + segments.size() * SEGMENT_ENTRY_BYTES);
+    buffer.putInt(0).putInt(segments.size());
+    buffer.putLong(header.outputDigest()).putLong(header.layoutId()).putLong(header.nextCursor());
+    buffer.putInt(header.partitionStart()).putInt(header.partitionEnd());
+    for (SegmentEntry segment : segments) {
+      buffer.putInt(segment.byteLength()).putInt(segment.salt());
+    }
+    Checksums.writeChecksum(buffer.array(), 0, buffer.capacity(), 0);
+    return buffer.array();
+  }
+
+  public Header getHeader() {
+    return header;
+  }
+
+  public int getByteLength() {
+    return byteLength;
+  }
+
+  /** Decodes the rows of the partitions {@code [start, end)}, which must ascend between calls. */
+  public void decodeSlice(int start, int end, BatchAssembler assembler, BatchSink sink) {
+    for (int segmentIndex = 0; segmentIndex < segmentEnds.length; segmentIndex++) {
+      int offset = segmentPositions[segmentIndex];
+      while (offset < segmentEnds[segmentIndex]
+          && ShufflePage.getFirstPartition(data, offset) < end) {
+        int lastPartition = ShufflePage.getLastPartition(data, offset);
+        if (lastPartition >= start) {
+          assembler.appendPage(data, offset, start, end, sink);
+        }
+        if (lastPartition >= end) {
+          break;
+        }
+        offset += ShufflePage.getLength(data, offset);
+      }
+      segmentPositions[segmentIndex] = offset;
+    }
+  }
+
+  /** Returns the array to {@code pool}, after which the chunk must not be used. */
+  public void releaseArray(ArrayPool pool) {
+    pool.releaseArray(data);
+  }
+}

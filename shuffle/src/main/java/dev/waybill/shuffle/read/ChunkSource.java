@@ -1,0 +1,34 @@
+package dev.waybill.shuffle.read;
+
+import dev.waybill.shuffle.page.ArrayPool;
+import dev.waybill.shuffle.page.Chunk;
+import dev.waybill.shuffle.page.ChunkRequest;
+import dev.waybill.shuffle.run.RunSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Supplies the pages of the map outputs that one worker holds. */
+@FunctionalInterface
+public interface ChunkSource {
+  /** Starts a request without blocking. */
+  PendingChunk requestChunk(ChunkRequest request);
+
+  /** The response to a request. A reader that no longer needs it simply drops it. */
+  @FunctionalInterface
+  interface PendingChunk {
+    /** Waits for the chunk, and meanwhile runs {@code cancellationCheck}, which may throw. */
+    Chunk awaitChunk(Runnable cancellationCheck);
+  }
+
+  /** Returns a source that reads {@code runs}, whose storage the caller retains. */
+  static ChunkSource ofRuns(RunSet runs, ArrayPool pool) {
+    return request ->
+        _ -> {
+          try {
+            return runs.planChunk(request).readChunk(pool);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+  }
+}

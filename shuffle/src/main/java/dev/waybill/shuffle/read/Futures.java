@@ -1,0 +1,34 @@
+package dev.waybill.shuffle.read;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Cancellable waiting. Task threads are never interrupted, because that closes shared files. */
+public final class Futures {
+  private static final long CANCELLATION_CHECK_INTERVAL_MILLIS = 50;
+
+  private Futures() {}
+
+  /**
+   * Returns the result of {@code future}, or throws its failure. It runs {@code cancellationCheck},
+   * which may throw, periodically.
+   */
+  public static <T> T awaitResult(Future<T> future, Runnable cancellationCheck) {
+    while (true) {
+      try {
+        return future.get(CANCELLATION_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        cancellationCheck.run();
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof RuntimeException failure ? failure : WaybillException.from(e);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new WaybillException(ErrorCode.CANCELED, "The waiting thread was interrupted", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.waybill.shuffle.read;
+
+import dev.waybill.common.encoding.ByteOutput;
+import dev.waybill.shuffle.page.ArrayPool;
+import dev.waybill.shuffle.page.BatchAssembler;
+import dev.waybill.shuffle.page.PartitionRange;
+import dev.waybill.shuffle.page.Projection;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Creates readers that each buffer about {@code windowBytes} in arrays of {@code pool}. */
+public record ReaderFactory(ArrayPool pool, long windowBytes) {
+  private static final int MIN_CHUNK_BYTES = 64 * 1024;
+  private static final int MAX_CHUNK_BYTES = 1024 * 1024;
+
+  /** Returns whether a reader of several slices, which buffers all sources, fits in the window. */
+  public boolean canBufferAllSources(int sourceCount) {
+    return 2L * sourceCount * MIN_CHUNK_BYTES <= windowBytes;
+  }
+
+  /** Returns a reader that calls {@code cancellationCheck} for each chunk and while it waits. */
+  public ShuffleReader createReader(
+      List<ChunkSource> sources,
+      Projection projection,
+      PartitionRange range,
+      Runnable cancellationCheck) {
+    long bytesPerChunk = windowBytes / (2L * Math.max(1, sources.size()));
+    int arrayLength =
+        ArrayPool.roundLengthDown(Math.clamp(bytesPerChunk, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
+    List<SourceCursor> cursors = new ArrayList<>(sources.size());
+    for (ChunkSource source : sources) {
+      cursors.add(
+          new SourceCursor(
+              source, range, arrayLength - ByteOutput.PADDING_BYTES, pool, cancellationCheck));
+    }
+    int prefetchedSourceCount = Math.clamp(windowBytes / arrayLength - 1, 1, Short.MAX_VALUE);
+    return new ShuffleReader(cursors, new BatchAssembler(projection), range, prefetchedSourceCount);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.waybill.shuffle.read;
+
+import dev.waybill.common.encoding.CorruptPageException;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.vector.BatchSink;
+import dev.waybill.shuffle.page.ArrayPool;
+import dev.waybill.shuffle.page.BatchAssembler;
+import dev.waybill.shuffle.page.Chunk;
+import dev.waybill.shuffle.page.ChunkRequest;
+import dev.waybill.shuffle.page.PartitionRange;
+import org.jspecify.annotations.Nullable;
+
+/** A reader's position in one source. It holds at most one chunk and one prefetched chunk. */
+final class SourceCursor {
+  private record Prefetch(ChunkRequest request, ChunkSource.PendingChunk response) {}
+
+  private final ChunkSource source;
+  private final PartitionRange range;
+  private final int maxChunkBytes;
+  private final ArrayPool pool;
+  private final Runnable cancellationCheck;
+  private @Nullable Chunk currentChunk;
+  private @Nullable Prefetch prefetch;
+  private long fetchedBytes;
+
+  SourceCursor(
+      ChunkSource source,
+      PartitionRange range,
+      int maxChunkBytes,
+      ArrayPool pool,
+      Runnable cancellationCheck) {
+    this.source = source;
+    this.range = range;
+    this.maxChunkBytes = maxChunkBytes;
+    this.pool = pool;
+    this.cancellationCheck = cancellationCheck;
+  }
+
+  long getFetchedBytes() {
+    return fetchedBytes;
+  }
+
+  /** Requests the slice that begins at {@code start}, unless it is present or already requested. */
+  void prefetchSlice(int start) {
+    if (currentChunk != null && currentChunk.getHeader().partitionEnd() <= start) {
+      releaseChunk();
+    }
+    if (currentChunk == null) {
+      startRequest(start, 0);
+    }
+  }
+
+  /** Decodes the partitions {@code [start, end)}, which must ascend between calls. */
+  void readSlice(int start, int end, BatchAssembler assembler, BatchSink sink) {
+    prefetchSlice(start);
+    Chunk chunk = currentChunk != null ? currentChunk : takeChunk(start, 0);
+    while (true) {
+      chunk.decodeSlice(start, end, assembler, sink);
+      Chunk.Header header = chunk.getHeader();
+      if (header.partitionEnd() == end) {
+        releaseChunk();
+      }
+      if (header.nextCursor() == 0) {
+        return;
+      }
+      chunk = takeChunk(start, header.nextCursor());
+      if (chunk.getHeader().layoutId() != header.layoutId()) {
+        throw new WaybillException(
+            ErrorCode.IO_ERROR,
+            "A shuffle source replaced its runs in the middle of partition " + start);
+      }
+    }
+  }
+
+  /** Discards the buffered chunks, after which any slice may be read. */
+  void reset() {
+    releaseChunk();
+    prefetch = null;
+  }
+
+  private Prefetch startRequest(int start, long cursor) {
+    if (prefetch == null
+        || prefetch.request().range().start() != start
+        || prefetch.request().cursor() != cursor) {
+      var request = new ChunkRequest(range.withStart(start), cursor, maxChunkBytes);
+      prefetch = new Prefetch(request, source.requestChunk(request));
+    }
+    return prefetch;
+  }
+
+  private Chunk takeChunk(int start, long cursor) {
+    cancellationCheck.run();
+    ChunkSource.PendingChunk response = startRequest(start, cursor).response();
+    prefetch = null;
+    Chunk chunk = response.awaitChunk(cancellationCheck);
+    currentChunk = chunk;
+    fetchedBytes += chunk.getByteLength();
+    Chunk.Header header = chunk.getHeader();
+    if (header.partitionStart() != start) {
+      throw new CorruptPageException(
+          "A chunk starts at partition %d; expected %d".formatted(header.partitionStart(), start));
+    }
+    if (header.nextCursor() != 0) {
+      startRequest(start, header.nextCursor());
+    } else if (header.partitionEnd() < range.end()) {
+      startRequest(header.partitionEnd(), 0);
+    }
+    return chunk;
+  }
+
+  private void releaseChunk() {
+    if (currentChunk != null) {
+      currentChunk.releaseArray(pool);
+      currentChunk = null;
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.waybill.shuffle.run;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** The off-heap blocks that hold shuffle outputs. Blocks are reused, never freed. Thread-safe. */
+public final class BlockPool {
+  static final int BLOCK_BYTES = 256 * 1024;
+
+  private final Deque<ByteBuffer> idleBlocks = new ArrayDeque<>();
+  private long availableBlockCount;
+
+  public BlockPool(long limitBytes) {
+    availableBlockCount = limitBytes / BLOCK_BYTES;
+  }
+
+  /** Reserves the right to call {@link #takeReservedBlock} {@code blockCount} times. */
+  synchronized boolean tryReserveBlocks(int blockCount) {
+    if (blockCount > availableBlockCount) {
+      return false;
+    }
+    availableBlockCount -= blockCount;
+    return true;
+  }
+
+  ByteBuffer takeReservedBlock() {
+    ByteBuffer block;
+    synchronized (this) {
+      block = idleBlocks.pollLast();
+    }
+    return block != null ? block : ByteBuffer.allocateDirect(BLOCK_BYTES);
+  }
+
+  /** Ends one reservation. {@code block} is null if it was never taken. */
+  synchronized void releaseBlock(@Nullable ByteBuffer block) {
+    availableBlockCount++;
+    if (block != null) {
+      idleBlocks.addLast(block);
+    }
+  }
+}

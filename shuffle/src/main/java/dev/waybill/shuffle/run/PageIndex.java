@@ -1,0 +1,90 @@
+package dev.waybill.shuffle.run;
+
+import java.util.Arrays;
+
+/** Locates the pages of a run by partition, in eight bytes per page. Immutable. */
+public final class PageIndex {
+  /** Per page: its last partition, whether it has several partitions (1 bit), its end offset. */
+  private final long[] entries;
+
+  private final int firstPartition;
+  private final int lastPartition;
+
+  private PageIndex(long[] entries, int firstPartition) {
+    this.entries = entries;
+    this.firstPartition = firstPartition;
+    this.lastPartition = getLastPartition(entries.length - 1);
+  }
+
+  /** Collects at least one page, in ascending partition order. */
+  public static final class Builder {
+    private long[] entries = new long[16];
+    private int pageCount;
+    private int firstPartition;
+
+    public void addPage(int pageFirstPartition, int pageLastPartition, int endOffset) {
+      if (pageCount == 0) {
+        firstPartition = pageFirstPartition;
+      } else if (pageCount == entries.length) {
+        entries = Arrays.copyOf(entries, 4 * pageCount);
+      }
+      long hasSeveralPartitions = pageFirstPartition == pageLastPartition ? 0 : 1;
+      entries[pageCount++] =
+          ((long) pageLastPartition << 33) | (hasSeveralPartitions << 32) | endOffset;
+    }
+
+    public PageIndex build() {
+      return new PageIndex(Arrays.copyOf(entries, pageCount), firstPartition);
+    }
+  }
+
+  /** Returns the total size of the pages. */
+  int getByteLength() {
+    return getOffset(entries.length);
+  }
+
+  /** Returns the offset of a page in the run, or the end of all pages for the page count. */
+  int getOffset(int pageIndex) {
+    return pageIndex == 0 ? 0 : (int) entries[pageIndex - 1];
+  }
+
+  /** Returns the index of the first page that has a partition of at least {@code partition}. */
+  int findStartPage(int partition) {
+    if (partition <= firstPartition || partition > lastPartition) {
+      return partition <= firstPartition ? 0 : entries.length;
+    }
+    // Hash partitions have similar sizes, so interpolation avoids most cache misses of the search.
+    int estimate =
+        (int)
+            ((long) (partition - firstPartition)
+                * entries.length
+                / (lastPartition - firstPartition + 1));
+    int low = estimate;
+    int high = estimate;
+    for (int step = 1; low > 0 && getLastPartition(low - 1) >= partition; step *= 2) {
+      high = low - 1;
+      low = Math.max(0, low - step);
+    }
+    for (int step = 1; getLastPartition(high) < partition; step *= 2) {
+      low = high + 1;
+      high = Math.min(entries.length - 1, high + step);
+    }
+    // No entry equals the key, because end offsets are positive.
+    return -Arrays.binarySearch(entries, low, high, (long) partition << 33) - 1;
+  }
+
+  /** Returns the index after the last page that may have a partition below {@code partition}. */
+  int findEndPage(int partition) {
+    int pageIndex = findStartPage(partition);
+    if (partition <= firstPartition || pageIndex == entries.length) {
+      return pageIndex;
+    }
+    boolean hasSeveralPartitions = (entries[pageIndex] & (1L << 32)) != 0;
+    boolean startsAtPartition = pageIndex > 0 && getLastPartition(pageIndex - 1) == partition - 1;
+    return hasSeveralPartitions && !startsAtPartition ? pageIndex + 1 : pageIndex;
+  }
+
+  private int getLastPartition(int pageIndex) {
+    return (int) (entries[pageIndex] >>> 33);
+  }
+}

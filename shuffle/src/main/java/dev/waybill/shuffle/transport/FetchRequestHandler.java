@@ -1,0 +1,162 @@
+package dev.waybill.shuffle.transport;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.shuffle.output.FetchListener;
+import dev.waybill.shuffle.output.FetchRefusedException;
+import dev.waybill.shuffle.output.FetchStatus;
+import dev.waybill.shuffle.output.OutputStore;
+import dev.waybill.shuffle.output.ServedChunk;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers the requests of one connection. It reads pages only while the connection is writable. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FetchRequestHandler.class);
+  private static final int MAX_PENDING_REQUESTS = 8192;
+
+  private final Supplier<OutputStore> storeSupplier;
+  private final FetchListener listener;
+  private final Duration mergeWaitTimeout;
+  private final Deque<ResponseStream> responses = new ArrayDeque<>(1);
+  private int pendingRequestCount;
+  private boolean isWriting;
+
+  FetchRequestHandler(
+      Supplier<OutputStore> storeSupplier, FetchListener listener, Duration mergeWaitTimeout) {
+    super(ByteBuf.class);
+    this.storeSupplier = storeSupplier;
+    this.listener = listener;
+    this.mergeWaitTimeout = mergeWaitTimeout;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    FetchRequest request = FetchRequest.decodeBody(ByteBufUtil.getBytes(frame));
+    if (++pendingRequestCount > MAX_PENDING_REQUESTS) {
+      throw new WaybillException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A connection has more than " + MAX_PENDING_REQUESTS + " pending fetch requests");
+    }
+    CompletableFuture<OutputStore.ResolvedOutputs> resolution;
+    try {
+      resolution =
+          storeSupplier
+              .get()
+              .resolveOutputs(request.outputs(), request.chunk().range().sliceWidth());
+    } catch (FetchRefusedException e) {
+      sendResponse(
+          context, ResponseStream.ofRefusal(request.requestId(), e.getStatus(), e.getMessage()));
+      return;
+    }
+    if (resolution.isDone()) {
+      sendResponse(context, createResponse(request, resolution.join()));
+      return;
+    }
+    // An interim response keeps the reader from timing out during a long merge.
+    resolution
+        .orTimeout(mergeWaitTimeout.toMillis(), TimeUnit.MILLISECONDS)
+        .handleAsync(
+            (resolved, _) ->
+                resolved == null
+                    ? ResponseStream.ofRefusal(
+                        request.requestId(), FetchStatus.MERGING, "The outputs are being merged")
+                    : createResponse(request, resolved),
+            context.executor())
+        .thenAccept(response -> sendResponse(context, response));
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    writeResponses(context);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    writeResponses(context);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOGGER.warn(
+          "Closing the shuffle connection from {}: {}",
+          context.channel().remoteAddress(),
+          cause.toString());
+    }
+    context.close();
+  }
+
+  private ResponseStream createResponse(
+      FetchRequest request, OutputStore.ResolvedOutputs resolved) {
+    ServedChunk chunk;
+    try {
+      chunk = resolved.serveChunk(request.chunk(), listener);
+    } catch (FetchRefusedException e) {
+      return ResponseStream.ofRefusal(request.requestId(), e.getStatus(), e.getMessage());
+    }
+    try {
+      chunk.plan().verifyFileLength();
+      return ResponseStream.ofChunk(request.requestId(), chunk);
+    } catch (IOException e) {
+      chunk.close();
+      return ResponseStream.ofRefusal(request.requestId(), FetchStatus.OUTPUT_LOST, e.toString());
+    }
+  }
+
+  private void sendResponse(ChannelHandlerContext context, ResponseStream response) {
+    responses.addLast(response);
+    writeResponses(context);
+  }
+
+  private void writeResponses(ChannelHandlerContext context) {
+    // Writes and flushes change writability, which calls this method again.
+    if (isWriting) {
+      return;
+    }
+    isWriting = true;
+    try {
+      while (!responses.isEmpty() && context.channel().isWritable()) {
+        writeMessages(context);
+        context.flush();
+      }
+    } catch (IOException e) {
+      exceptionCaught(context, new UncheckedIOException(e));
+    } finally {
+      isWriting = false;
+    }
+    while (!context.channel().isActive() && !responses.isEmpty()) {
+      responses.removeFirst().close();
+    }
+  }
+
+  private void writeMessages(ChannelHandlerContext context) throws IOException {
+    boolean supportsFileRegions = context.pipeline().get(SslHandler.class) == null;
+    while (!responses.isEmpty() && context.channel().isWritable()) {
+      ResponseStream response = responses.getFirst();
+      Object message = response.readNextMessage(context.alloc(), supportsFileRegions);
+      if (response.hasNextMessage()) {
+        context.write(message, context.voidPromise());
+      } else {
+        responses.removeFirst();
+        pendingRequestCount--;
+        // Writes complete in order, so no message refers to the storage after the last one.
+        context.write(message).addListener(_ -> response.close());
+      }
+    }
+  }
+}

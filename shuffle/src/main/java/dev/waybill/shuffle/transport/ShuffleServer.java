@@ -1,0 +1,77 @@
+package dev.waybill.shuffle.transport;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.shuffle.output.FetchListener;
+import dev.waybill.shuffle.output.OutputStore;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** Serves the current incarnation's outputs on the shuffle port, until its event loops stop. */
+public final class ShuffleServer {
+  /** Every worker may connect at the same moment. The kernel lowers this to its own limit. */
+  private static final int ACCEPT_BACKLOG = 4096;
+
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(32 * 1024, 128 * 1024);
+
+  private final int port;
+
+  /** Binds the port. {@code fetchTimeout} is the timeout of the clients. */
+  public ShuffleServer(
+      EventLoopGroup eventLoops,
+      InetSocketAddress bindAddress,
+      ChannelSecurity security,
+      Supplier<OutputStore> storeSupplier,
+      FetchListener listener,
+      Duration fetchTimeout) {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    security.serverInitializer().accept(channel);
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new LengthFieldBasedFrameDecoder(
+                                FetchRequest.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES))
+                        .addLast(
+                            new FetchRequestHandler(
+                                storeSupplier, listener, fetchTimeout.dividedBy(4)));
+                  }
+                })
+            .bind(bindAddress)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new WaybillException(
+          ErrorCode.IO_ERROR,
+          "Cannot listen on shuffle address %s:%d: %s"
+              .formatted(
+                  bindAddress.getHostString(), bindAddress.getPort(), binding.cause().getMessage()),
+          binding.cause());
+    }
+    port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+  }
+
+  public int getPort() {
+    return port;
+  }
+}

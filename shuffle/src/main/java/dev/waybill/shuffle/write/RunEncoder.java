@@ -1,0 +1,95 @@
+package dev.waybill.shuffle.write;
+
+import dev.waybill.common.encoding.ByteOutput;
+import dev.waybill.common.encoding.PageEncoder;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.shuffle.page.ShufflePage;
+import dev.waybill.shuffle.run.BlockSizes;
+import dev.waybill.shuffle.run.PageIndex;
+
+/** Divides the sorted rows of one run into pages. */
+final class RunEncoder {
+  /**
+   * A block with this many rows or bytes has its own pages. Smaller blocks share one of twice that.
+   */
+  private static final int LARGE_BLOCK_ROWS = 128;
+
+  private static final int LARGE_BLOCK_BYTES = 8 * 1024;
+  private static final int MAX_PAGE_BYTES = 128 * 1024;
+
+  private final PageEncoder pageEncoder;
+  private final Vector[] columns;
+  private final BlockSizes blocks;
+  private final int salt;
+  private final ByteOutput output;
+  private final PageIndex.Builder index = new PageIndex.Builder();
+  private final long[] pagePartitions = new long[2 * LARGE_BLOCK_ROWS];
+  private final long[] pageRowEnds = new long[2 * LARGE_BLOCK_ROWS];
+  private int rowOffset;
+
+  RunEncoder(
+      PageEncoder pageEncoder, Vector[] columns, BlockSizes blocks, int salt, ByteOutput output) {
+    this.pageEncoder = pageEncoder;
+    this.columns = columns;
+    this.blocks = blocks;
+    this.salt = salt;
+    this.output = output;
+  }
+
+  /** Writes the pages and the block sizes. {@code meanRowBytes} is the size before encoding. */
+  PageIndex encodeRun(long meanRowBytes) {
+    int largeBlockRows = Math.clamp(LARGE_BLOCK_BYTES / meanRowBytes, 1, LARGE_BLOCK_ROWS);
+    int maxPageRows = Math.clamp(MAX_PAGE_BYTES / meanRowBytes, 1, Batch.MAX_ROW_COUNT);
+    for (int blockIndex = 0; blockIndex < blocks.blockCount(); ) {
+      if (blocks.rowCounts()[blockIndex] >= largeBlockRows) {
+        encodeLargeBlock(blockIndex++, maxPageRows);
+      } else {
+        blockIndex += encodeSmallBlocks(blockIndex, largeBlockRows);
+      }
+    }
+    blocks.encodeTo(output);
+    return index.build();
+  }
+
+  private void encodeLargeBlock(int blockIndex, int maxPageRows) {
+    pagePartitions[0] = blocks.partitions()[blockIndex];
+    blocks.byteCounts()[blockIndex] = 0;
+    for (int remainingCount = (int) blocks.rowCounts()[blockIndex];
+        remainingCount > 0;
+        remainingCount -= maxPageRows) {
+      blocks.byteCounts()[blockIndex] += encodePage(1, Math.min(remainingCount, maxPageRows));
+    }
+  }
+
+  /** Writes one page of consecutive small blocks and returns their number. */
+  private int encodeSmallBlocks(int blockStart, int largeBlockRows) {
+    long[] rowCounts = blocks.rowCounts();
+    int blockEnd = blockStart;
+    int rowCount = 0;
+    while (blockEnd < blocks.blockCount()
+        && rowCounts[blockEnd] < largeBlockRows
+        && rowCount < 2 * largeBlockRows) {
+      rowCount += (int) rowCounts[blockEnd];
+      pagePartitions[blockEnd - blockStart] = blocks.partitions()[blockEnd];
+      pageRowEnds[blockEnd - blockStart] = rowCount;
+      blockEnd++;
+    }
+    double rowBytes = (double) encodePage(blockEnd - blockStart, rowCount) / rowCount;
+    for (int blockIndex = blockStart; blockIndex < blockEnd; blockIndex++) {
+      blocks.byteCounts()[blockIndex] = (long) (rowBytes * (int) rowCounts[blockIndex]) + 1;
+    }
+    return blockEnd - blockStart;
+  }
+
+  /** Writes the next {@code rowCount} rows as one page and returns its size. */
+  private int encodePage(int blockCount, int rowCount) {
+    int pageOffset = output.getSize();
+    ShufflePage.startPage(pagePartitions, pageRowEnds, blockCount, output);
+    pageEncoder.encodePage(columns, rowOffset, rowCount, output);
+    ShufflePage.finishPage(pageOffset, salt, output);
+    index.addPage((int) pagePartitions[0], (int) pagePartitions[blockCount - 1], output.getSize());
+    rowOffset += rowCount;
+    return output.getSize() - pageOffset;
+  }
+}

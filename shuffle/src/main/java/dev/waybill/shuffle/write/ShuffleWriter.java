@@ -1,0 +1,160 @@
+package dev.waybill.shuffle.write;
+
+import dev.waybill.common.encoding.ByteOutput;
+import dev.waybill.common.encoding.PageEncoder;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.PhysicalType;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.shuffle.page.ArrayPool;
+import dev.waybill.shuffle.run.BlockSizes;
+import dev.waybill.shuffle.run.PageIndex;
+import dev.waybill.shuffle.run.Run;
+import dev.waybill.shuffle.run.RunStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Partitions rows in bounded memory. Whenever its buffer is full, it sorts the rows by partition
+ * and stores them as one {@link Run}. Not thread-safe.
+ */
+public final class ShuffleWriter implements AutoCloseable {
+  private static final int MIN_RUN_ROWS = 2 * Batch.MAX_ROW_COUNT;
+  private static final int MAX_RUN_ROWS = 256 * 1024;
+
+  /** Larger blocks gain little, while a smaller buffer stays in the processor cache. */
+  private static final int TARGET_BLOCK_ROWS = 512;
+
+  private static final int CACHE_RESIDENT_RUN_ROWS = 32 * 1024;
+  private static final int ASSUMED_STRING_BYTES = 16;
+
+  /** String bytes occupy a buffer that grows by doubling, and the encoded run. */
+  private static final int STRING_COPY_COUNT = 3;
+
+  private final int partitionCount;
+  private final RunStorage storage;
+  private final ArrayPool pool;
+  private final int capacity;
+  private final long maxStringBytes;
+  private final ColumnBuffer[] columns;
+  private final int[] partitions;
+  private final PageEncoder pageEncoder = new PageEncoder();
+  private final List<Run> runs = new ArrayList<>();
+  private int rowCount;
+  private int previousRunBytes;
+  private boolean isClosed;
+
+  ShuffleWriter(
+      List<Type> types, int partitionCount, RunStorage storage, ArrayPool pool, long bufferBytes) {
+    this.partitionCount = partitionCount;
+    this.storage = storage;
+    this.pool = pool;
+    // Each row also has a partition and a slot in the target array of a reordering.
+    long fixedRowBytes = Integer.BYTES + Long.BYTES;
+    long stringRowBytes = 0;
+    for (Type type : types) {
+      fixedRowBytes += ColumnBuffer.getFixedRowBytes(type) + Integer.BYTES;
+      stringRowBytes +=
+          type.getPhysicalType() == PhysicalType.BYTES
+              ? STRING_COPY_COUNT * ASSUMED_STRING_BYTES
+              : 0;
+    }
+    int preferredRows =
+        Math.clamp(
+            (long) partitionCount * TARGET_BLOCK_ROWS, CACHE_RESIDENT_RUN_ROWS, MAX_RUN_ROWS);
+    capacity =
+        ArrayPool.roundLengthDown(
+            Math.clamp(
+                bufferBytes / (fixedRowBytes + stringRowBytes), MIN_RUN_ROWS, preferredRows));
+    maxStringBytes =
+        Math.max(bufferBytes / 4, bufferBytes - capacity * fixedRowBytes) / STRING_COPY_COUNT;
+    partitions = pool.acquireInts(capacity);
+    columns = new ColumnBuffer[types.size()];
+    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+      columns[columnIndex] = ColumnBuffer.create(types.get(columnIndex), pool, capacity);
+    }
+    if (!storage.tryRetain()) {
+      throw new WaybillException(
+          ErrorCode.CANCELED, "The shuffle was released before its writer started");
+    }
+  }
+
+  /** Adds row {@code i} of {@code batch} to the partition {@code partitionIndexes[i]}. */
+  public void writeBatch(Batch batch, int[] partitionIndexes) {
+    int count = batch.rowCount();
+    if (count > capacity - rowCount) {
+      flushRun();
+    }
+    System.arraycopy(partitionIndexes, 0, partitions, rowCount, count);
+    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+      columns[columnIndex].appendRows(batch.getColumn(columnIndex), count, rowCount);
+    }
+    rowCount += count;
+    if (getStringBytes() > maxStringBytes) {
+      flushRun();
+    }
+  }
+
+  /** Stores the buffered rows and returns all runs. */
+  public List<Run> finishRuns() {
+    flushRun();
+    return List.copyOf(runs);
+  }
+
+  @Override
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    pool.releaseArray(partitions);
+    for (ColumnBuffer column : columns) {
+      column.releaseArrays();
+    }
+    storage.release();
+  }
+
+  private void flushRun() {
+    if (rowCount == 0) {
+      return;
+    }
+    BlockSizes blocks =
+        PartitionSorter.computePositions(partitions, rowCount, partitionCount, pool);
+    Vector[] sortedColumns = new Vector[columns.length];
+    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+      sortedColumns[columnIndex] =
+          columns[columnIndex].finishRun(blocks.blockCount() == 1 ? null : partitions, rowCount);
+    }
+    int salt = ThreadLocalRandom.current().nextInt();
+    var output = new ByteOutput(pool.acquireBytes(estimateRunBytes()));
+    long meanRowBytes = 1 + (long) columns.length * Long.BYTES + getStringBytes() / rowCount;
+    PageIndex index =
+        new RunEncoder(pageEncoder, sortedColumns, blocks, salt, output).encodeRun(meanRowBytes);
+    runs.add(storage.appendRun(output, index, rowCount, salt));
+    previousRunBytes = output.getSize();
+    rowCount = 0;
+    pool.releaseArray(output.getArray());
+    pool.releaseArray(blocks.partitions());
+    pool.releaseArray(blocks.rowCounts());
+    pool.releaseArray(blocks.byteCounts());
+  }
+
+  private int estimateRunBytes() {
+    long estimate =
+        runs.isEmpty()
+            ? (long) rowCount * columns.length * Integer.BYTES + getStringBytes()
+            : previousRunBytes;
+    return Math.clamp(estimate, 1024, 1 << 29);
+  }
+
+  private long getStringBytes() {
+    long byteCount = 0;
+    for (ColumnBuffer column : columns) {
+      byteCount += column.getStringBytes();
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.waybill.shuffle.write;
+
+import dev.waybill.common.encoding.StringDictionary;
+import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.BytesVectorBuilder;
+import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.shuffle.page.ArrayPool;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Buffers a string column as dictionary ids, whatever the encoding of its input, until it has too
+ * many distinct values. From then on it buffers the bytes.
+ */
+final class StringColumnBuffer extends ColumnBuffer {
+  /** Every page repeats the dictionary, so only a small one is useful. */
+  private static final int MAX_DICTIONARY_ENTRIES = 512;
+
+  private static final int MAX_DICTIONARY_BYTES = 16 * 1024;
+
+  /** Pages may expand the dictionary, so this bounds the encoded size of a run. */
+  private static final int MAX_ENTRY_BYTES = 64;
+
+  private final StringDictionary dictionary =
+      new StringDictionary(MAX_DICTIONARY_ENTRIES, MAX_DICTIONARY_BYTES);
+  private final BytesVectorBuilder plainValues = new BytesVectorBuilder();
+  private boolean isPlain;
+  private int[] ids;
+
+  /** The input dictionary that {@link #idsBySourceId} translates; -1 is an entry not yet seen. */
+  private @Nullable BytesVector sourceDictionary;
+
+  private int[] idsBySourceId = {};
+
+  StringColumnBuffer(ArrayPool pool, int capacity) {
+    super(pool, capacity);
+    ids = pool.acquireInts(capacity);
+  }
+
+  @Override
+  void appendValues(Vector source, int count, int rowOffset) {
+    if (rowOffset == 0) {
+      plainValues.reset();
+    }
+    if (!isPlain) {
+      if (source instanceof DictionaryVector encoded
+          ? tryTranslateIds(encoded, count, rowOffset)
+          : tryInternValues((BytesVector) source, count, rowOffset)) {
+        return;
+      }
+      isPlain = true;
+      plainValues.appendRange(createDictionaryVector(null), 0, rowOffset);
+    }
+    plainValues.appendRange(source, 0, count);
+  }
+
+  @Override
+  Vector finishValues(int @Nullable [] positions, int rowCount, boolean @Nullable [] sortedNulls) {
+    if (positions == null) {
+      BytesVector values = plainValues.build();
+      return isPlain
+          ? new BytesVector(values.data(), values.offsets(), sortedNulls)
+          : createDictionaryVector(sortedNulls);
+    }
+    if (isPlain) {
+      // The page encoder gathers the bytes through the inverse permutation, so they move only once.
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        ids[positions[rowIndex]] = rowIndex;
+      }
+      return new DictionaryVector(plainValues.build(), rowCount, ids, sortedNulls);
+    }
+    int[] sortedIds = pool.acquireInts(capacity);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      sortedIds[positions[rowIndex]] = ids[rowIndex];
+    }
+    pool.releaseArray(ids);
+    ids = sortedIds;
+    return createDictionaryVector(sortedNulls);
+  }
+
+  @Override
+  long getStringBytes() {
+    return plainValues.build().getStart(plainValues.getRowCount());
+  }
+
+  @Override
+  void releaseArrays() {
+    super.releaseArrays();
+    pool.releaseArray(ids);
+  }
+
+  private DictionaryVector createDictionaryVector(boolean @Nullable [] nulls) {
+    return new DictionaryVector(dictionary.getEntries(), dictionary.getEntryCount(), ids, nulls);
+  }
+
+  private boolean tryInternValues(BytesVector source, int count, int rowOffset) {
+    for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+      int id = internValue(source, rowIndex);
+      if (id == StringDictionary.FULL) {
+        return false;
+      }
+      ids[rowOffset + rowIndex] = id;
+    }
+    return true;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Dictionaries are immutable and compared by identity.
+  private boolean tryTranslateIds(DictionaryVector source, int count, int rowOffset) {
+    if (source.dictionary() != sourceDictionary || source.entryCount() != idsBySourceId.length) {
+      sourceDictionary = source.dictionary();
+      idsBySourceId = new int[source.entryCount()];
+      Arrays.fill(idsBySourceId, -1);
+    }
+    int[] sourceIds = source.ids();
+    if (translateKnownIds(sourceIds, count, rowOffset)) {
+      return true;
+    }
+    for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+      int sourceId = sourceIds[rowIndex];
+      if (idsBySourceId[sourceId] < 0) {
+        idsBySourceId[sourceId] = internValue(source.dictionary(), sourceId);
+        if (idsBySourceId[sourceId] == StringDictionary.FULL) {
+          return false;
+        }
+      }
+    }
+    return translateKnownIds(sourceIds, count, rowOffset);
+  }
+
+  /** Returns whether every id had a translation. */
+  private boolean translateKnownIds(int[] sourceIds, int count, int rowOffset) {
+    int signBits = 0;
+    for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+      int id = idsBySourceId[sourceIds[rowIndex]];
+      ids[rowOffset + rowIndex] = id;
+      signBits |= id;
+    }
+    return signBits >= 0;
+  }
+
+  private int internValue(BytesVector values, int index) {
+    return values.getLength(index) > MAX_ENTRY_BYTES
+        ? StringDictionary.FULL
+        : dictionary.internValue(values.data(), values.getStart(index), values.getEnd(index));
+  }
+}

@@ -1,0 +1,163 @@
+package dev.waybill.shuffle.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.StringVector;
+import dev.waybill.common.vector.Values;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.shuffle.page.ArrayPool;
+import dev.waybill.shuffle.page.PartitionRange;
+import dev.waybill.shuffle.page.Projection;
+import dev.waybill.shuffle.read.ChunkSource;
+import dev.waybill.shuffle.read.ReaderFactory;
+import dev.waybill.shuffle.read.ShuffleReader;
+import dev.waybill.shuffle.run.BlockPool;
+import dev.waybill.shuffle.run.DiskQuota;
+import dev.waybill.shuffle.run.Run;
+import dev.waybill.shuffle.run.RunSet;
+import dev.waybill.shuffle.run.RunStorage;
+import dev.waybill.shuffle.run.RunStorageFactory;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShuffleWriterTest {
+  private static final List<Type> TYPES = List.of(Type.BIGINT, Type.ofDecimal(38, 0), Type.VARCHAR);
+
+  private final Random random = new Random(1);
+  private final ArrayPool pool = new ArrayPool(16 << 20);
+  private RunStorage storage;
+
+  @BeforeEach
+  void createStorage(@TempDir Path directory) {
+    storage =
+        new RunStorageFactory(directory, new BlockPool(64 << 20), new DiskQuota(0), Runnable::run)
+            .createStorage("test");
+  }
+
+  @Test
+  void preservesValuesWhenEncodingsChangeBetweenBatches() {
+    for (int iteration = 0; iteration < 30; iteration++) {
+      int partitionCount = new int[] {1, 3, 100}[iteration % 3];
+      List<List<List<Object>>> expectedRows =
+          Stream.<List<List<Object>>>generate(ArrayList::new).limit(partitionCount).toList();
+      try (ShuffleWriter writer =
+          new WriterFactory(pool, 1 << 19).createWriter(TYPES, partitionCount, storage)) {
+        for (int batchIndex = 0; batchIndex < 10; batchIndex++) {
+          Batch batch = createBatch(random.nextInt(1, Batch.MAX_ROW_COUNT + 1));
+          int[] partitions = random.ints(batch.rowCount(), 0, partitionCount).toArray();
+          List<List<Object>> rows = Values.getRows(TYPES, batch);
+          IntStream.range(0, rows.size())
+              .forEach(index -> expectedRows.get(partitions[index]).add(rows.get(index)));
+          writer.writeBatch(batch, partitions);
+        }
+        ShuffleReader reader = openReader(writer.finishRuns(), TYPES, partitionCount);
+        for (int partition = 0; partition < partitionCount; partition++) {
+          List<List<Object>> actualRows = new ArrayList<>();
+          reader.readSlice(partition, batch -> actualRows.addAll(Values.getRows(TYPES, batch)));
+          assertThat(actualRows).isEqualTo(expectedRows.get(partition));
+        }
+      }
+    }
+  }
+
+  @Test
+  void rebuildsDictionaryForPlainStringsOfLowCardinality() {
+    List<Vector> columns = new ArrayList<>();
+
+    writeStrings(IntStream.range(0, 2000).mapToObj(index -> "type-" + index % 5).toList(), 1)
+        .readSlice(0, batch -> columns.add(batch.getColumn(0)));
+
+    assertThat(columns)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            DictionaryVector.class, vector -> assertThat(vector.entryCount()).isEqualTo(5));
+  }
+
+  @Test
+  void limitsBatchBytesForValuesLargerThanEveryBuffer() {
+    String value = "x".repeat(3 << 20);
+    List<Integer> rowCounts = new ArrayList<>();
+
+    writeStrings(List.of(value, value), 2)
+        .readSlice(
+            0,
+            batch -> {
+              assertThat(((StringVector) batch.getColumn(0)).getString(0)).isEqualTo(value);
+              rowCounts.add(batch.rowCount());
+            });
+
+    assertThat(rowCounts).containsExactly(1, 1, 1, 1);
+  }
+
+  private ShuffleReader writeStrings(List<String> values, int batchCount) {
+    try (ShuffleWriter writer =
+        new WriterFactory(pool, 1 << 20).createWriter(List.of(Type.VARCHAR), 1, storage)) {
+      for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+        writer.writeBatch(
+            new Batch(values.size(), Values.createVector(Type.VARCHAR, values)),
+            new int[values.size()]);
+      }
+      return openReader(writer.finishRuns(), List.of(Type.VARCHAR), 1);
+    }
+  }
+
+  private ShuffleReader openReader(List<Run> runs, List<Type> types, int partitionCount) {
+    ChunkSource source = ChunkSource.ofRuns(new RunSet(runs, partitionCount, 0), pool);
+    return new ReaderFactory(pool, 1 << 17)
+        .createReader(
+            List.of(source),
+            Projection.ofAllColumns(types),
+            new PartitionRange(0, partitionCount, 1),
+            () -> {});
+  }
+
+  private Batch createBatch(int rowCount) {
+    int decimalBits = random.nextInt(4) == 0 ? 120 : 40;
+    int cardinality = random.nextInt(8) == 0 ? 2000 : 20;
+    Vector strings = createVector(Type.VARCHAR, rowCount, () -> "s" + random.nextInt(cardinality));
+    if (random.nextBoolean()) {
+      var entries =
+          (BytesVector)
+              Values.createVector(
+                  Type.VARCHAR,
+                  random.ints(cardinality, 0, cardinality).mapToObj(value -> "s" + value).toList());
+      strings =
+          new DictionaryVector(
+              entries,
+              cardinality,
+              random.ints(rowCount, 0, cardinality).toArray(),
+              strings.nulls());
+    }
+    return new Batch(
+        rowCount,
+        createVector(Type.BIGINT, rowCount, random::nextLong),
+        createVector(
+            TYPES.get(1),
+            rowCount,
+            () -> new BigDecimal(new BigInteger(decimalBits, random).negate())),
+        strings);
+  }
+
+  private Vector createVector(Type type, int rowCount, Supplier<Object> supplier) {
+    double nullFraction = new double[] {0, 0, 0, 0.02, 0.5, 1}[random.nextInt(6)];
+    return Values.createVector(
+        type,
+        Stream.generate(() -> random.nextDouble() < nullFraction ? null : supplier.get())
+            .limit(rowCount)
+            .toList());
+  }
+}

@@ -1,0 +1,74 @@
+package dev.waybill.worker;
+
+import dev.waybill.metadata.LocationTable;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.protocol.worker.StageContext;
+import dev.waybill.shuffle.ShuffleInput;
+import dev.waybill.shuffle.ShuffleService;
+import dev.waybill.shuffle.output.ShuffleOutputs;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The state that the tasks of one stage share on a worker. Thread-safe. */
+final class RunningStage {
+  private record CachedInput(LocationTable table, ShuffleInput input) {}
+
+  private final StageContext context;
+  private final ShuffleService shuffle;
+  private final @Nullable ShuffleOutputs outputs;
+  private final List<ShuffleRead> partitionedReads;
+  private final SharedValues<Integer> sharedValues = new SharedValues<>();
+  private final Map<Long, CachedInput> inputsByShuffleId = new HashMap<>();
+
+  RunningStage(StageContext context, ShuffleService shuffle) {
+    this.context = context;
+    this.shuffle = shuffle;
+    Stage stage = context.stage();
+    outputs =
+        stage.output() instanceof StageOutput.Result
+            ? null
+            : shuffle
+                .getStore()
+                .openShuffle(
+                    context.stageId(),
+                    Column.getTypes(stage.root().outputs()),
+                    stage.output().partitionCount());
+    partitionedReads =
+        stage.findNodes(ShuffleRead.class).stream()
+            .filter(read -> read.mode() != ShuffleRead.Mode.BROADCAST)
+            .toList();
+  }
+
+  StageContext getContext() {
+    return context;
+  }
+
+  /** Returns the destination of a stage that writes a shuffle. */
+  ShuffleOutputs getShuffleOutputs() {
+    return Objects.requireNonNull(outputs);
+  }
+
+  List<ShuffleRead> getPartitionedReads() {
+    return partitionedReads;
+  }
+
+  SharedValues<Integer> getSharedValues() {
+    return sharedValues;
+  }
+
+  /** Returns all maps of {@code table}. This costs O(M) once per table version, not per task. */
+  synchronized ShuffleInput getInput(LocationTable table) {
+    CachedInput cached = inputsByShuffleId.get(table.getShuffleId());
+    if (cached == null || !cached.table().equals(table)) {
+      cached = new CachedInput(table, shuffle.createInput(table, 0, table.getMapCount()));
+      inputsByShuffleId.put(table.getShuffleId(), cached);
+    }
+    return cached.input();
+  }
+}

@@ -1,0 +1,205 @@
+package dev.waybill.worker;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.io.FileSplit;
+import dev.waybill.common.memory.MemoryPool;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.type.Field;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BatchSink;
+import dev.waybill.execution.TaskContext;
+import dev.waybill.execution.TaskExecutor;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.StoreKeys;
+import dev.waybill.protocol.worker.StageContext;
+import dev.waybill.protocol.worker.TaskAssignment;
+import dev.waybill.protocol.worker.TaskOutcome;
+import dev.waybill.shuffle.FetchFailedException;
+import dev.waybill.shuffle.run.Run;
+import dev.waybill.shuffle.write.ShuffleWriter;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One attempt of a task. Only {@link #cancel} may be called from another thread. */
+final class TaskAttempt implements TaskContext {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskAttempt.class);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private final TaskEnvironment environment;
+  private final RunningStage stage;
+  private final TaskAssignment assignment;
+  private final TaskInputReader inputs;
+  private final MemoryPool memoryPool;
+  private final SpillFiles spillFiles;
+  private final ResourceStack resources = new ResourceStack();
+  private @Nullable ShuffleWriter shuffleWriter;
+  private @Nullable ResultFileWriter resultWriter;
+  private long outputRowCount;
+  private volatile boolean isCanceled;
+
+  /** Takes ownership of {@code inputs}, and retains the stage's shared values until it has run. */
+  TaskAttempt(
+      TaskEnvironment environment,
+      RunningStage stage,
+      TaskAssignment assignment,
+      TaskInputReader inputs) {
+    this.environment = environment;
+    this.stage = stage;
+    this.assignment = assignment;
+    this.memoryPool = environment.memoryPool().createTaskPool();
+    stage.getSharedValues().retain();
+    resources.<AutoCloseable>addResource(stage.getSharedValues()::release);
+    this.inputs = resources.addResource(inputs);
+    this.spillFiles = resources.addResource(new SpillFiles(environment.directory()));
+  }
+
+  void cancel() {
+    isCanceled = true;
+  }
+
+  /**
+   * Runs the attempt and releases its resources. It must be called once, even after cancellation.
+   */
+  TaskOutcome runToCompletion() {
+    try (resources) {
+      checkCanceled();
+      long startNanos = System.nanoTime();
+      long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+      TaskExecutor.executeStage(stage.getContext().stage(), this);
+      checkCanceled();
+      long outputBytes =
+          stage.getContext().stage().output() instanceof StageOutput.Result
+              ? commitResult()
+              : commitShuffleOutput();
+      return new TaskOutcome.Succeeded(
+          outputRowCount,
+          outputBytes,
+          inputs.getFetchedBytes(),
+          spillFiles.getWrittenBytes(),
+          System.nanoTime() - startNanos,
+          THREADS.getCurrentThreadCpuTime() - startCpuNanos,
+          resultWriter != null);
+    } catch (RuntimeException | Error e) {
+      return classifyFailure(WaybillException.from(e));
+    }
+  }
+
+  @Override
+  public QuerySettings getSettings() {
+    return stage.getContext().settings();
+  }
+
+  @Override
+  public List<FileSplit> getSplits() {
+    return assignment.input().splits();
+  }
+
+  @Override
+  public int getSliceCount() {
+    return assignment.input().getSliceCount();
+  }
+
+  @Override
+  public void readShuffle(ShuffleRead read, int sliceIndex, BatchSink sink) {
+    inputs.readSlice(read, sliceIndex, sink, this::checkCanceled);
+  }
+
+  @Override
+  public void writeShuffle(Batch batch, int[] partitionIndexes) {
+    checkCanceled();
+    if (shuffleWriter == null) {
+      shuffleWriter = resources.addResource(stage.getShuffleOutputs().createWriter());
+    }
+    shuffleWriter.writeBatch(batch, partitionIndexes);
+    outputRowCount += batch.rowCount();
+  }
+
+  @Override
+  public void writeResult(Batch batch) {
+    checkCanceled();
+    getOrCreateResultWriter().writeBatch(batch);
+    outputRowCount += batch.rowCount();
+  }
+
+  @Override
+  public <T extends AutoCloseable> T getSharedValue(
+      int key, Class<T> valueClass, Supplier<T> factory) {
+    return stage.getSharedValues().getValue(key, valueClass, factory, this::checkCanceled);
+  }
+
+  @Override
+  public MemoryPool getMemoryPool() {
+    return memoryPool;
+  }
+
+  @Override
+  public Path createSpillFile() {
+    return spillFiles.createPath();
+  }
+
+  public void recordSpillBytes(long deltaBytes) {
+    spillFiles.recordBytes(deltaBytes);
+  }
+
+  @Override
+  public void checkCanceled() {
+    if (isCanceled) {
+      throw new WaybillException(ErrorCode.CANCELED, "The task attempt was canceled");
+    }
+  }
+
+  private long commitShuffleOutput() {
+    List<Run> runs = shuffleWriter == null ? List.of() : shuffleWriter.finishRuns();
+    AttemptId id = assignment.id();
+    return stage
+        .getShuffleOutputs()
+        .commitOutput(id.taskIndex(), id.attempt(), runs)
+        .getByteCount();
+  }
+
+  private long commitResult() {
+    // Task 0 always writes a file, so that an empty result has a schema.
+    return resultWriter != null || assignment.id().taskIndex() == 0
+        ? getOrCreateResultWriter().commitFile()
+        : 0;
+  }
+
+  private ResultFileWriter getOrCreateResultWriter() {
+    if (resultWriter == null) {
+      StageContext context = stage.getContext();
+      String key = StoreKeys.getResultKey(context.queryId(), assignment.id());
+      List<Field> fields = ((StageOutput.Result) context.stage().output()).fields();
+      resultWriter =
+          resources.addResource(
+              new ResultFileWriter(
+                  environment.store(), key, fields, environment.resultBufferBytes()));
+    }
+    return resultWriter;
+  }
+
+  private TaskOutcome classifyFailure(WaybillException error) {
+    String queryId = stage.getContext().queryId();
+    if (error.getCode() == ErrorCode.INTERNAL_ERROR || error.getCode() == ErrorCode.OUT_OF_MEMORY) {
+      LOGGER.error("Query {}: {} failed", queryId, assignment.id(), error);
+    } else if (!isCanceled) {
+      LOGGER.info("Query {}: {} failed: {}", queryId, assignment.id(), error.getMessage());
+    }
+    return error instanceof FetchFailedException failure
+        ? new TaskOutcome.FetchFailed(
+            failure.getShuffleId(),
+            failure.getSourceWorkerId(),
+            failure.isOutputLost(),
+            List.of(),
+            failure.getMessage())
+        : new TaskOutcome.Failed(error);
+  }
+}

@@ -1,0 +1,13 @@
+package dev.waybill.worker;
+
+import dev.waybill.common.memory.MemoryPool;
+import dev.waybill.shuffle.ShuffleService;
+import dev.waybill.storage.store.ObjectStore;
+
+/** The services that all tasks of a worker use. */
+record TaskEnvironment(
+    ObjectStore store,
+    ShuffleService shuffle,
+    DataDirectory directory,
+    MemoryPool memoryPool,
+    long resultBufferBytes) {}

@@ -1,0 +1,116 @@
+package dev.waybill.worker;
+
+import dev.waybill.common.vector.BatchSink;
+import dev.waybill.metadata.LocationTable;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.protocol.TaskInput;
+import dev.waybill.shuffle.ShuffleInput;
+import dev.waybill.shuffle.ShuffleService;
+import dev.waybill.shuffle.page.PartitionRange;
+import dev.waybill.shuffle.page.Projection;
+import dev.waybill.shuffle.read.ShuffleReader;
+import dev.waybill.shuffle.read.StagedInput;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Reads the shuffle inputs of one attempt. Closing it releases its share of the staged inputs. */
+final class TaskInputReader implements AutoCloseable {
+  private final ShuffleService shuffle;
+  private final RunningStage stage;
+  private final Map<Integer, LocationTable> tables;
+  private final TaskInput task;
+  private final FetchGroup group;
+  private final SharedValues<ShuffleRead> groupInputs;
+  private final Map<ShuffleRead, ShuffleReader> idleReaders = new HashMap<>();
+  private final ResourceStack resources = new ResourceStack();
+  private long fetchedBytes;
+
+  TaskInputReader(
+      ShuffleService shuffle,
+      RunningStage stage,
+      Map<Integer, LocationTable> tables,
+      TaskInput task,
+      FetchGroup group,
+      SharedValues<ShuffleRead> groupInputs) {
+    this.shuffle = shuffle;
+    this.stage = stage;
+    this.tables = tables;
+    this.task = task;
+    this.group = group;
+    this.groupInputs = groupInputs;
+    groupInputs.retain();
+  }
+
+  void readSlice(ShuffleRead read, int sliceIndex, BatchSink sink, Runnable cancellationCheck) {
+    // The sink may start an equal read, which then needs a reader of its own.
+    ShuffleReader reader = idleReaders.remove(read);
+    if (reader == null) {
+      reader = openReader(read, cancellationCheck);
+    }
+    long previousBytes = reader.getFetchedBytes();
+    try {
+      reader.readSlice(read.mode() == ShuffleRead.Mode.BROADCAST ? 0 : sliceIndex, sink);
+    } finally {
+      fetchedBytes += reader.getFetchedBytes() - previousBytes;
+      idleReaders.put(read, reader);
+    }
+  }
+
+  long getFetchedBytes() {
+    return fetchedBytes;
+  }
+
+  @Override
+  public void close() {
+    idleReaders.values().forEach(ShuffleReader::close);
+    idleReaders.clear();
+    resources.close();
+    groupInputs.release();
+  }
+
+  private ShuffleReader openReader(ShuffleRead read, Runnable cancellationCheck) {
+    LocationTable table = tables.get(read.stageId());
+    if (table == null) {
+      throw new IllegalStateException(
+          "The task has no location table for stageId " + read.stageId());
+    }
+    var projection = new Projection(Column.getTypes(read.outputs()), read.columnIndexes());
+    if (read.mode() == ShuffleRead.Mode.BROADCAST) {
+      return shuffle.openReader(
+          stage.getInput(table),
+          projection,
+          PartitionRange.ofSingleSlice(0, table.getPartitionCount()),
+          cancellationCheck);
+    }
+    var range =
+        new PartitionRange(task.partitionStart(), task.partitionEnd(), task.partitionsPerSlice());
+    boolean isSplit = read.mode() == ShuffleRead.Mode.SPLITTABLE && task.hasMapRange();
+    ShuffleInput input =
+        isSplit
+            ? shuffle.createInput(table, task.mapStart(), task.mapEnd())
+            : stage.getInput(table);
+    if (!isSplit
+        && group.isFetchShared(
+            table, stage.getContext().inputBytes().getOrDefault(read.stageId(), Long.MAX_VALUE))) {
+      Supplier<StagedInput> factory =
+          () ->
+              shuffle.stageInput(
+                  input,
+                  projection,
+                  group.partitionStart(),
+                  group.partitionEnd(),
+                  cancellationCheck);
+      return groupInputs
+          .getValue(read, StagedInput.class, factory, cancellationCheck)
+          .openReader(range, cancellationCheck);
+    }
+    if (shuffle.requiresStaging(input, range)) {
+      StagedInput stagedInput =
+          shuffle.stageInput(input, projection, range.start(), range.end(), cancellationCheck);
+      return resources.addResource(stagedInput).openReader(range, cancellationCheck);
+    }
+    return shuffle.openReader(input, projection, range, cancellationCheck);
+  }
+}

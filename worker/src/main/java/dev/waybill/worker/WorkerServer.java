@@ -1,0 +1,103 @@
+package dev.waybill.worker;
+
+import dev.waybill.common.memory.MemoryPool;
+import dev.waybill.protocol.transport.TransportSecurity;
+import dev.waybill.protocol.worker.CoordinatorClient;
+import dev.waybill.protocol.worker.WorkerProperties;
+import dev.waybill.shuffle.ShuffleService;
+import dev.waybill.shuffle.output.FetchListener;
+import dev.waybill.shuffle.transport.ChannelSecurity;
+import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectStores;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** A running worker: its shuffle port, task threads and connection to the leader. */
+public final class WorkerServer implements AutoCloseable {
+  private final ResourceStack resources = new ResourceStack();
+  private final ShuffleService shuffle;
+  private final CoordinatorClient coordinator;
+
+  private WorkerServer(WorkerConfig config) {
+    try {
+      var memory = new WorkerMemory(config.memoryBytes(), config.threadCount());
+      ObjectStore store = ObjectStores.open(config.storeUri());
+      DataDirectory directory =
+          resources.addResource(
+              DataDirectory.open(config.dataDirectory(), config.diskLimitBytes()));
+      shuffle = startShuffle(config, memory, directory);
+      var memoryPool = new MemoryPool(memory.getOperatorBytes(), config.threadCount());
+      var environment =
+          new TaskEnvironment(store, shuffle, directory, memoryPool, memory.getWriterBufferBytes());
+      TaskRunner runner = resources.addResource(new TaskRunner(environment, config.threadCount()));
+      var properties =
+          new WorkerProperties(
+              config.advertisedHost(),
+              shuffle.getPort(),
+              config.threadCount(),
+              memory.getOperatorBytes(),
+              config.buildId(),
+              ProcessHandle.current().pid(),
+              config.dataDirectory().toAbsolutePath().toString());
+      coordinator =
+          resources.addResource(
+              new CoordinatorClient(
+                  config.coordinatorAddresses(), config.security(), properties, runner));
+    } catch (RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  /** Binds the shuffle port and starts connecting to the coordinators. All threads are daemons. */
+  public static WorkerServer start(WorkerConfig config) {
+    return new WorkerServer(config);
+  }
+
+  public int getShufflePort() {
+    return shuffle.getPort();
+  }
+
+  public UUID getIncarnation() {
+    return shuffle.getStore().getIncarnation();
+  }
+
+  /** Completes at the first accepted registration. */
+  public CompletableFuture<Void> getRegistration() {
+    return coordinator.getRegistration();
+  }
+
+  /** Completes with the reason if a leader refuses the build or the store. The worker must exit. */
+  public CompletableFuture<String> getRefusal() {
+    return coordinator.getRefusal();
+  }
+
+  /** Stops receiving tasks. The result completes when no query needs this worker's outputs. */
+  public CompletableFuture<Void> startDraining() {
+    return coordinator.startDraining();
+  }
+
+  /** Cancels all tasks and deletes all shuffle and spill files. */
+  @Override
+  public synchronized void close() {
+    resources.close();
+  }
+
+  private ShuffleService startShuffle(
+      WorkerConfig config, WorkerMemory memory, DataDirectory directory) {
+    Path fetchLogFile = config.fetchLogFile();
+    TransportSecurity security = config.security();
+    return resources.addResource(
+        new ShuffleService(
+            directory.getShuffleDirectory(),
+            directory.getQuota(),
+            memory.createShuffleLimits(),
+            new InetSocketAddress(config.bindHost(), config.shufflePort()),
+            new ChannelSecurity(security::secureServerChannel, security::secureClientChannel),
+            fetchLogFile == null
+                ? FetchListener.NONE
+                : resources.addResource(new FetchLog(fetchLogFile))));
+  }
+}
