@@ -16,6 +16,9 @@ public record TableEstimate(
     List<String> columnNames,
     List<ColumnEstimate> columns,
     List<SampledPredicate> predicates) {
-  /** The fraction of a table's rows that satisfy {@code condition}. */
-  public record SampledPredicate(Expression condition, double selectivity) {}
+  /**
+   * The plausible fractions of the table's rows that satisfy {@code condition}, whose column ids
+   * are indexes into {@code columnNames}.
+   */
+  public record SampledPredicate(Expression condition, double minSelectivity, double maxSelectivity) {}
 }

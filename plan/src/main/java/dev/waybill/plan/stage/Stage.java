@@ -47,4 +47,17 @@ public record Stage(
         .distinct()
         .toList();
   }
+
+  public Stage withRoot(PlanNode newRoot) {
+    return new Stage(id, newRoot, output, awaitedStageIds, triggersReplan, isSingleTask);
+  }
+
+  public Stage withAwaitedStage(int stageId) {
+    List<Integer> stageIds = Stream.concat(awaitedStageIds.stream(), Stream.of(stageId)).toList();
+    return new Stage(id, root, output, stageIds, triggersReplan, isSingleTask);
+  }
+
+  public Stage withReplanTrigger() {
+    return new Stage(id, root, output, awaitedStageIds, /* triggersReplan= */ true, isSingleTask);
+  }
 }

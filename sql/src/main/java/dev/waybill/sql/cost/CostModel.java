@@ -1,0 +1,157 @@
+package dev.waybill.sql.cost;
+
+import dev.waybill.sql.ClusterShape;
+import dev.waybill.plan.node.JoinType;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.common.setting.QuerySettings;
+
+/** Prices operators in approximate nanoseconds of processor time, summed over the cluster. */
+public final class CostModel {
+  /** The most rows that one task processes faster than an additional stage starts. */
+  public static final double SINGLE_TASK_ROW_COUNT = 100_000;
+
+  private static final double STAGE_COST = 500_000;
+  private static final double SHUFFLE_ROW_COST = 6;
+  private static final double SHUFFLE_BYTE_COST = 0.6;
+  private static final double COPY_BYTE_COST = 0.15;
+  private static final double BUILD_ROW_COST = 10;
+  private static final double PROBE_ROW_COST = 4;
+  private static final double NESTED_LOOP_PAIR_COST = 3;
+  private static final double KEY_BYTE_COST = 0.3;
+  private static final double ACCUMULATOR_COST = 1.5;
+  private static final double CACHE_MISS_COST = 16;
+  private static final double FILTER_PROBE_COST = 2;
+
+  private static final double HASH_ENTRY_BYTES = 16;
+  private static final double FILTER_ENTRY_BYTES = 2;
+  private static final double CACHE_BYTES = 1 << 20;
+
+  /** The ratio of a table's size to {@link #CACHE_BYTES} from which every access misses. */
+  private static final double UNCACHED_SIZE_RATIO = 64;
+
+  private static final double MAX_PARTIAL_GROUP_COUNT = 1 << 18;
+  private static final int TASKS_PER_SLOT = 2;
+
+  /** The inverse of the share of a worker's memory that one broadcast may occupy. */
+  private static final int BROADCAST_MEMORY_DIVISOR = 24;
+
+  private static final long MIN_BROADCAST_LIMIT_BYTES = 4 << 20;
+  private static final double PARTITION_BYTES = 2 << 20;
+  private static final int MAX_SMALL_CLUSTER_PARTITION_COUNT = 1024;
+  private static final int MAX_PARTITIONS_PER_SLOT = 8;
+
+  private final ClusterShape shape;
+  private final boolean allowsBroadcast;
+  private final long broadcastLimitBytes;
+
+  public CostModel(QuerySettings settings, ClusterShape shape) {
+    this.shape = shape;
+    allowsBroadcast = settings.get(QuerySettings.JOIN_BROADCAST);
+    long configuredLimit = settings.get(QuerySettings.JOIN_BROADCAST_LIMIT);
+    broadcastLimitBytes =
+        configuredLimit >= 0
+            ? configuredLimit
+            : Math.max(MIN_BROADCAST_LIMIT_BYTES, shape.workerMemoryBytes() / BROADCAST_MEMORY_DIVISOR);
+  }
+
+  /** One input of a join. {@code isPartitioned} means that a shuffle join need not shuffle it. */
+  public record JoinInput(double rowCount, double rowWidth, boolean isPartitioned) {
+    public static JoinInput of(Estimate estimate, boolean isPartitioned) {
+      return new JoinInput(estimate.rowCount(), estimate.getRowWidth(), isPartitioned);
+    }
+  }
+
+  /** How to run a join. {@code swapsInputs} means that the left input is built. */
+  public record JoinStrategy(boolean isBroadcast, boolean swapsInputs, double cost) {}
+
+  /** Returns the cheapest strategy that is valid for {@code type}. */
+  public JoinStrategy chooseJoinStrategy(JoinType type, boolean hasKeys, JoinInput left, JoinInput right) {
+    JoinStrategy unswapped = chooseDistribution(type, hasKeys, left, right, false);
+    if (type == JoinType.MARK) {
+      return unswapped;
+    }
+    JoinStrategy swapped = chooseDistribution(Joins.swapType(type), hasKeys, right, left, true);
+    return swapped.cost() < unswapped.cost() ? swapped : unswapped;
+  }
+
+  public boolean allowsBroadcast() { return allowsBroadcast; }
+
+/** Returns whether an equi-join may build {@code build} on every worker. */
+  public boolean canBroadcast(JoinInput build) {
+    return allowsBroadcast && getTableBytes(build) <= broadcastLimitBytes;
+  }
+
+  public static double getShuffleCost(double rowCount, double rowWidth) {
+    return rowCount * (SHUFFLE_ROW_COST + SHUFFLE_BYTE_COST * rowWidth);
+  }
+
+  /** Returns the cost of copying or decoding rows. */
+  public static double getCopyCost(double rowCount, double rowWidth) {
+    return rowCount * (1 + COPY_BYTE_COST * rowWidth);
+  }
+
+  /** Returns the cost of probing a cache-resident hash table and copying the rows. */
+  public static double getProbeCost(double rowCount, double rowWidth) {
+    return rowCount * PROBE_ROW_COST + getCopyCost(rowCount, rowWidth);
+  }
+
+  public static double getAggregationCost(double rowCount, double keyWidth, int callCount) {
+    return rowCount * (PROBE_ROW_COST + KEY_BYTE_COST * keyWidth + ACCUMULATOR_COST * callCount);
+  }
+
+  /** Returns the cost of building and applying a runtime filter, or infinity if it is too large. */
+  public double getRuntimeFilterCost(double sourceRowCount, double targetRowCount) {
+    if (sourceRowCount * Long.BYTES > broadcastLimitBytes) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double accessCost = FILTER_PROBE_COST + getCacheMissCost(sourceRowCount * FILTER_ENTRY_BYTES) / 2;
+    return shape.workerCount() * sourceRowCount * (BUILD_ROW_COST + accessCost) + targetRowCount * accessCost;
+  }
+
+  /** Returns the rows that remain when each task groups its own rows in a bounded table. */
+  public double estimatePartialRowCount(double inputRowCount, double groupCount) {
+    if (groupCount > MAX_PARTIAL_GROUP_COUNT) {
+      return inputRowCount;
+    }
+    double taskCount = Math.clamp(inputRowCount / SINGLE_TASK_ROW_COUNT, 1, (double) shape.slotCount() * TASKS_PER_SLOT);
+    return Math.min(inputRowCount, groupCount * taskCount);
+  }
+
+  /** Returns a power of two that divides a shuffle of {@code byteCount} into cache-sized parts. */
+  public int choosePartitionCount(double byteCount) {
+    int minimum = shape.slotCount() * TASKS_PER_SLOT;
+    int maximum = Math.max(MAX_SMALL_CLUSTER_PARTITION_COUNT, shape.slotCount() * MAX_PARTITIONS_PER_SLOT);
+    int count = Math.clamp((long) (byteCount / PARTITION_BYTES), minimum, maximum);
+    return Integer.highestOneBit(2 * count - 1);
+  }
+
+  private JoinStrategy chooseDistribution(JoinType type, boolean hasKeys, JoinInput probe, JoinInput build, boolean swapsInputs) {
+    double buildCost = build.rowCount() * BUILD_ROW_COST + getCopyCost(build.rowCount(), build.rowWidth());
+    double probeCost = probe.rowCount() * (hasKeys ? PROBE_ROW_COST : build.rowCount() * NESTED_LOOP_PAIR_COST);
+    // Without keys, a partitioned join runs as one task while the other slots are idle.
+    double partitionedCost =
+        getExchangeCost(probe) + getExchangeCost(build) + (buildCost + probeCost) * (hasKeys ? 1 : shape.slotCount());
+    if (!Joins.isProbeDriven(type) || (hasKeys && !canBroadcast(build))) {
+      return new JoinStrategy(false, swapsInputs, partitionedCost);
+    }
+    double missCost = getCacheMissCost(getTableBytes(build));
+    double workerCost = buildCost + build.rowCount() * missCost + getShuffleCost(build.rowCount(), build.rowWidth()) / 2;
+    double broadcastCost = getExchangeCost(build) + shape.workerCount() * workerCost + probeCost + probe.rowCount() * missCost;
+    boolean isBroadcast = !hasKeys || broadcastCost <= partitionedCost;
+    return new JoinStrategy(isBroadcast, swapsInputs, isBroadcast ? broadcastCost : partitionedCost);
+  }
+
+  private static double getExchangeCost(JoinInput input) {
+    return input.isPartitioned() ? 0 : STAGE_COST + getShuffleCost(input.rowCount(), input.rowWidth());
+  }
+
+  private static double getTableBytes(JoinInput build) {
+    return build.rowCount() * (build.rowWidth() + HASH_ENTRY_BYTES);
+  }
+
+  private static double getCacheMissCost(double tableBytes) {
+    return tableBytes <= CACHE_BYTES
+        ? 0
+        : CACHE_MISS_COST * Math.min(1, Math.log(tableBytes / CACHE_BYTES) / Math.log(UNCACHED_SIZE_RATIO));
+  }
+}

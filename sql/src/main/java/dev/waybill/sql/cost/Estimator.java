@@ -1,0 +1,230 @@
+package dev.waybill.sql.cost;
+
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.estimate.ColumnEstimate;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.Expand;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.GroupTopN;
+import java.util.IdentityHashMap;
+import dev.waybill.plan.node.Join;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.plan.node.Limit;
+import java.util.LinkedHashMap;
+import java.util.List;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.Map;
+import java.util.Objects;
+import dev.waybill.plan.node.PlanNode;
+import java.util.function.Predicate;
+import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.RangeIndex;
+import dev.waybill.plan.node.RuntimeFilter;
+import dev.waybill.plan.node.Scan;
+import java.util.Set;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.node.Sort;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.plan.stage.StageStatistics;
+import dev.waybill.plan.estimate.TableEstimate;
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.node.Union;
+import dev.waybill.plan.node.Window;
+import dev.waybill.plan.node.WindowCall;
+
+/** Estimates the output of plan nodes, and caches the result for each node instance. */
+public final class Estimator {
+  private final List<TableEstimate> tables;
+  private final CostModel costModel;
+  private final Map<Integer, Stage> stages;
+  private final Map<Integer, StageStatistics> sealedStages;
+  private final IdentityHashMap<PlanNode, Estimate> cache = new IdentityHashMap<>();
+
+  /** Creates an estimator for plans without shuffle reads. */
+  public Estimator(List<TableEstimate> tables, CostModel costModel) {
+    this(tables, costModel, Map.of(), Map.of());
+  }
+
+  /** Creates an estimator that resolves shuffle reads in {@code stages}, which may grow. */
+  public Estimator(
+      List<TableEstimate> tables, CostModel costModel, Map<Integer, Stage> stages, Map<Integer, StageStatistics> sealedStages) {
+    this.tables = tables;
+    this.costModel = costModel;
+    this.stages = stages;
+    this.sealedStages = sealedStages;
+  }
+
+  public Estimate estimateNode(PlanNode node) {
+    Estimate estimate = cache.get(node);
+    if (estimate == null) {
+      estimate = computeEstimate(node);
+      cache.put(node, estimate);
+    }
+    return estimate;
+  }
+
+  public double estimateRowCount(PlanNode node) {
+    return estimateNode(node).rowCount();
+  }
+
+  /** Discards the cached estimates that depend on a stage, after a stage was replaced. */
+  public void invalidateStages() {
+    cache.keySet().removeIf(node -> !(node instanceof Scan) && !(node instanceof Filter filter && filter.input() instanceof Scan));
+  }
+
+  public TableEstimate getTable(Scan scan) {
+    return tables.stream().filter(table -> table.tableName().equals(scan.tableName())).findFirst().orElseThrow();
+  }
+
+  private Estimate computeEstimate(PlanNode node) {
+    return switch (node) {
+      case Scan scan -> estimateScan(scan);
+      case ConstantRows constant -> estimateProjections(new Estimate(1, 1, Map.of()), constant.rows(), constant.outputs());
+      case ShuffleRead read -> estimateRead(read);
+      case Filter filter -> estimateFilter(filter);
+      case Project project -> estimateProjections(estimateNode(project.input()), List.of(project.expressions()), project.outputs());
+      case Expand expand -> estimateProjections(estimateNode(expand.input()), expand.projections(), expand.outputs());
+      case Join join ->
+          JoinEstimator.estimateJoin(join.type(), estimateNode(join.left()), estimateNode(join.right()), Joins.getConditions(join), join.mark())
+              .selectColumns(join.outputs());
+      case RuntimeFilter filter -> estimateRuntimeFilter(filter);
+      case Aggregate aggregate -> estimateAggregate(aggregate);
+      case Window window -> estimateWindow(window);
+      case Sort _, GroupTopN _ -> estimateNode(node.inputs().getFirst());
+      case Limit limit -> {
+        Estimate input = estimateNode(limit.input());
+        yield new Estimate(input.rowCount(), Math.min(input.maxRowCount(), (double) limit.count()), input.columns());
+      }
+      case RangeIndex range ->
+          estimateNode(range.input()).withColumn(range.output(), ExpressionEstimator.createUnknown(Type.BIGINT, range.rangeCount()));
+      case Union union -> estimateUnion(union);
+    };
+  }
+
+  private Estimate estimateScan(Scan scan) {
+    TableEstimate table = getTable(scan);
+    List<ColumnEstimate> columns = Lists.map(scan.columnNames(), name -> table.columns().get(table.columnNames().indexOf(name)));
+    double rowCount = (double) table.rowCount();
+    return new Estimate(rowCount, rowCount, Lists.zipToMap(scan.outputs(), columns));
+  }
+
+  private Estimate estimateRead(ShuffleRead read) {
+    PlanNode root = Objects.requireNonNull(stages.get(read.stageId())).root();
+    Estimate source = estimateNode(root);
+    StageStatistics actual = sealedStages.get(read.stageId());
+    Estimate corrected = actual == null ? source : correctEstimate(source, actual);
+    List<Column> sourceColumns = root.outputs();
+    List<ColumnEstimate> columns = Lists.map(read.columnIndexes(), index -> corrected.getColumn(sourceColumns.get(index)));
+    return new Estimate(corrected.rowCount(), corrected.maxRowCount(), Lists.zipToMap(read.outputs(), columns));
+  }
+
+  /** Scales distinct counts and widths up if a sealed stage wrote more than estimated. */
+  private static Estimate correctEstimate(Estimate estimate, StageStatistics actual) {
+    double rowCount = Math.max(1, (double) actual.rowCount());
+    double rowFactor = Math.max(1, rowCount / estimate.rowCount());
+    // The page headers of a small shuffle say nothing about its row width.
+    double widthFactor =
+        rowCount < CostModel.SINGLE_TASK_ROW_COUNT
+            ? 1
+            : Math.max(1, actual.byteCount() / rowCount / Math.max(1, estimate.getRowWidth()));
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
+    for (Column column : estimate.columns().keySet()) {
+      ColumnEstimate old = estimate.getColumn(column);
+      double distinctCount = Math.min(old.domainSize(), old.distinctCount() * rowFactor);
+      columns.put(column, new ColumnEstimate(old.minimum(), old.maximum(), old.nullFraction(), distinctCount, old.domainSize(), old.sourceRowCount(), old.averageWidth() * widthFactor));
+    }
+    return new Estimate(rowCount, rowCount, columns);
+  }
+
+  private Estimate estimateFilter(Filter filter) {
+    Estimate input = estimateNode(filter.input());
+    List<Expression> conjuncts = Expressions.splitConjuncts(filter.condition());
+    if (!(filter.input() instanceof Scan scan)) {
+      return FilterEstimator.estimateFilter(input, conjuncts);
+    }
+    TableEstimate table = getTable(scan);
+    Map<Expression, Expression> conjunctsByCanonicalForm =
+        Lists.zipToMap(Lists.map(conjuncts, conjunct -> TableEstimator.canonicalizeCondition(conjunct, scan, table.columnNames())), conjuncts);
+    List<Expression> sampledConjuncts = List.of();
+    Estimate sampled = input;
+    for (TableEstimate.SampledPredicate predicate : table.predicates()) {
+      List<Expression> covered = Expressions.splitConjuncts(predicate.condition());
+      if (covered.size() > sampledConjuncts.size() && conjunctsByCanonicalForm.keySet().containsAll(covered)) {
+        sampledConjuncts = Lists.map(covered, conjunctsByCanonicalForm::get);
+        sampled = FilterEstimator.estimateFilter(input, sampledConjuncts);
+        double selectivity = Math.clamp(sampled.rowCount() / input.rowCount(), predicate.minSelectivity(), predicate.maxSelectivity());
+        sampled = sampled.withRowCount(input.rowCount() * selectivity);
+      }
+    }
+    return FilterEstimator.estimateFilter(sampled, Lists.filter(conjuncts, Predicate.not(sampledConjuncts::contains)));
+  }
+
+  private static Estimate estimateProjections(
+      Estimate input, List<? extends List<? extends Expression>> projections, List<Column> outputs) {
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
+    for (Column output : outputs) {
+      int index = columns.size();
+      List<Expression> alternatives = Lists.map(projections, projection -> projection.get(index));
+      columns.put(
+          output,
+          alternatives.size() == 1
+              ? ExpressionEstimator.estimateExpression(alternatives.getFirst(), input)
+              : ExpressionEstimator.estimateAlternatives(alternatives, input));
+    }
+    return new Estimate(input.rowCount() * projections.size(), input.maxRowCount() * projections.size(), columns);
+  }
+
+  private Estimate estimateRuntimeFilter(RuntimeFilter filter) {
+    Estimate input = estimateNode(filter.input());
+    ColumnEstimate key = input.getColumn(filter.key());
+    ColumnEstimate source = estimateNode(filter.source()).getColumn(filter.source().outputs().getFirst());
+    double selectivity = JoinEstimator.estimateCoverage(key, source) * (1 - key.nullFraction());
+    return input
+        .withColumn(filter.key(), key.withNullFraction(0).limitDomainSize(source.distinctCount()))
+        .withRowCount(input.rowCount() * selectivity);
+  }
+
+  private Estimate estimateAggregate(Aggregate aggregate) {
+    Estimate input = estimateNode(aggregate.input());
+    double groupCount = input.getGroupCount(aggregate.keys());
+    boolean isLocal = aggregate.step().producesState() && !(aggregate.input() instanceof ShuffleRead);
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>(input.selectColumns(aggregate.keys()).columns());
+    for (Column output : Aggregates.getOutputs(aggregate.calls())) {
+      columns.put(output, ExpressionEstimator.createUnknown(output.type(), groupCount));
+    }
+    double rowCount = isLocal ? costModel.estimatePartialRowCount(input.rowCount(), groupCount) : groupCount;
+    return new Estimate(rowCount, aggregate.keys().isEmpty() ? rowCount : input.maxRowCount(), columns);
+  }
+
+  private Estimate estimateWindow(Window window) {
+    Estimate estimate = estimateNode(window.input());
+    double partitionRowCount = estimate.rowCount() / estimate.getGroupCount(window.partitionBy());
+    for (WindowCall call : window.calls()) {
+      ColumnEstimate output = ExpressionEstimator.createUnknown(call.output().type(), estimate.rowCount());
+      if (Set.of("row_number", "rank", "dense_rank").contains(call.name())) {
+        output = output.withRange(1, partitionRowCount).limitDomainSize(partitionRowCount);
+      }
+      estimate = estimate.withColumn(call.output(), output);
+    }
+    return estimate;
+  }
+
+  private Estimate estimateUnion(Union union) {
+    List<Estimate> inputs = Lists.map(union.inputs(), this::estimateNode);
+    double rowCount = inputs.stream().mapToDouble(Estimate::rowCount).sum();
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
+    for (Column output : union.outputs()) {
+      int index = columns.size();
+      List<ColumnEstimate> sources = Lists.map(union.inputs(), input -> estimateNode(input).getColumn(input.outputs().get(index)));
+      // Branches usually share their values, except for a constant that tags each branch.
+      double distinctCount = sources.stream().mapToDouble(ColumnEstimate::distinctCount).reduce(sources.size(), Math::max);
+      ColumnEstimate merged = ExpressionEstimator.mergeEstimates(sources, distinctCount);
+      columns.put(output, merged.withSourceRowCount(merged.sourceRowCount() * sources.size()));
+    }
+    return new Estimate(rowCount, inputs.stream().mapToDouble(Estimate::maxRowCount).sum(), columns);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.waybill.sql.cost;
+
+import java.util.ArrayList;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.estimate.ColumnEstimate;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.JoinType;
+import dev.waybill.sql.rewrite.Joins;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.waybill.common.type.Type;
+
+/** Estimates joins, assuming that the smaller key domain is contained in the larger one. */
+public final class JoinEstimator {
+  /** Containment predicts that every row matches, but then nobody would write an anti join. */
+  private static final double MIN_UNMATCHED_FRACTION = 0.1;
+
+  private final Estimate left;
+  private final Estimate right;
+
+  /** The columns of both inputs in the pairs that match. */
+  private final Map<Column, ColumnEstimate> matchedColumns = new LinkedHashMap<>();
+
+  private double pairSelectivity = 1;
+  private double leftKeyCoverage = 1;
+
+  private JoinEstimator(Estimate left, Estimate right, List<Expression> conditions) {
+    this.left = left;
+    this.right = right;
+    left.columns().keySet().forEach(column -> matchedColumns.put(column, left.getColumn(column)));
+    right.columns().keySet().forEach(column -> matchedColumns.put(column, right.getColumn(column)));
+    List<Joins.Equality> equalities = new ArrayList<>();
+    var product = new Estimate(left.rowCount() * right.rowCount(), Double.MAX_VALUE, matchedColumns);
+    for (Expression condition : conditions) {
+      Joins.Equality equality = Joins.matchEquality(condition, left.columns().keySet(), right.columns().keySet());
+      if (equality == null) {
+        pairSelectivity *= FilterEstimator.estimateSelectivity(condition, product);
+      } else {
+        equalities.add(equality);
+      }
+    }
+    applyEqualities(equalities);
+  }
+
+  /** Returns an estimate with at least the columns that a join of {@code type} provides. */
+  public static Estimate estimateJoin(
+      JoinType type, Estimate left, Estimate right, List<Expression> conditions, Join.@Nullable Mark mark) {
+    return switch (type) {
+      case MARK -> left.withColumn(Objects.requireNonNull(mark).output(), ExpressionEstimator.createUnknown(Type.BOOLEAN, left.rowCount()));
+      case INNER -> new JoinEstimator(left, right, conditions).estimateInnerJoin();
+      case LEFT, FULL -> new JoinEstimator(left, right, conditions).estimateOuterJoin(type);
+      case LEFT_SEMI -> new JoinEstimator(left, right, conditions).estimateSemiJoin();
+      case LEFT_ANTI -> new JoinEstimator(left, right, conditions).estimateAntiJoin();
+      case RIGHT, RIGHT_SEMI, RIGHT_ANTI -> estimateJoin(Joins.swapType(type), /* left= */ right, /* right= */ left, conditions, mark);
+    };
+  }
+
+  /** Returns the fraction of the values of {@code probe} that occur in {@code build}. */
+  public static double estimateCoverage(ColumnEstimate probe, ColumnEstimate build) {
+    return build.distinctCount() / getSharedDomainSize(probe, build);
+  }
+
+  private static double getSharedDomainSize(ColumnEstimate first, ColumnEstimate second) {
+    return Math.max(
+        Math.min(first.domainSize(), second.domainSize()),
+        Math.max(first.distinctCount(), second.distinctCount()));
+  }
+
+  private void applyEqualities(List<Joins.Equality> equalities) {
+    double combinationCount = 1;
+    double largestDomainSize = 1;
+    double leftSourceRowCount = left.rowCount();
+    double rightSourceRowCount = right.rowCount();
+    for (Joins.Equality equality : equalities) {
+      ColumnEstimate leftKey = ExpressionEstimator.estimateExpression(equality.left(), left);
+      ColumnEstimate rightKey = ExpressionEstimator.estimateExpression(equality.right(), right);
+      double domainSize = getSharedDomainSize(leftKey, rightKey);
+      combinationCount *= domainSize;
+      largestDomainSize = Math.max(largestDomainSize, domainSize);
+      leftSourceRowCount = Math.max(leftSourceRowCount, leftKey.sourceRowCount());
+      rightSourceRowCount = Math.max(rightSourceRowCount, rightKey.sourceRowCount());
+      leftKeyCoverage *= estimateCoverage(leftKey, rightKey);
+      if (!equality.isNullSafe()) {
+        pairSelectivity *= (1 - leftKey.nullFraction()) * (1 - rightKey.nullFraction());
+        restrictKey(equality.left(), leftKey, rightKey);
+        restrictKey(equality.right(), rightKey, leftKey);
+      }
+    }
+    // The columns of a composite key are correlated: it usually identifies a row of the smaller table.
+    double smallerSourceRowCount = Math.min(leftSourceRowCount, rightSourceRowCount);
+    pairSelectivity /= Math.max(largestDomainSize, Math.min(combinationCount, smallerSourceRowCount));
+  }
+
+  private void restrictKey(Expression key, ColumnEstimate own, ColumnEstimate other) {
+    if (key instanceof Column column) {
+      matchedColumns.put(column, own.withNullFraction(0).limitDomainSize(other.domainSize()).limitDistinctCount(other.distinctCount()));
+    }
+  }
+
+  private double getPairCount() {
+    return left.rowCount() * right.rowCount() * pairSelectivity;
+  }
+
+  private double getMatchedLeftFraction() {
+    return Math.min(leftKeyCoverage, right.rowCount() * pairSelectivity);
+  }
+
+  private Estimate estimateInnerJoin() {
+    return new Estimate(getPairCount(), left.maxRowCount() * right.maxRowCount(), matchedColumns);
+  }
+
+  private Estimate estimateSemiJoin() {
+    return new Estimate(left.rowCount() * getMatchedLeftFraction(), left.maxRowCount(), matchedColumns);
+  }
+
+  private Estimate estimateAntiJoin() {
+    return left.withRowCount(left.rowCount() * getUnmatchedLeftFraction());
+  }
+
+  private double getUnmatchedLeftFraction() {
+    return Math.max(MIN_UNMATCHED_FRACTION, 1 - getMatchedLeftFraction());
+  }
+
+  private Estimate estimateOuterJoin(JoinType type) {
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
+    left.columns().keySet().forEach(column -> columns.put(column, left.getColumn(column)));
+    for (Column column : right.columns().keySet()) {
+      ColumnEstimate estimate = right.getColumn(column);
+      columns.put(column, estimate.withNullFraction(Math.max(estimate.nullFraction(), getUnmatchedLeftFraction())));
+    }
+    double rowCount = getPairCount() + left.rowCount() * (1 - getMatchedLeftFraction());
+    if (type == JoinType.FULL) {
+      rowCount += Math.max(0, right.rowCount() - getPairCount());
+    }
+    double maxRowCount = left.maxRowCount() * right.maxRowCount() + (type == JoinType.FULL ? 1 : 0);
+    return new Estimate(rowCount, maxRowCount, columns);
+  }
+}

@@ -1,0 +1,174 @@
+package dev.waybill.sql.optimizer;
+
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.AggregateCall;
+import dev.waybill.function.aggregate.AggregateFunctions;
+import dev.waybill.sql.rewrite.Aggregates;
+import java.util.ArrayList;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.plan.node.Expand;
+import dev.waybill.plan.expression.Expression;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.plan.expression.Literal;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.waybill.common.type.PhysicalType;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.Set;
+import dev.waybill.plan.node.SortKey;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.expression.SpecialForm.Form;
+
+/**
+ * Replaces an aggregate with DISTINCT calls by two without. The lower one groups by the keys and
+ * the distinct arguments, so a frequent key is spread over all partitions. The upper one applies
+ * the calls to the unique rows. Both can aggregate partially before their shuffles.
+ *
+ * <p>If the calls need different lower groupings, each row is expanded once per grouping, with NULL
+ * in the arguments of the other groupings.
+ */
+final class DistinctAggregateSplitter {
+  private static final Set<String> SELF_MERGING_FUNCTIONS = Set.of("min", "max", "any_value", "bool_and", "bool_or");
+
+  private final Aggregate aggregate;
+  private final ColumnAllocator allocator;
+
+  /** The distinct arguments of each lower grouping. */
+  private final List<List<Column>> groupings;
+
+  /** The columns that expansion adds, by their value in each grouping. */
+  private final Map<List<Expression>, Column> expandedColumns = new LinkedHashMap<>();
+
+  private final Set<Column> lowerKeys;
+  private final List<AggregateCall> lowerCalls = new ArrayList<>();
+  private final List<AggregateCall> upperCalls = new ArrayList<>();
+  private final Map<Column, Expression> results = new HashMap<>();
+
+  private DistinctAggregateSplitter(Aggregate aggregate, ColumnAllocator allocator) {
+    this.aggregate = aggregate;
+    this.allocator = allocator;
+    lowerKeys = new LinkedHashSet<>(aggregate.keys());
+    List<List<Column>> argumentLists =
+        aggregate.calls().stream().filter(AggregateCall::isDistinct).map(AggregateCall::inputs).distinct().toList();
+    boolean needsPlainGrouping =
+        aggregate.calls().stream().anyMatch(call -> !call.isDistinct() && (argumentLists.size() > 1 || getMergeFunction(call) == null));
+    groupings = needsPlainGrouping ? Lists.union(argumentLists, List.of(List.of())) : argumentLists;
+  }
+
+  static PlanNode splitAggregates(PlanNode root, ColumnAllocator allocator) {
+    return PlanNodes.rewriteBottomUp(
+        root,
+        node -> node instanceof Aggregate aggregate && canSplit(aggregate) ? new DistinctAggregateSplitter(aggregate, allocator).splitAggregate() : node);
+  }
+
+  private static boolean canSplit(Aggregate aggregate) {
+    List<AggregateCall> calls = aggregate.calls();
+    return calls.stream().anyMatch(AggregateCall::isDistinct)
+        && calls.stream().allMatch(call -> call.inputs().containsAll(PlanNodes.getSortColumns(call.orderBy())))
+        && Aggregates.isDecomposable(Lists.filter(calls, call -> !call.isDistinct()));
+  }
+
+  /** Returns the function that combines results of {@code call} exactly, or null. */
+  private static @Nullable String getMergeFunction(AggregateCall call) {
+    if (call.name().equals("sum")) {
+      Type type = call.argumentTypes().getFirst();
+      // A wider argument could overflow in a lower group although the total fits.
+      return type.getPhysicalType() == PhysicalType.LONG && !type.isFloatingPoint() ? "sum" : null;
+    }
+    if (call.name().equals("count") || call.name().equals("count_if")) {
+      return "sum";
+    }
+    return SELF_MERGING_FUNCTIONS.contains(call.name()) ? call.name() : null;
+  }
+
+  private PlanNode splitAggregate() {
+    for (AggregateCall call : aggregate.calls()) {
+      if (call.isDistinct()) {
+        addDistinctCall(call);
+      } else {
+        addPlainCall(call);
+      }
+    }
+    var lower = new Aggregate(expandInput(), Aggregate.Step.SINGLE, List.copyOf(lowerKeys), lowerCalls);
+    var upper = new Aggregate(lower, Aggregate.Step.SINGLE, aggregate.keys(), upperCalls);
+    return PlanNodes.createProject(upper, aggregate.outputs(), results);
+  }
+
+  private boolean isExpanded() {
+    return groupings.size() > 1;
+  }
+
+  private void addDistinctCall(AggregateCall call) {
+    List<Column> arguments = call.inputs();
+    Column filter = call.filter();
+    if (isExpanded()) {
+      arguments = Lists.map(arguments, argument -> expandColumn(call.inputs(), argument, Literal.of(argument.type(), null)));
+      if (filter != null || arguments.size() > 1 || !Aggregates.getFunction(call).ignoresNulls()) {
+        filter = expandFilter(call.inputs(), filter);
+      }
+    }
+    lowerKeys.addAll(arguments);
+    Map<Column, Column> renamed = Lists.zipToMap(call.inputs(), arguments);
+    List<SortKey> orderBy =
+        Lists.map(call.orderBy(), key -> new SortKey(renamed.getOrDefault(key.column(), key.column()), key.isDescending(), key.isNullsFirst()));
+    upperCalls.add(
+        new AggregateCall(call.name(), call.argumentTypes(), arguments, false, filter == null ? null : aggregateFilter(filter), orderBy, call.outputs()));
+  }
+
+  private void addPlainCall(AggregateCall call) {
+    Column output = call.outputs().getFirst();
+    Column lowerResult = allocator.createColumn(output.type());
+    Column filter = isExpanded() ? expandFilter(List.of(), call.filter()) : call.filter();
+    lowerCalls.add(new AggregateCall(call.name(), call.argumentTypes(), call.inputs(), false, filter, List.of(), List.of(lowerResult)));
+
+    // With expansion one lower group has the whole result, and the others have NULL or 0.
+    String mergeFunction = isExpanded() ? "max" : Objects.requireNonNull(getMergeFunction(call));
+    Column merged = allocator.createColumn(AggregateFunctions.resolve(mergeFunction, List.of(output.type())).resultType());
+    upperCalls.add(Aggregates.createCall(mergeFunction, List.of(lowerResult), null, merged));
+    Expression result = merged.type().equals(output.type()) ? merged : new SpecialForm(Form.CAST, List.of(merged), output.type());
+    if (Aggregates.getFunction(call).isZeroOnEmptyInput()) {
+      result = new SpecialForm(Form.COALESCE, List.of(result, Literal.of(output.type(), 0L)), output.type());
+    }
+    results.put(output, result);
+  }
+
+  /** Returns whether any row of a lower group satisfies {@code filter}. */
+  private Column aggregateFilter(Column filter) {
+    Column output = allocator.createColumn(Type.BOOLEAN);
+    lowerCalls.add(Aggregates.createCall("bool_or", List.of(filter), null, output));
+    return output;
+  }
+
+  private Column expandFilter(List<Column> grouping, @Nullable Column filter) {
+    return expandColumn(grouping, filter == null ? Literal.TRUE : filter, Literal.FALSE);
+  }
+
+  private Column expandColumn(List<Column> grouping, Expression value, Literal otherValue) {
+    List<Expression> values = Lists.map(groupings, candidate -> candidate.equals(grouping) ? value : otherValue);
+    return expandedColumns.computeIfAbsent(values, _ -> allocator.createColumn(value.type()));
+  }
+
+  private PlanNode expandInput() {
+    PlanNode input = aggregate.input();
+    if (!isExpanded()) {
+      return input;
+    }
+    List<List<Expression>> projections = new ArrayList<>();
+    for (int index = 0; index < groupings.size(); index++) {
+      List<Expression> projection = new ArrayList<>(input.outputs());
+      for (List<Expression> values : expandedColumns.keySet()) {
+        projection.add(values.get(index));
+      }
+      projections.add(projection);
+    }
+    return new Expand(input, projections, Lists.union(input.outputs(), expandedColumns.values()));
+  }
+}

@@ -1,0 +1,92 @@
+package dev.waybill.sql.optimizer;
+
+import dev.waybill.plan.node.Aggregate;
+import java.util.ArrayList;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.Expand;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.sql.rewrite.ExpressionProperties;
+import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.Join;
+import dev.waybill.sql.rewrite.Joins;
+import java.util.List;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.Map;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.rewrite.PlanNodes;
+import dev.waybill.plan.node.Project;
+import java.util.function.UnaryOperator;
+import dev.waybill.plan.node.Union;
+import dev.waybill.plan.node.Window;
+
+/**
+ * Moves each conjunct of a filter as close to the scans as its columns allow. Conjuncts keep their
+ * order, and one that {@linkplain ExpressionProperties#canRejectInput can reject its input} never
+ * overtakes a conjunct or a join that may guard it.
+ */
+final class FilterPushdown {
+  /** Bounds the growth of a conjunct, which is exponential in a chain of projections. */
+  private static final int MAX_SUBSTITUTED_NODE_COUNT = 200;
+
+  private final UnaryOperator<Expression> simplifier;
+
+  FilterPushdown(UnaryOperator<Expression> simplifier) {
+    this.simplifier = simplifier;
+  }
+
+  /** Returns {@code node} filtered by {@code conjuncts}, with the same outputs. */
+  PlanNode pushFilters(PlanNode node, List<Expression> conjuncts) {
+    return switch (node) {
+      case Filter filter -> pushFilters(filter.input(), Lists.union(Expressions.splitConjuncts(filter.condition()), conjuncts));
+      case Join join -> JoinFilterPushdown.pushFilters(Joins.orientLeft(join), conjuncts, this);
+      case Union union -> pushIntoUnion(union, conjuncts);
+      case Project project -> pushThrough(node, conjuncts, PlanNodes.getAssignments(project));
+      case Expand expand -> pushThrough(node, conjuncts, PlanNodes.getUniformAssignments(expand));
+      case Aggregate aggregate -> pushThroughKeys(node, conjuncts, aggregate.keys());
+      case Window window -> pushThroughKeys(node, conjuncts, window.partitionBy());
+      default -> PlanNodes.createFilter(PlanNodes.mapInputs(node, input -> pushFilters(input, List.of())), conjuncts);
+    };
+  }
+
+  /** Returns the simplified conjuncts of {@code conjunct} after substituting {@code assignments}. */
+  List<Expression> translateConjunct(Expression conjunct, Map<Column, Expression> assignments) {
+    Expression substituted = Expressions.substitute(conjunct, assignments);
+    return Expressions.splitConjuncts(substituted.equals(conjunct) ? conjunct : simplifier.apply(substituted));
+  }
+
+  private PlanNode pushIntoUnion(Union union, List<Expression> conjuncts) {
+    Expression condition = Expressions.createAnd(conjuncts);
+    return PlanNodes.mapInputs(
+        union, input -> pushFilters(input, translateConjunct(condition, Lists.zipToMap(union.outputs(), input.outputs()))));
+  }
+
+  private PlanNode pushThroughKeys(PlanNode node, List<Expression> conjuncts, List<Column> keys) {
+    List<Column> exactKeys = Lists.filter(keys, ExpressionProperties::hasExactEquality);
+    return pushThrough(node, conjuncts, Lists.zipToMap(exactKeys, exactKeys));
+  }
+
+  /** Pushes the conjuncts that read only the outputs that {@code assignments} defines. */
+  private PlanNode pushThrough(PlanNode node, List<Expression> conjuncts, Map<Column, Expression> assignments) {
+    List<Expression> pushed = new ArrayList<>();
+    List<Expression> retained = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      if (Joins.readsOnly(conjunct, assignments.keySet())
+          && (retained.isEmpty() || !ExpressionProperties.canRejectInput(conjunct))
+          && countNodes(Expressions.substitute(conjunct, assignments)) <= countNodes(conjunct) + MAX_SUBSTITUTED_NODE_COUNT) {
+        pushed.addAll(translateConjunct(conjunct, assignments));
+      } else {
+        retained.add(conjunct);
+      }
+    }
+    return PlanNodes.createFilter(PlanNodes.mapInputs(node, input -> pushFilters(input, pushed)), retained);
+  }
+
+  private static int countNodes(Expression expression) {
+    int count = 1;
+    for (Expression argument : expression.arguments()) {
+      count += countNodes(argument);
+    }
+    return count;
+  }
+}

@@ -1,0 +1,146 @@
+package dev.waybill.sql.optimizer;
+
+import java.util.BitSet;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.sql.rewrite.ColumnPruner;
+import dev.waybill.sql.rewrite.ColumnRenamer;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.sql.rewrite.ExpressionProperties;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import dev.waybill.plan.node.Limit;
+import java.util.List;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.Map;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.function.Predicate;
+import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.Scan;
+import java.util.Set;
+import dev.waybill.plan.node.Sort;
+import dev.waybill.plan.node.SortKey;
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.node.Window;
+import dev.waybill.plan.node.WindowCall;
+import dev.waybill.function.window.WindowFunctions;
+
+/**
+ * Fixes the row order wherever SQL leaves it open and the result depends on it, so that any two
+ * attempts of a task produce the same rows. Ties are ordered by the columns that the rest of the
+ * query reads. This runs before every optional rule, so no setting changes which rows are chosen.
+ *
+ * <p>Copies of one subplan, such as two references to a CTE, may read different columns. All copies
+ * order ties by the columns that any of them reads, so that they choose the same rows.
+ */
+final class TieBreaker {
+  private final ColumnAllocator allocator;
+
+  /** The indexes of the observed input columns of each order-dependent node and its copies. */
+  private final Map<PlanNode, BitSet> indexesByCanonicalNode = new HashMap<>();
+
+  private final IdentityHashMap<PlanNode, BitSet> indexesByNode = new IdentityHashMap<>();
+
+  private TieBreaker(ColumnAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  static PlanNode breakTies(PlanNode root, ColumnAllocator allocator) {
+    var tieBreaker = new TieBreaker(allocator);
+    boolean hasChanged = true;
+    while (hasChanged) {
+      hasChanged = tieBreaker.recordObservedColumns(root, root.outputs());
+    }
+    return tieBreaker.rewriteNode(root);
+  }
+
+  /** Returns whether a column was observed for the first time. */
+  private boolean recordObservedColumns(PlanNode node, List<Column> observedOutputs) {
+    List<List<Column>> inputColumns = ColumnPruner.findRequiredInputColumns(node, Set.copyOf(observedOutputs));
+    boolean hasChanged = false;
+    if (dependsOnInputOrder(node)) {
+      BitSet indexes = getObservedIndexes(node);
+      int previousCount = indexes.cardinality();
+      List<Column> available = node.inputs().getFirst().outputs();
+      inputColumns.getFirst().forEach(column -> indexes.set(available.indexOf(column)));
+      hasChanged = indexes.cardinality() > previousCount;
+      inputColumns = List.of(getObservedColumns(node));
+    }
+    for (int index = 0; index < inputColumns.size(); index++) {
+      hasChanged |= recordObservedColumns(node.inputs().get(index), inputColumns.get(index));
+    }
+    return hasChanged;
+  }
+
+  private BitSet getObservedIndexes(PlanNode node) {
+    return indexesByNode.computeIfAbsent(
+        node, _ -> indexesByCanonicalNode.computeIfAbsent(ColumnRenamer.canonicalizePlan(node), _ -> new BitSet()));
+  }
+
+  private List<Column> getObservedColumns(PlanNode node) {
+    return getObservedIndexes(node).stream().mapToObj(node.inputs().getFirst().outputs()::get).toList();
+  }
+
+  private static boolean dependsOnInputOrder(PlanNode node) {
+    return switch (node) {
+      case Sort _ -> true;
+      case Limit limit -> !(limit.input() instanceof Sort);
+      case Window window -> window.calls().stream().anyMatch(TieBreaker::dependsOnPeerOrder);
+      default -> false;
+    };
+  }
+
+  private static boolean dependsOnPeerOrder(WindowCall call) {
+    return WindowFunctions.resolve(call.name(), Lists.map(call.arguments(), Expression::type)).requiresTieBreakers(call.frame());
+  }
+
+  private PlanNode rewriteNode(PlanNode original) {
+    PlanNode node = PlanNodes.mapInputs(original, this::rewriteNode);
+    if (!dependsOnInputOrder(original)) {
+      return node;
+    }
+    List<Column> observed = getObservedColumns(original);
+    return switch (node) {
+      case Sort sort -> new Sort(sort.input(), sort.keys(), excludeKeys(observed, sort.keys()));
+      case Window window -> {
+        List<Column> varying =
+            Lists.filter(observed, column -> !window.partitionBy().contains(column) || !ExpressionProperties.hasExactEquality(column));
+        yield new Window(window.input(), window.partitionBy(), window.orderBy(), excludeKeys(varying, window.orderBy()), window.calls());
+      }
+      default -> PlanNodes.selectColumns(PlanNodes.mapInputs(node, input -> orderLimitInput(input, observed)), node.outputs());
+    };
+  }
+
+  private static List<Column> excludeKeys(List<Column> columns, List<SortKey> keys) {
+    return Lists.filter(columns, Predicate.not(PlanNodes.getSortColumns(keys)::contains));
+  }
+
+  private PlanNode orderLimitInput(PlanNode input, List<Column> observed) {
+    if (observed.isEmpty() || input instanceof ConstantRows) {
+      return input;
+    }
+    if (PlanNodes.isScanPipeline(input)) {
+      return appendRowPosition(input, allocator.createColumn(Type.BIGINT));
+    }
+    return new Sort(input, List.of(PlanNodes.createAscendingKey(observed.getFirst())), observed.subList(1, observed.size()));
+  }
+
+  /** Orders a scan pipeline by (file, row), which the stage planner obtains without sorting. */
+  private static PlanNode appendRowPosition(PlanNode pipeline, Column position) {
+    List<Column> positions = List.of(position);
+    PlanNode extended =
+        PlanNodes.rewriteBottomUp(
+            pipeline,
+            node ->
+                switch (node) {
+                  case Scan scan ->
+                      new Scan(scan.tableName(), scan.tableUri(), Lists.union(scan.columnNames(), List.of(Scan.ROW_POSITION_COLUMN)), Lists.union(scan.outputs(), positions));
+                  case Project project ->
+                      PlanNodes.createProject(project.input(), Lists.union(project.outputs(), positions), PlanNodes.getAssignments(project));
+                  default -> node;
+                });
+    return new Sort(extended, List.of(PlanNodes.createAscendingKey(position)), List.of());
+  }
+}

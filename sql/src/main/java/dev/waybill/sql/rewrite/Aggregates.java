@@ -1,0 +1,99 @@
+package dev.waybill.sql.rewrite;
+
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.AggregateCall;
+import dev.waybill.function.aggregate.AggregateFunction;
+import dev.waybill.function.aggregate.AggregateFunctions;
+import java.util.ArrayList;
+import dev.waybill.plan.expression.Column;
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import dev.waybill.plan.node.Aggregate.Step;
+
+/** Splits aggregates into steps and merges them again. */
+public final class Aggregates {
+  private Aggregates() {}
+
+  /** The calls of two consecutive steps: {@code upper} consumes the state of {@code lower}. */
+  public record SplitCalls(List<AggregateCall> lower, List<AggregateCall> upper) {}
+
+  public static AggregateFunction getFunction(AggregateCall call) {
+    return AggregateFunctions.resolve(call.name(), call.argumentTypes());
+  }
+
+  /** Creates a call for the SINGLE step, without DISTINCT and ORDER BY. */
+  public static AggregateCall createCall(
+      String name, List<Column> inputs, @Nullable Column filter, Column output) {
+    return new AggregateCall(name, Column.getTypes(inputs), inputs, false, filter, List.of(), List.of(output));
+  }
+
+  public static boolean isDecomposable(List<AggregateCall> calls) {
+    return calls.stream()
+        .allMatch(call -> !call.isDistinct() && call.orderBy().isEmpty() && getFunction(call).isDecomposable());
+  }
+
+  /** Returns the inputs, filters and ORDER BY columns of {@code calls}. */
+  public static List<Column> findArgumentColumns(List<AggregateCall> calls) {
+    Set<Column> columns = new LinkedHashSet<>();
+    for (AggregateCall call : calls) {
+      columns.addAll(call.inputs());
+      columns.addAll(PlanNodes.getSortColumns(call.orderBy()));
+      if (call.filter() != null) {
+        columns.add(call.filter());
+      }
+    }
+    return List.copyOf(columns);
+  }
+
+  public static List<Column> getOutputs(List<AggregateCall> calls) {
+    return calls.stream().flatMap(call -> call.outputs().stream()).toList();
+  }
+
+  /** Splits decomposable {@code calls} of any step, connecting the halves by new state columns. */
+  public static SplitCalls splitCalls(List<AggregateCall> calls, ColumnAllocator allocator) {
+    List<AggregateCall> lower = new ArrayList<>();
+    List<AggregateCall> upper = new ArrayList<>();
+    for (AggregateCall call : calls) {
+      List<Column> state = allocator.createColumns(getFunction(call).stateTypes());
+      lower.add(replaceOutputs(call, state));
+      upper.add(createMergeCall(call, state));
+    }
+    return new SplitCalls(lower, upper);
+  }
+
+  /** Returns a call that computes the outputs of {@code call} from {@code state}. */
+  public static AggregateCall createMergeCall(AggregateCall call, List<Column> state) {
+    return new AggregateCall(call.name(), call.argumentTypes(), state, false, null, List.of(), call.outputs());
+  }
+
+  public static Step getStep(boolean consumesState, boolean producesState) {
+    if (consumesState) {
+      return producesState ? Step.INTERMEDIATE : Step.FINAL;
+    }
+    return producesState ? Step.PARTIAL : Step.SINGLE;
+  }
+
+  /** Merges {@code upper} with its input if that is its previous step with the same keys. */
+  public static Aggregate mergeSteps(Aggregate upper) {
+    if (!(upper.input() instanceof Aggregate lower)
+        || !upper.step().consumesState()
+        || !lower.step().producesState()
+        || !lower.keys().equals(upper.keys())
+        || !getOutputs(lower.calls()).equals(findArgumentColumns(upper.calls()))) {
+      return upper;
+    }
+    List<AggregateCall> calls =
+        IntStream.range(0, upper.calls().size())
+            .mapToObj(index -> replaceOutputs(lower.calls().get(index), upper.calls().get(index).outputs()))
+            .toList();
+    Step step = getStep(lower.step().consumesState(), upper.step().producesState());
+    return new Aggregate(lower.input(), step, upper.keys(), calls);
+  }
+
+  private static AggregateCall replaceOutputs(AggregateCall call, List<Column> outputs) {
+    return new AggregateCall(call.name(), call.argumentTypes(), call.inputs(), call.isDistinct(), call.filter(), call.orderBy(), outputs);
+  }
+}

@@ -1,0 +1,37 @@
+package dev.waybill.sql.rewrite;
+
+import dev.waybill.plan.expression.Column;
+import java.util.List;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.common.type.Type;
+
+/** Creates columns whose ids occur nowhere in a plan. */
+public final class ColumnAllocator {
+  private int nextId;
+
+  /** Creates an allocator for a plan that has no columns yet. */
+public ColumnAllocator() {}
+
+public ColumnAllocator(PlanNode root) {
+    for (PlanNode node : root.findNodes(PlanNode.class)) {
+      for (Column column : node.outputs()) {
+        nextId = Math.max(nextId, column.id() + 1);
+      }
+    }
+  }
+
+  public int getColumnCount() { return nextId; }
+
+public Column createColumn(Type type) {
+    return new Column(nextId++, type);
+  }
+
+  public List<Column> createColumns(List<Type> types) {
+    return types.stream().map(this::createColumn).toList();
+  }
+
+  /** Returns a copy of {@code node} in which every column is new. */
+  public PlanNode copyPlan(PlanNode node) {
+    return ColumnRenamer.renameColumns(node, column -> createColumn(column.type()));
+  }
+}

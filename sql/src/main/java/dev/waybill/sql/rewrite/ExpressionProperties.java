@@ -1,0 +1,87 @@
+package dev.waybill.sql.rewrite;
+
+import dev.waybill.plan.expression.Call;
+import java.util.Collection;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
+import dev.waybill.function.FunctionRegistry;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.waybill.plan.expression.Literal;
+import java.util.function.Predicate;
+import java.util.Set;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.expression.SpecialForm.Form;
+
+/** The properties of expressions that decide whether a rewrite is legal. */
+public final class ExpressionProperties {
+  private static final Set<String> ARITHMETIC_FUNCTIONS = Set.of("+", "-", "*", "/", "//", "%", "negate", "abs");
+
+  private ExpressionProperties() {}
+
+  /**
+   * Returns whether {@code expression} can fail for a reason other than arithmetic overflow, as a
+   * cast of text or a logarithm can. Queries rely on joins to keep invalid values from such an
+   * expression, so it is never evaluated before a join that precedes it.
+   */
+  public static boolean canRejectInput(Expression expression) {
+    if (expression.arguments().stream().anyMatch(ExpressionProperties::canRejectInput)) {
+      return true;
+    }
+    if (expression instanceof Call call && ARITHMETIC_FUNCTIONS.contains(call.name())) {
+      return false;
+    }
+    if (Expressions.isForm(expression, Form.CAST) && expression.type().isDecimal()) {
+      Type sourceType = expression.arguments().getFirst().type();
+      return !sourceType.isDecimal() && !sourceType.isInteger();
+    }
+    return FunctionRegistry.canFail(
+        Expressions.mapArguments(
+            expression, argument -> argument instanceof Literal ? argument : new Column(0, argument.type())));
+  }
+
+  /** Returns whether equal values are indistinguishable, unlike 0.0 and -0.0 or 1 day and 24 h. */
+  public static boolean hasExactEquality(Expression expression) {
+    return !expression.type().isFloatingPoint() && !expression.type().equals(Type.INTERVAL);
+  }
+
+  /** Returns whether {@code condition} cannot be TRUE when all of {@code columns} are NULL. */
+  public static boolean rejectsNulls(Expression condition, Collection<Column> columns) {
+    List<Expression> arguments = condition.arguments();
+    if (Expressions.isForm(condition, Form.AND)) {
+      return arguments.stream().anyMatch(argument -> rejectsNulls(argument, columns));
+    } else if (Expressions.isForm(condition, Form.OR)) {
+      return arguments.stream().allMatch(argument -> rejectsNulls(argument, columns));
+    } else if (Expressions.isCall(condition, "not") && Expressions.isCall(arguments.getFirst(), "is_null")) {
+      return propagatesNulls(arguments.getFirst().arguments().getFirst(), columns);
+    }
+    return propagatesNulls(condition, columns);
+  }
+
+  /** Returns whether {@code expression} is NULL when all of {@code columns} are NULL. */
+  public static boolean propagatesNulls(Expression expression, Collection<Column> columns) {
+    Predicate<Expression> isNull = argument -> propagatesNulls(argument, columns);
+    return switch (expression) {
+      case Column column -> columns.contains(column);
+      case Literal literal -> literal.isNull();
+      case Call call -> FunctionRegistry.propagatesNull(call) && call.arguments().stream().anyMatch(isNull);
+      case SpecialForm special ->
+          switch (special.form()) {
+            case CAST, TRY_CAST, IN -> isNull.test(special.arguments().getFirst());
+            case AND, OR, COALESCE -> special.arguments().stream().allMatch(isNull);
+            case CASE -> getCaseResults(special).stream().allMatch(isNull);
+          };
+    };
+  }
+
+  /** Returns the THEN and ELSE expressions of a CASE. */
+  public static List<Expression> getCaseResults(Expression caseExpression) {
+    List<Expression> arguments = caseExpression.arguments();
+    return IntStream.range(0, arguments.size())
+        .filter(index -> index % 2 == 1 || index == arguments.size() - 1)
+        .mapToObj(arguments::get)
+        .toList();
+  }
+}

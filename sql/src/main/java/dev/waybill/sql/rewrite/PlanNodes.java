@@ -1,0 +1,189 @@
+package dev.waybill.sql.rewrite;
+
+import java.util.LinkedHashMap;
+import dev.waybill.plan.node.Aggregate;
+import java.util.ArrayList;
+import java.util.Collection;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.Expand;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.GroupTopN;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.Limit;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.RangeIndex;
+import dev.waybill.plan.node.RuntimeFilter;
+import dev.waybill.plan.node.Scan;
+import java.util.Set;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.node.Sort;
+import dev.waybill.plan.node.SortKey;
+import java.util.function.UnaryOperator;
+import dev.waybill.plan.node.Union;
+import dev.waybill.plan.node.Window;
+import dev.waybill.plan.node.WindowCall;
+
+/** Builds, inspects and rewrites plan nodes. */
+public final class PlanNodes {
+  private PlanNodes() {}
+
+  /** Applies {@code rewriter} to every node, after its inputs. */
+  public static PlanNode rewriteBottomUp(PlanNode node, UnaryOperator<PlanNode> rewriter) {
+    return rewriter.apply(mapInputs(node, input -> rewriteBottomUp(input, rewriter)));
+  }
+
+  /** Replaces each input. Returns the same instance if {@code mapper} does so for all inputs. */
+  @SuppressWarnings("ReferenceEquality") // Estimates are cached by identity.
+  public static PlanNode mapInputs(PlanNode node, UnaryOperator<PlanNode> mapper) {
+    List<PlanNode> oldInputs = node.inputs();
+    List<PlanNode> newInputs = Lists.map(oldInputs, mapper);
+    for (int index = 0; index < oldInputs.size(); index++) {
+      if (oldInputs.get(index) != newInputs.get(index)) {
+        return replaceInputs(node, newInputs);
+      }
+    }
+    return node;
+  }
+
+  /** Replaces the only input of {@code node}. */
+  public static PlanNode replaceInput(PlanNode node, PlanNode input) {
+    return replaceInputs(node, List.of(input));
+  }
+
+  public static PlanNode replaceInputs(PlanNode node, List<PlanNode> inputs) {
+    return switch (node) {
+      case Scan _, ConstantRows _, ShuffleRead _ -> node;
+      case Filter filter -> new Filter(inputs.getFirst(), filter.condition());
+      case Project project -> new Project(inputs.getFirst(), project.expressions(), project.outputs());
+      case Join join -> new Join(join.type(), inputs.getFirst(), inputs.get(1), join.keys(), join.residual(), join.mark(), join.outputs());
+      case RuntimeFilter filter -> new RuntimeFilter(inputs.getFirst(), filter.key(), inputs.get(1));
+      case Aggregate aggregate -> new Aggregate(inputs.getFirst(), aggregate.step(), aggregate.keys(), aggregate.calls());
+      case Expand expand -> new Expand(inputs.getFirst(), expand.projections(), expand.outputs());
+      case Window window -> new Window(inputs.getFirst(), window.partitionBy(), window.orderBy(), window.tieBreakers(), window.calls());
+      case Sort sort -> new Sort(inputs.getFirst(), sort.keys(), sort.tieBreakers());
+      case GroupTopN topN -> new GroupTopN(inputs.getFirst(), topN.partitionBy(), topN.orderBy(), topN.limit());
+      case Limit limit -> new Limit(inputs.getFirst(), limit.offset(), limit.count());
+      case RangeIndex range -> new RangeIndex(inputs.getFirst(), range.keys(), inputs.get(1), range.rangeCount(), range.output());
+      case Union union -> new Union(inputs, union.outputs());
+    };
+  }
+
+  /** Returns the input columns that {@code node} reads, without those that it only passes on. */
+  public static Set<Column> findReferencedColumns(PlanNode node) {
+    List<@Nullable Expression> references = new ArrayList<>();
+    switch (node) {
+      case Scan _, ConstantRows _, ShuffleRead _, Limit _, Union _ -> {}
+      case Filter filter -> references.add(filter.condition());
+      case Project project -> references.addAll(project.expressions());
+      case Join join -> {
+        references.addAll(Joins.getConditions(join));
+        references.add(Joins.getMarkCondition(join));
+      }
+      case RuntimeFilter filter -> references.add(filter.key());
+      case Aggregate aggregate -> {
+        references.addAll(aggregate.keys());
+        references.addAll(Aggregates.findArgumentColumns(aggregate.calls()));
+      }
+      case Expand expand -> expand.projections().forEach(references::addAll);
+      case Window window -> {
+        references.addAll(window.partitionBy());
+        references.addAll(getSortColumns(window.orderBy()));
+        references.addAll(window.tieBreakers());
+        for (WindowCall call : window.calls()) {
+          references.addAll(call.arguments());
+          references.add(call.filter());
+          references.add(call.frame().start().value());
+          references.add(call.frame().end().value());
+        }
+      }
+      case Sort sort -> references.addAll(Lists.union(getSortColumns(sort.keys()), sort.tieBreakers()));
+      case GroupTopN topN -> references.addAll(Lists.union(topN.partitionBy(), getSortColumns(topN.orderBy())));
+      case RangeIndex range -> references.addAll(getSortColumns(range.keys()));
+    }
+    references.removeIf(Objects::isNull);
+    return Expressions.findColumns(references);
+  }
+
+  public static List<Column> getSortColumns(List<SortKey> keys) {
+    return Lists.map(keys, SortKey::column);
+  }
+
+  /** Returns the order in which a tie-breaker is compared. */
+  public static SortKey createAscendingKey(Column column) {
+    return new SortKey(column, /* isDescending= */ false, /* isNullsFirst= */ false);
+  }
+
+  /** Returns whether {@code node} is a scan under only filters and projections. */
+  public static boolean isScanPipeline(PlanNode node) {
+    return switch (node) {
+      case Scan _ -> true;
+      case Filter _, RuntimeFilter _, Project _ -> isScanPipeline(node.inputs().getFirst());
+      default -> false;
+    };
+  }
+
+  /** Filters {@code input} by {@code conjuncts}, which are evaluated in order. */
+  public static PlanNode createFilter(PlanNode input, Collection<Expression> conjuncts) {
+    return conjuncts.isEmpty() ? input : new Filter(input, Expressions.createAnd(conjuncts));
+  }
+
+  /** Returns the expression of each output of {@code project}, in order. */
+  public static Map<Column, Expression> getAssignments(Project project) {
+    return Lists.zipToMap(project.outputs(), project.expressions());
+  }
+
+  /** Returns {@code outputs}, each computed by its entry in {@code assignments} or passed on. */
+  public static PlanNode createProject(
+      PlanNode input, List<Column> outputs, Map<Column, ? extends Expression> assignments) {
+    List<Expression> expressions =
+        Lists.map(outputs, output -> Objects.requireNonNullElse(assignments.get(output), output));
+    return expressions.equals(outputs)
+        ? selectColumns(input, outputs)
+        : new Project(input, expressions, outputs);
+  }
+
+  /** Returns the outputs of {@code input}, followed by {@code assignments}. */
+  public static PlanNode appendColumns(PlanNode input, Map<Column, ? extends Expression> assignments) {
+    return createProject(input, Lists.union(input.outputs(), assignments.keySet()), assignments);
+  }
+
+  /** Returns a plan whose outputs are exactly {@code columns}, a subset of those of {@code node}. */
+  public static PlanNode selectColumns(PlanNode node, List<Column> columns) {
+    if (node.outputs().equals(columns)) {
+      return node;
+    }
+    return switch (node) {
+      case Project project -> createProject(project.input(), columns, getAssignments(project));
+      case Join join -> Joins.replaceOutputs(join, columns);
+      default -> new Project(node, List.copyOf(columns), columns);
+    };
+  }
+
+  /** Returns whether {@code project} only selects, repeats and renames columns. */
+  public static boolean isColumnMapping(Project project) {
+    return project.expressions().stream().allMatch(Column.class::isInstance);
+  }
+
+  /** Returns the outputs of {@code expand} that have the same expression in every projection. */
+  public static Map<Column, Expression> getUniformAssignments(Expand expand) {
+    Map<Column, Expression> assignments = new LinkedHashMap<>(Lists.zipToMap(expand.outputs(), expand.projections().getFirst()));
+    for (List<Expression> projection : expand.projections()) {
+      assignments.entrySet().retainAll(Lists.<Column, Expression>zipToMap(expand.outputs(), projection).entrySet());
+    }
+    return assignments;
+  }
+
+  /** Replaces the instance {@code target} in the tree below {@code root}. */
+  @SuppressWarnings("ReferenceEquality") // A tree can contain equal nodes.
+  public static PlanNode replaceNode(PlanNode root, PlanNode target, PlanNode replacement) {
+    return root == target ? replacement : mapInputs(root, input -> replaceNode(input, target, replacement));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.waybill.sql.stage;
+
+import java.util.stream.Collectors;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.Set;
+
+/** How the rows of a pipeline are divided among the tasks of its stage. */
+sealed interface Distribution {
+  /** The distributions that do not depend on columns. */
+  enum Basic implements Distribution {
+    ARBITRARY,
+    /** One task has all rows. */
+    SINGLE,
+    /** Ascending partitions hold ascending ranges of the query's ORDER BY. */
+    RANGE
+  }
+
+  /** Hash partitioning. The columns in one element of {@code keys} are equal in every row. */
+  record Hash(List<Set<Column>> keys) implements Distribution {
+    static Hash of(List<Column> columns) {
+      return new Hash(Lists.map(columns, Set::of));
+    }
+  }
+
+  /**
+   * Returns the index in {@code columns} of each hash key, or an empty list unless rows that are
+   * equal in {@code columns} are in one hash partition.
+   */
+  default List<Integer> findKeyIndexes(List<Column> columns) {
+    if (!(this instanceof Hash hash)) {
+      return List.of();
+    }
+    List<Integer> indexes =
+        Lists.map(hash.keys(), key -> IntStream.range(0, columns.size()).filter(index -> key.contains(columns.get(index))).findFirst().orElse(-1));
+    return indexes.contains(-1) ? List.of() : indexes;
+  }
+
+  /** Returns whether this is the partitioning by exactly {@code columns}, in order. */
+  default boolean isHashOf(List<Column> columns) {
+    return this instanceof Hash hash
+        && hash.keys().size() == columns.size()
+        && IntStream.range(0, columns.size()).allMatch(index -> hash.keys().get(index).contains(columns.get(index)));
+  }
+
+  /** Returns this distribution after each of {@code outputs} is computed by its expression. */
+  default Distribution project(List<? extends Expression> expressions, List<Column> outputs) {
+    if (!(this instanceof Hash hash)) {
+      return this;
+    }
+    List<Set<Column>> keys =
+        Lists.map(
+            hash.keys(),
+            key ->
+                IntStream.range(0, outputs.size())
+                    .filter(index -> expressions.get(index) instanceof Column source && key.contains(source))
+                    .mapToObj(outputs::get)
+                    .collect(Collectors.toSet()));
+    return keys.contains(Set.of()) ? Basic.ARBITRARY : new Hash(keys);
+  }
+}

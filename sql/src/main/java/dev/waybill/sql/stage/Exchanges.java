@@ -1,0 +1,112 @@
+package dev.waybill.sql.stage;
+
+import java.util.ArrayList;
+import dev.waybill.plan.expression.Column;
+import java.util.Comparator;
+import dev.waybill.sql.cost.Estimate;
+import dev.waybill.sql.cost.Estimator;
+import java.util.List;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.plan.stage.StageOutput;
+
+/** Ends pipelines in stages, and returns the fragments that read those stages. */
+final class Exchanges {
+  /** How many times too large a gathered input must be before another shuffle is worthwhile. */
+  private static final int OVERSIZE_FACTOR = 8;
+
+  /** The columns that suffice to spread rows evenly when no operator requires certain keys. */
+  private static final int SPREAD_KEY_COUNT = 2;
+
+  private final StageGraph graph;
+  private final Estimator estimator;
+  private final int partitionCount;
+  private final int singleTaskRowCount;
+
+  Exchanges(StageGraph graph, Estimator estimator, int partitionCount, int singleTaskRowCount) {
+    this.graph = graph;
+    this.estimator = estimator;
+    this.partitionCount = partitionCount;
+    this.singleTaskRowCount = singleTaskRowCount;
+  }
+
+  int getPartitionCount() {
+    return partitionCount;
+  }
+
+  boolean fitsSingleTask(PlanNode node) {
+    return estimator.estimateRowCount(node) <= singleTaskRowCount;
+  }
+
+  /** Returns whether one task has all rows, and its input has not turned out to be too large. */
+  boolean isSmallSingleTask(Fragment fragment) {
+    return fragment.isSingleTask()
+        && ShuffleReads.findPartitionedReads(fragment.getRoot()).stream()
+            .allMatch(read -> estimator.estimateRowCount(read) <= (double) singleTaskRowCount * OVERSIZE_FACTOR);
+  }
+
+  /** Returns whether each group of {@code keys} is in one task. */
+  boolean isGroupedBy(Fragment fragment, List<Column> keys) {
+    return keys.isEmpty()
+        ? fragment.isSingleTask()
+        : isSmallSingleTask(fragment) || !fragment.getDistribution().findKeyIndexes(keys).isEmpty();
+  }
+
+  /** Returns the fragment that consists of {@code read}, a partitioned read. */
+  Fragment readStage(ShuffleRead read) {
+    Stage stage = graph.getStage(read.stageId());
+    Distribution distribution = Distribution.Basic.RANGE;
+    if (stage.output() instanceof StageOutput.Hash hash) {
+      distribution = hash.keys().isEmpty() ? Distribution.Basic.SINGLE : Distribution.Hash.of(hash.keys());
+    }
+    return Fragment.of(read, distribution.project(Lists.map(read.columnIndexes(), stage.root().outputs()::get), read.outputs()));
+  }
+
+  /** Shuffles by the hash of {@code keys}, or to a single task if there are none. */
+  Fragment shuffle(Fragment input, List<Column> keys) {
+    var output = new StageOutput.Hash(keys, keys.isEmpty() ? 1 : partitionCount);
+    return writeStages(input, output, input.getOutputs());
+  }
+
+  /** Moves all rows to a single task of a stage without a scan, unless they are there already. */
+  Fragment gather(Fragment input) {
+    return input.isSingleTask() && !input.hasScan() ? input : shuffle(input, List.of());
+  }
+
+  /** Shuffles by the columns with the most distinct values, to divide the rows evenly. */
+  Fragment spread(Fragment input) {
+    Estimate estimate = estimator.estimateNode(input.getRoot());
+    return shuffle(
+        input,
+        input.getOutputs().stream()
+            .sorted(Comparator.comparingDouble(column -> -estimate.getColumn(column).distinctCount()))
+            .limit(SPREAD_KEY_COUNT)
+            .toList());
+  }
+
+  /**
+   * Returns a subplan that gives every task all rows of {@code input}. A large input is partitioned
+   * by {@code fallbackKeys}, so that replanning can use it in a shuffle join as it is.
+   */
+  PlanNode broadcast(Fragment input, List<Column> fallbackKeys) {
+    PlanNode root = input.getRoot();
+    if (!input.hasScan() && ShuffleReads.findPartitionedReads(root).isEmpty()) {
+      return root;
+    }
+    Fragment materialized = input.isMaterialized() ? input : shuffle(input, fitsSingleTask(root) ? List.of() : fallbackKeys);
+    return ShuffleReads.replaceMode(materialized.getRoot(), ShuffleRead.Mode.BROADCAST);
+  }
+
+  /** Writes each branch of {@code input} to {@code output}, and reads {@code columns} of it. */
+  Fragment writeStages(Fragment input, StageOutput output, List<Column> columns) {
+    List<Integer> columnIndexes = Lists.map(columns, input.getOutputs()::indexOf);
+    List<Pipeline> reads = new ArrayList<>();
+    for (Pipeline branch : input.branches()) {
+      var read = new ShuffleRead(graph.addStage(branch, output), ShuffleRead.Mode.PARTITIONED, columnIndexes, columns);
+      reads.addAll(readStage(read).branches());
+    }
+    return Fragment.of(new Fragment(reads).getRoot(), reads.getFirst().distribution());
+  }
+}

@@ -1,0 +1,170 @@
+package dev.waybill.sql.stage;
+
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.sql.rewrite.Aggregates;
+import java.util.ArrayList;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.sql.cost.CostModel;
+import dev.waybill.sql.cost.Estimate;
+import dev.waybill.sql.cost.Estimator;
+import dev.waybill.plan.node.Expand;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.GroupTopN;
+import dev.waybill.plan.node.Join;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.plan.node.Limit;
+import java.util.LinkedHashMap;
+import java.util.List;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.Map;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.rewrite.PlanNodes;
+import dev.waybill.plan.node.Project;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.plan.node.RangeIndex;
+import dev.waybill.plan.node.RuntimeFilter;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.node.Sort;
+import dev.waybill.plan.node.Union;
+import dev.waybill.plan.node.Window;
+
+/** Distributes a logical plan, adding a shuffle wherever an operator's input lacks its grouping. */
+final class FragmentPlanner {
+  /** A subset of keys spreads rows evenly if it has this many values per partition. */
+  private static final int MIN_KEY_VALUES_PER_PARTITION = 32;
+
+  /** The most files that a single task opens one after another. */
+  private static final int MAX_SINGLE_TASK_FILE_COUNT = 8;
+
+  private final Exchanges exchanges;
+  private final Estimator estimator;
+  private final CostModel costModel;
+  private final ColumnAllocator allocator;
+  private final JoinPlanner joinPlanner;
+  private final SortPlanner sortPlanner;
+
+  /** Whether the settings force a parallelism even for inputs that are too small to need it. */
+  private final boolean forcesParallelism;
+
+  FragmentPlanner(Exchanges exchanges, Estimator estimator, CostModel costModel, ColumnAllocator allocator, QuerySettings settings) {
+    this.exchanges = exchanges;
+    this.estimator = estimator;
+    this.costModel = costModel;
+    this.allocator = allocator;
+    joinPlanner = new JoinPlanner(exchanges, estimator, costModel);
+    sortPlanner = new SortPlanner(exchanges, estimator, allocator);
+    forcesParallelism = settings.get(QuerySettings.SHUFFLE_PARTITIONS) > 0 || !settings.get(QuerySettings.SCAN_COALESCE);
+  }
+
+  /** Returns the pipeline of the stage that writes the result. */
+  Pipeline planRoot(PlanNode root) {
+    Fragment fragment = planNode(root, List.of());
+    return (fragment.branches().size() == 1 ? fragment : exchanges.spread(fragment)).branches().getFirst();
+  }
+
+  /** {@code preferredKeys} are the columns by which the consumer of {@code node} groups its rows. */
+  private Fragment planNode(PlanNode node, List<Column> preferredKeys) {
+    return switch (node) {
+      case Scan scan -> planScan(scan);
+      case ConstantRows _ -> Fragment.of(node, Distribution.Basic.SINGLE);
+      case ShuffleRead read -> exchanges.readStage(read);
+      case Filter _, Expand _, GroupTopN _ -> planNode(node.inputs().getFirst(), preferredKeys).append(node);
+      case Project project -> planNode(project.input(), findSourceColumns(project, preferredKeys)).append(node);
+      case Aggregate aggregate -> planAggregate(aggregate, preferredKeys);
+      case Window window -> planWindow(window, preferredKeys);
+      case Join join ->
+          joinPlanner.planJoin(join, planNode(join.left(), Joins.getLeftKeys(join)), planNode(join.right(), Joins.getRightKeys(join)));
+      case Limit limit -> sortPlanner.planLimit(limit, planNode(limit.input() instanceof Sort sort ? sort.input() : limit.input(), List.of()));
+      case Sort sort -> sortPlanner.planSort(sort, planNode(sort.input(), List.of()));
+      case Union union -> planUnion(union);
+      case RuntimeFilter _, RangeIndex _ ->
+          throw new IllegalArgumentException(node.getClass().getSimpleName() + " is not a logical operator");
+    };
+  }
+
+  private static List<Column> findSourceColumns(Project project, List<Column> outputs) {
+    Map<Column, Expression> assignments = PlanNodes.getAssignments(project);
+    return outputs.stream().map(assignments::get).filter(Column.class::isInstance).map(Column.class::cast).toList();
+  }
+
+  private Fragment planScan(Scan scan) {
+    boolean isTiny = isTiny(scan) && estimator.getTable(scan).fileCount() <= MAX_SINGLE_TASK_FILE_COUNT;
+    return Fragment.of(scan, isTiny ? Distribution.Basic.SINGLE : Distribution.Basic.ARBITRARY);
+  }
+
+  private boolean isTiny(PlanNode node) {
+    return !forcesParallelism && exchanges.fitsSingleTask(node);
+  }
+
+  private Fragment planAggregate(Aggregate aggregate, List<Column> preferredKeys) {
+    Fragment input = planNode(aggregate.input(), List.of());
+    List<Column> keys = aggregate.keys();
+    if (aggregate.step().producesState() || exchanges.isGroupedBy(input, keys)) {
+      return input.append(aggregate);
+    }
+    if (!Aggregates.isDecomposable(aggregate.calls()) || isPartiallyAggregated(aggregate, input)) {
+      return groupRows(input, keys, preferredKeys).append(aggregate);
+    }
+    Aggregates.SplitCalls calls = Aggregates.splitCalls(aggregate.calls(), allocator);
+    Aggregate.Step localStep = Aggregates.getStep(aggregate.step().consumesState(), /* producesState= */ true);
+    var partial = new Aggregate(aggregate.input(), localStep, keys, calls.lower());
+    return groupRows(input.append(partial), keys, preferredKeys).append(new Aggregate(partial, Aggregate.Step.FINAL, keys, calls.upper()));
+  }
+
+  /** Returns whether an earlier plan already put a local step below {@code aggregate}. */
+  private static boolean isPartiallyAggregated(Aggregate aggregate, Fragment input) {
+    return aggregate.step().consumesState() && (input.isMaterialized() || aggregate.input() instanceof Union);
+  }
+
+  private Fragment planWindow(Window window, List<Column> preferredKeys) {
+    List<Column> keys = window.partitionBy();
+    GroupTopN topN = window.input() instanceof GroupTopN node ? node : null;
+    Fragment input = planNode(topN == null ? window.input() : topN.input(), keys);
+    if (!exchanges.isGroupedBy(input, keys)) {
+      input = groupRows(topN != null && reducesLocally(topN) ? input.append(topN) : input, keys, preferredKeys);
+    }
+    return (topN == null ? input : input.append(topN)).append(window);
+  }
+
+  private boolean reducesLocally(GroupTopN topN) {
+    Estimate input = estimator.estimateNode(topN.input());
+    double retainedRowCount = input.getGroupCount(topN.partitionBy()) * topN.limit();
+    return costModel.estimatePartialRowCount(input.rowCount(), retainedRowCount) < input.rowCount() / 2;
+  }
+
+  /** Shuffles so that each group of {@code keys}, and if possible of the consumer, is in one task. */
+  private Fragment groupRows(Fragment input, List<Column> keys, List<Column> preferredKeys) {
+    PlanNode root = input.getRoot();
+    if (isTiny(root) && !input.isSingleTask()) {
+      return exchanges.gather(input);
+    }
+    List<Column> sharedKeys = Lists.filter(Lists.union(preferredKeys, List.of()), keys::contains);
+    double sharedGroupCount = estimator.estimateNode(root).getGroupCount(sharedKeys);
+    boolean isSpreadEvenly = sharedGroupCount >= (double) MIN_KEY_VALUES_PER_PARTITION * exchanges.getPartitionCount();
+    return exchanges.shuffle(input, isSpreadEvenly || sharedKeys.size() == keys.size() ? sharedKeys : keys);
+  }
+
+  private Fragment planUnion(Union union) {
+    List<Pipeline> branches = new ArrayList<>();
+    for (PlanNode input : union.inputs()) {
+      Fragment fragment = planNode(input, List.of());
+      if (!input.outputs().equals(union.outputs())) {
+        fragment = fragment.append(new Project(input, List.copyOf(input.outputs()), union.outputs()));
+      }
+      branches.addAll(fragment.branches());
+    }
+    // Branches that read shuffles with the same partitioning can share a stage.
+    Map<Distribution, List<Pipeline>> colocatedBranches = new LinkedHashMap<>();
+    List<Pipeline> merged = new ArrayList<>();
+    for (Pipeline branch : branches) {
+      boolean needsOwnStage = branch.hasScan() || branch.distribution() == Distribution.Basic.ARBITRARY;
+      (needsOwnStage ? merged : colocatedBranches.computeIfAbsent(branch.distribution(), _ -> new ArrayList<>())).add(branch);
+    }
+    colocatedBranches.forEach((distribution, group) -> merged.add(new Pipeline(new Fragment(group).getRoot(), distribution)));
+    return new Fragment(merged);
+  }
+}

@@ -1,0 +1,139 @@
+package dev.waybill.sql.stage;
+
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.AggregateCall;
+import dev.waybill.sql.rewrite.Aggregates;
+import java.util.ArrayList;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.sql.cost.CostModel;
+import dev.waybill.sql.cost.Estimate;
+import dev.waybill.sql.cost.Estimator;
+import dev.waybill.plan.node.Join;
+import dev.waybill.sql.cost.JoinEstimator;
+import dev.waybill.plan.node.JoinType;
+import dev.waybill.sql.rewrite.Joins;
+import java.util.List;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.rewrite.PlanNodes;
+
+/** Chooses the build side of a join, and broadcasts or partitions its inputs. */
+final class JoinPlanner {
+  /** The most that writing a join's build side may cost, relative to shuffling its probe side. */
+  private static final double MAX_MATERIALIZATION_COST_RATIO = 0.35;
+
+  private final Exchanges exchanges;
+  private final Estimator estimator;
+  private final CostModel costModel;
+
+  JoinPlanner(Exchanges exchanges, Estimator estimator, CostModel costModel) {
+    this.exchanges = exchanges;
+    this.estimator = estimator;
+    this.costModel = costModel;
+  }
+
+  Fragment planJoin(Join join, Fragment left, Fragment right) {
+    CostModel.JoinStrategy strategy =
+        costModel.chooseJoinStrategy(
+            join.type(),
+            !join.keys().isEmpty(),
+            describeInput(join.left(), left, Joins.getLeftKeys(join)),
+            describeInput(join.right(), right, Joins.getRightKeys(join)));
+    Join oriented = strategy.swapsInputs() ? Joins.swapInputs(join) : join;
+    Fragment probe = strategy.swapsInputs() ? right : left;
+    Fragment build = strategy.swapsInputs() ? left : right;
+    if (isGathered(probe) && isGathered(build) && !isLargeProduct(join)) {
+      return planSingleTaskJoin(oriented, probe, build);
+    } else if (strategy.isBroadcast()) {
+      return planBroadcastJoin(oriented, probe, build);
+    }
+    return join.keys().isEmpty() ? planSingleTaskJoin(oriented, probe, build) : planShuffleJoin(oriented, probe, build);
+  }
+
+  private CostModel.JoinInput describeInput(PlanNode node, Fragment fragment, List<Column> keys) {
+    return CostModel.JoinInput.of(estimator.estimateNode(node), !fragment.getDistribution().findKeyIndexes(keys).isEmpty());
+  }
+
+  private boolean isGathered(Fragment fragment) {
+    return exchanges.isSmallSingleTask(fragment) && !fragment.hasScan();
+  }
+
+  /** Returns whether {@code join} compares too many pairs for one task, however small its inputs. */
+  private boolean isLargeProduct(Join join) {
+    double pairCount =
+        join.keys().isEmpty() ? estimator.estimateRowCount(join.left()) * estimator.estimateRowCount(join.right()) : estimator.estimateRowCount(join);
+    return pairCount > 20 * CostModel.SINGLE_TASK_ROW_COUNT;
+  }
+
+  private Fragment planSingleTaskJoin(Join join, Fragment probe, Fragment build) {
+    List<PlanNode> inputs = List.of(exchanges.gather(probe).getRoot(), exchanges.gather(build).getRoot());
+    return Fragment.of(PlanNodes.replaceInputs(join, inputs), Distribution.Basic.SINGLE);
+  }
+
+  private Fragment planBroadcastJoin(Join join, Fragment probe, Fragment build) {
+    PlanNode broadcast = exchanges.broadcast(build, Joins.getRightKeys(join));
+    Fragment parallelProbe = probe.isSingleTask() && isLargeProduct(join) && !probe.getOutputs().isEmpty() ? exchanges.spread(probe) : probe;
+    return new Fragment(
+        Lists.map(
+            parallelProbe.branches(),
+            branch -> new Pipeline(PlanNodes.replaceInputs(join, List.of(branch.root(), broadcast)), deriveDistribution(join, branch.distribution()))));
+  }
+
+  private Fragment planShuffleJoin(Join join, Fragment probe, Fragment build) {
+    List<Integer> keyIndexes = probe.getDistribution().findKeyIndexes(Joins.getLeftKeys(join));
+    boolean shufflesProbe = keyIndexes.isEmpty();
+    if (shufflesProbe) {
+      keyIndexes = build.getDistribution().findKeyIndexes(Joins.getRightKeys(join));
+    }
+    List<Join.Key> keys = keyIndexes.isEmpty() ? join.keys() : Lists.map(keyIndexes, join.keys()::get);
+    List<Column> buildKeys = Lists.map(keys, Join.Key::right);
+    Fragment right = shufflesProbe && shouldMaterialize(join, build) ? shuffleInput(build, buildKeys) : partitionInput(build, buildKeys);
+    Fragment left = partitionInput(probe, Lists.map(keys, Join.Key::left));
+    Distribution distribution = Distribution.Basic.ARBITRARY;
+    if (join.type() != JoinType.FULL) {
+      distribution = deriveDistribution(Joins.orientLeft(join), (Joins.isProbeDriven(join.type()) ? left : right).getDistribution());
+    }
+    return Fragment.of(PlanNodes.replaceInputs(join, List.of(left.getRoot(), right.getRoot())), distribution);
+  }
+
+  /**
+   * Returns whether to write a selective build side although it needs no shuffle. Its true size and
+   * its keys are then available before the probe side is shuffled.
+   */
+  private boolean shouldMaterialize(Join join, Fragment build) {
+    Estimate left = estimator.estimateNode(join.left());
+    Estimate right = estimator.estimateNode(join.right());
+    Join.Key key = join.keys().getFirst();
+    double droppedFraction = 1 - JoinEstimator.estimateCoverage(left.getColumn(key.left()), right.getColumn(key.right()));
+    return !build.isMaterialized()
+        && Joins.dropsUnmatchedLeft(join.type())
+        && CostModel.getShuffleCost(right.rowCount(), right.getRowWidth())
+            < MAX_MATERIALIZATION_COST_RATIO * droppedFraction * CostModel.getShuffleCost(left.rowCount(), left.getRowWidth());
+  }
+
+  private Fragment partitionInput(Fragment input, List<Column> keys) {
+    return input.getDistribution().isHashOf(keys) ? input : shuffleInput(input, keys);
+  }
+
+  /** Also merges the groups of a partial aggregate, which the shuffle has brought together. */
+  private Fragment shuffleInput(Fragment input, List<Column> keys) {
+    if (!(input.branches().getFirst().root() instanceof Aggregate partial) || !partial.step().producesState()) {
+      return exchanges.shuffle(input, keys);
+    }
+    List<AggregateCall> calls = Lists.map(partial.calls(), call -> Aggregates.createMergeCall(call, call.outputs()));
+    return exchanges.shuffle(input, keys).append(new Aggregate(partial, Aggregate.Step.INTERMEDIATE, partial.keys(), calls));
+  }
+
+  /** Only an inner join makes the right keys equivalent: an outer join replaces them with NULL. */
+  private static Distribution deriveDistribution(Join join, Distribution leftDistribution) {
+    List<Column> sources = new ArrayList<>(join.outputs());
+    List<Column> outputs = new ArrayList<>(join.outputs());
+    for (Join.Key key : join.keys()) {
+      if (join.type() == JoinType.INNER && join.outputs().contains(key.right())) {
+        sources.add(key.left());
+        outputs.add(key.right());
+      }
+    }
+    return leftDistribution.project(sources, outputs);
+  }
+}

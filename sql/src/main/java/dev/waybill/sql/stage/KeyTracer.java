@@ -1,0 +1,176 @@
+package dev.waybill.sql.stage;
+
+import dev.waybill.plan.node.Aggregate;
+import java.util.ArrayList;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.Expand;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.sql.rewrite.ExpressionProperties;
+import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.GroupTopN;
+import java.util.HashMap;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.JoinType;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.plan.node.Limit;
+import java.util.List;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.rewrite.PlanNodes;
+import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.RangeIndex;
+import dev.waybill.plan.node.RuntimeFilter;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.node.Sort;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.node.Union;
+import dev.waybill.plan.node.Window;
+import dev.waybill.plan.expression.SpecialForm.Form;
+
+/** Follows a join key down through operators and stages, to where its values originate. */
+final class KeyTracer {
+  private final StageGraph graph;
+  private final Map<Integer, Integer> readCountsByStage = new HashMap<>();
+
+  /**
+   * A scan or shuffle read whose rows matter only if {@code column} has a match in the join.
+   *
+   * @param precedesShuffle whether the rows are shuffled on their way to the join
+   */
+  record Target(int stageId, PlanNode leaf, Column column, boolean precedesShuffle) {}
+
+  private record InputColumn(PlanNode input, Column column) {}
+
+  KeyTracer(StageGraph graph) {
+    this.graph = graph;
+    for (Stage stage : graph.listUnstartedStages()) {
+      stage.findNodes(ShuffleRead.class).forEach(read -> readCountsByStage.merge(read.stageId(), 1, Integer::sum));
+    }
+  }
+
+  /**
+   * Returns one-column subplans over broadcast reads. Each contains every value of {@code column}
+   * in {@code node} other than NULL, possibly as another integer type.
+   */
+  List<PlanNode> findSources(PlanNode node, Column column) {
+    if (node instanceof Union union) {
+      return findUnionSource(union, column);
+    }
+    List<PlanNode> sources = new ArrayList<>();
+    if (node instanceof ShuffleRead read) {
+      int columnIndex = read.columnIndexes().get(read.outputs().indexOf(column));
+      sources.add(new ShuffleRead(read.stageId(), ShuffleRead.Mode.BROADCAST, List.of(columnIndex), List.of(column)));
+      // The inputs of a started stage may already have been released.
+      if (graph.isStarted(read.stageId())) {
+        return sources;
+      }
+    }
+    List<InputColumn> origins = new ArrayList<>(findOrigins(node, column));
+    if (node instanceof Join join && Joins.dropsUnmatchedLeft(join.type()) && Joins.dropsUnmatchedRight(join.type())) {
+      origins.addAll(findEqualKeys(join, column));
+    }
+    origins.forEach(origin -> sources.addAll(findSources(origin.input(), origin.column())));
+    return sources;
+  }
+
+  /** Returns where a filter on {@code column} of {@code node}, in {@code stageId}, may run. */
+  List<Target> findTargets(int stageId, PlanNode node, Column column, boolean precedesShuffle) {
+    if (node instanceof Scan || (node instanceof ShuffleRead read && !isExclusive(read))) {
+      return List.of(new Target(stageId, node, column, precedesShuffle));
+    }
+    if (!canFilterInputs(node, column)) {
+      return List.of();
+    }
+    List<InputColumn> origins = new ArrayList<>(findOrigins(node, column));
+    if (node instanceof Join join) {
+      origins.addAll(findEqualKeys(join, column));
+    }
+    int inputStageId = node instanceof ShuffleRead read ? read.stageId() : stageId;
+    List<Target> targets = new ArrayList<>();
+    for (InputColumn origin : origins) {
+      targets.addAll(findTargets(inputStageId, origin.input(), origin.column(), precedesShuffle || inputStageId != stageId));
+    }
+    return targets;
+  }
+
+  /** Returns whether the stage behind {@code read} can still change and has no other reader. */
+  private boolean isExclusive(ShuffleRead read) {
+    return !graph.isStarted(read.stageId()) && readCountsByStage.getOrDefault(read.stageId(), 0) == 1;
+  }
+
+  private static boolean canFilterInputs(PlanNode node, Column column) {
+    return switch (node) {
+      case Filter filter -> toleratesPartialGroups(filter, List.of(filter.condition()));
+      case Project project -> toleratesPartialGroups(project, project.expressions());
+      case Window window -> window.partitionBy().contains(column);
+      case GroupTopN topN -> topN.partitionBy().contains(column);
+      case Join join -> join.type() == JoinType.INNER || (join.type() != JoinType.FULL && Joins.orientLeft(join).left().outputs().contains(column));
+      case ShuffleRead _, Aggregate _, Expand _, Union _ -> true;
+      case Scan _, ConstantRows _, Sort _, Limit _, RangeIndex _, RuntimeFilter _ -> false;
+    };
+  }
+
+  /**
+   * A filter may drop only some rows of a key that has no match. Aggregates and outer joins then
+   * compute meaningless values for that key, which must not make a later expression fail.
+   */
+  private static boolean toleratesPartialGroups(PlanNode node, List<Expression> expressions) {
+    return PlanNodes.isScanPipeline(node) || expressions.stream().noneMatch(ExpressionProperties::canRejectInput);
+  }
+
+  /** Returns the input columns whose values {@code node} outputs as {@code column}. */
+  private List<InputColumn> findOrigins(PlanNode node, Column column) {
+    int index = node.outputs().indexOf(column);
+    return switch (node) {
+      case ShuffleRead read -> {
+        PlanNode root = graph.getStage(read.stageId()).root();
+        yield List.of(new InputColumn(root, root.outputs().get(read.columnIndexes().get(index))));
+      }
+      case Project project -> findCopiedColumn(project.input(), project.expressions().get(index));
+      case Expand expand -> findCopiedColumn(expand.input(), PlanNodes.getUniformAssignments(expand).get(column));
+      case Union union -> Lists.map(union.inputs(), input -> new InputColumn(input, input.outputs().get(index)));
+      default ->
+          node.inputs().stream().filter(input -> input.outputs().contains(column)).map(input -> new InputColumn(input, column)).toList();
+    };
+  }
+
+  private static List<InputColumn> findCopiedColumn(PlanNode input, @Nullable Expression expression) {
+    if (expression instanceof SpecialForm(Form form, List<Expression> arguments, Type type)
+        && form == Form.CAST
+        && type.isInteger()
+        && arguments.getFirst().type().isInteger()) {
+      return findCopiedColumn(input, arguments.getFirst());
+    }
+    return expression instanceof Column column ? List.of(new InputColumn(input, column)) : List.of();
+  }
+
+  private static List<InputColumn> findEqualKeys(Join join, Column column) {
+    List<InputColumn> equalKeys = new ArrayList<>();
+    for (Join.Key key : join.keys()) {
+      if (key.left().equals(column)) {
+        equalKeys.add(new InputColumn(join.right(), key.right()));
+      } else if (key.right().equals(column)) {
+        equalKeys.add(new InputColumn(join.left(), key.left()));
+      }
+    }
+    return equalKeys;
+  }
+
+  private List<PlanNode> findUnionSource(Union union, Column column) {
+    List<PlanNode> branchSources = new ArrayList<>();
+    for (InputColumn origin : findOrigins(union, column)) {
+      List<PlanNode> sources = findSources(origin.input(), origin.column());
+      if (sources.isEmpty() || !sources.getFirst().outputs().getFirst().type().equals(column.type())) {
+        return List.of();
+      }
+      branchSources.add(sources.getFirst());
+    }
+    return List.of(new Union(List.copyOf(branchSources), List.of(column)));
+  }
+}

@@ -1,0 +1,148 @@
+package dev.waybill.sql.stage;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.plan.estimate.ColumnEstimate;
+import dev.waybill.sql.cost.CostModel;
+import dev.waybill.sql.cost.Estimate;
+import dev.waybill.sql.cost.Estimator;
+import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.Join;
+import dev.waybill.sql.cost.JoinEstimator;
+import dev.waybill.sql.rewrite.Joins;
+import java.util.List;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.rewrite.PlanNodes;
+import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.RuntimeFilter;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.expression.SpecialForm.Form;
+
+/**
+ * Filters scans by the keys that the other side of a join has written. The filters with the largest
+ * gain are placed first, because a filter makes its target wait for its source, and so excludes
+ * those in the opposite direction.
+ */
+final class RuntimeFilterPlanner {
+  private static final double MAX_PASS_FRACTION = 0.6;
+
+  /** Below this gain in nanoseconds, waiting for the source costs more than the filter saves. */
+  private static final double MIN_GAIN = 200_000;
+
+  private final StageGraph graph;
+  private final Estimator estimator;
+  private final CostModel costModel;
+  private final ColumnAllocator allocator;
+
+  private record Candidate(PlanNode source, KeyTracer.Target target) {}
+
+  RuntimeFilterPlanner(StageGraph graph, Estimator estimator, CostModel costModel, ColumnAllocator allocator) {
+    this.graph = graph;
+    this.estimator = estimator;
+    this.costModel = costModel;
+    this.allocator = allocator;
+  }
+
+  void addFilters() {
+    List<Candidate> candidates = findCandidates();
+    while (!candidates.isEmpty()) {
+      List<Double> gains = Lists.map(candidates, this::estimateGain);
+      double bestGain = Collections.max(gains);
+      if (bestGain < MIN_GAIN) {
+        return;
+      }
+      Candidate best = candidates.remove(gains.indexOf(bestGain));
+      boolean createsCycle =
+          best.source().findNodes(ShuffleRead.class).stream().anyMatch(read -> graph.dependsOn(read.stageId(), best.target().stageId()));
+      if (!createsCycle) {
+        addFilter(best);
+      }
+    }
+  }
+
+  private List<Candidate> findCandidates() {
+    var tracer = new KeyTracer(graph);
+    List<Candidate> candidates = new ArrayList<>();
+    for (Stage stage : graph.listUnstartedStages()) {
+      for (Join join : stage.findNodes(Join.class)) {
+        for (Join.Key key : Lists.filter(join.keys(), key -> !key.isNullSafe())) {
+          if (Joins.dropsUnmatchedLeft(join.type())) {
+            addCandidates(tracer.findSources(join.right(), key.right()), tracer.findTargets(stage.id(), join.left(), key.left(), false), candidates);
+          }
+          if (Joins.dropsUnmatchedRight(join.type())) {
+            addCandidates(tracer.findSources(join.left(), key.left()), tracer.findTargets(stage.id(), join.right(), key.right(), false), candidates);
+          }
+        }
+      }
+    }
+    return candidates;
+  }
+
+  private void addCandidates(List<PlanNode> sources, List<KeyTracer.Target> targets, List<Candidate> candidates) {
+    for (KeyTracer.Target target : targets) {
+      boolean savesWork =
+          !(target.leaf() instanceof ShuffleRead read) || (target.precedesShuffle() && read.mode() != ShuffleRead.Mode.BROADCAST);
+      if (savesWork) {
+        sources.forEach(source -> candidates.add(new Candidate(convertSource(source, target.column().type()), target)));
+      }
+    }
+  }
+
+  private PlanNode convertSource(PlanNode source, Type type) {
+    Column column = source.outputs().getFirst();
+    return column.type().equals(type)
+        ? source
+        : new Project(source, List.of(new SpecialForm(Form.TRY_CAST, List.of(column), type)), List.of(allocator.createColumn(type)));
+  }
+
+  private double estimateGain(Candidate candidate) {
+    KeyTracer.Target target = candidate.target();
+    PlanNode filtered = findFilteredLeaf(target);
+    Estimate input = estimator.estimateNode(filtered);
+    Estimate source = estimator.estimateNode(candidate.source());
+    ColumnEstimate sourceKey = source.getColumn(candidate.source().outputs().getFirst());
+    double passFraction = JoinEstimator.estimateCoverage(input.getColumn(target.column()), sourceKey);
+    if (filtered.findNodes(RuntimeFilter.class).stream().noneMatch(filter -> filter.key().equals(target.column()))) {
+      // Containment is too pessimistic if the source's domain is much larger, as a calendar's is.
+      passFraction = Math.min(passFraction, Math.sqrt(sourceKey.distinctCount() / sourceKey.domainSize()));
+    }
+    if (passFraction > MAX_PASS_FRACTION) {
+      return 0;
+    }
+    double droppedRowCount = input.rowCount() * (1 - passFraction);
+    double savedCost = CostModel.getProbeCost(droppedRowCount, input.getRowWidth());
+    if (target.precedesShuffle()) {
+      savedCost += CostModel.getShuffleCost(droppedRowCount, input.getRowWidth());
+    }
+    return savedCost - costModel.getRuntimeFilterCost(source.rowCount(), input.rowCount());
+  }
+
+  /** Returns the leaf of {@code target} together with the filters directly above it. */
+  @SuppressWarnings("ReferenceEquality") // A stage can contain equal reads.
+  private PlanNode findFilteredLeaf(KeyTracer.Target target) {
+    for (PlanNode node : graph.getStage(target.stageId()).findNodes(PlanNode.class)) {
+      PlanNode leaf = node;
+      while (leaf instanceof Filter || leaf instanceof RuntimeFilter) {
+        leaf = leaf.inputs().getFirst();
+      }
+      if (leaf == target.leaf()) {
+        return node;
+      }
+    }
+    throw new IllegalStateException("Stage " + target.stageId() + " does not contain " + target.leaf());
+  }
+
+  private void addFilter(Candidate candidate) {
+    PlanNode filtered = findFilteredLeaf(candidate.target());
+    Stage stage = graph.getStage(candidate.target().stageId());
+    var filter = new RuntimeFilter(filtered, candidate.target().column(), candidate.source());
+    graph.replaceStage(stage.withRoot(PlanNodes.replaceNode(stage.root(), filtered, filter)));
+    estimator.invalidateStages();
+  }
+}

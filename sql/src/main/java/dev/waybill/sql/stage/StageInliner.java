@@ -1,0 +1,90 @@
+package dev.waybill.sql.stage;
+
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.GroupTopN;
+import java.util.HashMap;
+import dev.waybill.plan.node.Limit;
+import java.util.List;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.Map;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.rewrite.PlanNodes;
+import dev.waybill.plan.stage.QueryPlan;
+import dev.waybill.plan.node.RangeIndex;
+import dev.waybill.plan.node.RuntimeFilter;
+import java.util.Set;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.node.Sort;
+import dev.waybill.plan.node.SortKey;
+import dev.waybill.plan.stage.Stage;
+
+/**
+ * Turns the unstarted stages of a plan back into one logical plan, whose leaves are scans and reads
+ * of started stages. It removes what the stage planner added, so that planning it again does not
+ * add a second copy.
+ */
+final class StageInliner {
+  private final Map<Integer, Stage> unstartedStages = new HashMap<>();
+
+  private StageInliner(QueryPlan plan, Set<Integer> startedStageIds) {
+    plan.stages().forEach(stage -> unstartedStages.put(stage.id(), stage));
+    unstartedStages.keySet().removeAll(startedStageIds);
+  }
+
+  static PlanNode inlineStages(QueryPlan plan, Set<Integer> startedStageIds) {
+    return new StageInliner(plan, startedStageIds).inlineNode(plan.stages().getLast().root());
+  }
+
+  private PlanNode inlineNode(PlanNode original) {
+    if (original instanceof RuntimeFilter || original instanceof RangeIndex) {
+      return inlineNode(original.inputs().getFirst());
+    }
+    PlanNode node = PlanNodes.mapInputs(original, this::inlineNode);
+    return switch (node) {
+      case ShuffleRead read -> inlineRead(read);
+      case Aggregate aggregate -> Aggregates.mergeSteps(aggregate);
+      case GroupTopN topN when topN.input() instanceof GroupTopN local -> local;
+      case Limit limit -> mergeLimits(restoreScanOrder(limit));
+      default -> node;
+    };
+  }
+
+  private PlanNode inlineRead(ShuffleRead read) {
+    Stage stage = unstartedStages.get(read.stageId());
+    if (stage == null) {
+      return ShuffleReads.replaceMode(read, ShuffleRead.Mode.PARTITIONED);
+    }
+    PlanNode root = inlineNode(stage.root());
+    List<Expression> columns = Lists.map(read.columnIndexes(), root.outputs()::get);
+    return PlanNodes.createProject(root, read.outputs(), Lists.zipToMap(read.outputs(), columns));
+  }
+
+  /** States the (file, row) order on which a limit over a scan relies. */
+  private static Limit restoreScanOrder(Limit limit) {
+    Column position = SortPlanner.findRowPosition(limit.input());
+    return position == null
+        ? limit
+        : new Limit(new Sort(limit.input(), List.of(PlanNodes.createAscendingKey(position)), List.of()), limit.offset(), limit.count());
+  }
+
+  /** Removes the limit that each task applied before the rows were gathered for {@code limit}. */
+  private static Limit mergeLimits(Limit limit) {
+    PlanNode gathered = limit.input() instanceof Sort sort ? sort.input() : limit.input();
+    if (gathered instanceof Limit local
+        && local.offset() == 0
+        && local.count() >= SortPlanner.getLocalCount(limit)
+        && getOrder(local).equals(getOrder(limit))) {
+      return new Limit(local.input(), limit.offset(), limit.count());
+    }
+    return limit;
+  }
+
+  private static List<SortKey> getOrder(Limit limit) {
+    return limit.input() instanceof Sort sort
+        ? Lists.union(sort.keys(), Lists.map(sort.tieBreakers(), PlanNodes::createAscendingKey))
+        : List.of();
+  }
+}
