@@ -1,35 +1,44 @@
 package dev.waybill.sql;
 
-import dev.waybill.sql.frontend.AnalyzedStatement;
-import dev.waybill.sql.cost.CostModel;
-import dev.waybill.sql.optimizer.LogicalOptimizer;
-import java.util.Map;
-import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.common.setting.QuerySettings;
-import java.util.Set;
-import dev.waybill.sql.stage.StagePlanner;
+import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.StageStatistics;
+import dev.waybill.sql.cost.CostModel;
+import dev.waybill.sql.frontend.AnalyzedStatement;
+import dev.waybill.sql.optimizer.LogicalOptimizer;
+import dev.waybill.sql.stage.StagePlanner;
+import java.util.Map;
+import java.util.Set;
 
 /** Optimizes analyzed queries and divides them into stages. Thread-safe. */
 public final class QueryPlanner {
   private QueryPlanner() {}
 
   /** Plans {@code query}. May read table samples, so it can block. */
-  public static QueryPlan planQuery(AnalyzedStatement.Query query, QuerySettings settings, ClusterShape shape) {
+  public static QueryPlan planQuery(
+      AnalyzedStatement.Query query, QuerySettings settings, ClusterShape shape) {
     var costModel = new CostModel(settings, shape);
-    LogicalOptimizer.OptimizedPlan optimized = LogicalOptimizer.optimizePlan(query.root(), query.tables(), settings, costModel);
-    return new StagePlanner(optimized.tables(), settings, costModel).planStages(optimized.root(), query.fields());
+    LogicalOptimizer.OptimizedPlan optimized =
+        LogicalOptimizer.optimizePlan(query.root(), query.tables(), settings, costModel);
+    return new StagePlanner(optimized.tables(), settings, costModel)
+        .planStages(optimized.root(), query.fields());
   }
 
   /**
    * Plans the unstarted part of {@code plan} again, using the true sizes in {@code sealedStages}.
-   * Started stages are unchanged; the ids of the others may be reused or disappear. A pure function.
+   * Started stages are unchanged; the ids of the others may be reused or disappear. A pure
+   * function.
    */
   public static QueryPlan replan(
-      QueryPlan plan, Set<Integer> startedStageIds, Map<Integer, StageStatistics> sealedStages, QuerySettings settings, ClusterShape shape) {
+      QueryPlan plan,
+      Set<Integer> startedStageIds,
+      Map<Integer, StageStatistics> sealedStages,
+      QuerySettings settings,
+      ClusterShape shape) {
     if (startedStageIds.contains(plan.stages().getLast().id())) {
       return plan;
     }
-    return new StagePlanner(plan.tables(), settings, new CostModel(settings, shape)).replanStages(plan, startedStageIds, sealedStages);
+    return new StagePlanner(plan.tables(), settings, new CostModel(settings, shape))
+        .replanStages(plan, startedStageIds, sealedStages);
   }
 }

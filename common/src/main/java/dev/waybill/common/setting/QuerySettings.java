@@ -39,23 +39,51 @@ public record QuerySettings(Map<String, String> overrides) {
 
   /** The limit in bytes, or -1 for {@code auto}. */
   public static final Setting<Long> JOIN_BROADCAST_LIMIT =
-      define("join.broadcast_limit", "auto", text -> text.equalsIgnoreCase("auto") ? -1 : SettingParsers.parseByteSize(text),
+      define(
+          "join.broadcast_limit",
+          "auto",
+          text -> text.equalsIgnoreCase("auto") ? -1 : SettingParsers.parseByteSize(text),
           "The largest broadcast hash table; `auto` is 1/24 of a worker's memory");
 
   public static final Setting<Integer> SINGLE_TASK_ROWS =
-      define("optimizer.single_task_rows", "100000", text -> SettingParsers.parseInteger(text, 0, Integer.MAX_VALUE),
+      define(
+          "optimizer.single_task_rows",
+          "100000",
+          text -> SettingParsers.parseInteger(text, 0, Integer.MAX_VALUE),
           "One task scans, aggregates or sorts up to this many rows");
-  public static final Setting<Boolean> SIMPLIFICATION = defineSwitch("optimizer.simplification", "Folds constants and simplifies expressions");
-  public static final Setting<Boolean> JOIN_REORDERING = defineSwitch("optimizer.join_reordering", "Orders joins by cost; `false` joins in the order of the SQL text");
-  public static final Setting<Boolean> AGGREGATION_PUSHDOWN = defineSwitch("optimizer.aggregation_pushdown", "Aggregates partially below joins and grouping sets");
-  public static final Setting<Boolean> DISTINCT_SPLITTING = defineSwitch("optimizer.distinct_splitting", "Computes DISTINCT aggregates in two levels, which tolerates skew");
-  public static final Setting<Boolean> PROJECTION_PUSHDOWN = defineSwitch("optimizer.projection_pushdown", "Computes expressions that make rows narrower below joins");
-  public static final Setting<Boolean> GROUP_TOP_N = defineSwitch("optimizer.group_top_n", "Discards rows before a window whose rank is filtered");
-  public static final Setting<Boolean> NULL_KEY_FILTERS = defineSwitch("optimizer.null_key_filters", "Discards rows with a NULL join key before a shuffle");
-  public static final Setting<Boolean> RUNTIME_FILTERS = defineSwitch("optimizer.runtime_filters", "Filters scans by the keys of the other side of a join");
-  public static final Setting<Boolean> STAGE_REUSE = defineSwitch("optimizer.stage_reuse", "Runs equal stages of a query once");
-  public static final Setting<Boolean> REPLANNING = defineSwitch("optimizer.replanning", "Plans unstarted stages again when true sizes are known");
-  public static final Setting<Boolean> SKEW_SPLITTING = defineSwitch("optimizer.skew_splitting", "Lets the scheduler divide a skewed partition between tasks");
+  public static final Setting<Boolean> SIMPLIFICATION =
+      defineSwitch("optimizer.simplification", "Folds constants and simplifies expressions");
+  public static final Setting<Boolean> JOIN_REORDERING =
+      defineSwitch(
+          "optimizer.join_reordering",
+          "Orders joins by cost; `false` joins in the order of the SQL text");
+  public static final Setting<Boolean> AGGREGATION_PUSHDOWN =
+      defineSwitch(
+          "optimizer.aggregation_pushdown", "Aggregates partially below joins and grouping sets");
+  public static final Setting<Boolean> DISTINCT_SPLITTING =
+      defineSwitch(
+          "optimizer.distinct_splitting",
+          "Computes DISTINCT aggregates in two levels, which tolerates skew");
+  public static final Setting<Boolean> PROJECTION_PUSHDOWN =
+      defineSwitch(
+          "optimizer.projection_pushdown",
+          "Computes expressions that make rows narrower below joins");
+  public static final Setting<Boolean> GROUP_TOP_N =
+      defineSwitch("optimizer.group_top_n", "Discards rows before a window whose rank is filtered");
+  public static final Setting<Boolean> NULL_KEY_FILTERS =
+      defineSwitch(
+          "optimizer.null_key_filters", "Discards rows with a NULL join key before a shuffle");
+  public static final Setting<Boolean> RUNTIME_FILTERS =
+      defineSwitch(
+          "optimizer.runtime_filters", "Filters scans by the keys of the other side of a join");
+  public static final Setting<Boolean> STAGE_REUSE =
+      defineSwitch("optimizer.stage_reuse", "Runs equal stages of a query once");
+  public static final Setting<Boolean> REPLANNING =
+      defineSwitch(
+          "optimizer.replanning", "Plans unstarted stages again when true sizes are known");
+  public static final Setting<Boolean> SKEW_SPLITTING =
+      defineSwitch(
+          "optimizer.skew_splitting", "Lets the scheduler divide a skewed partition between tasks");
 
   public static final QuerySettings DEFAULTS = new QuerySettings(Map.of());
 

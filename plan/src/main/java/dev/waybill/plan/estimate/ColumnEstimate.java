@@ -1,6 +1,5 @@
 package dev.waybill.plan.estimate;
 
-
 /**
  * Estimates for one column. They guide costs and never affect results.
  *
@@ -30,28 +29,46 @@ public record ColumnEstimate(
   }
 
   public ColumnEstimate withRange(double newMinimum, double newMaximum) {
-    return new ColumnEstimate(newMinimum, newMaximum, nullFraction, distinctCount, domainSize, sourceRowCount, averageWidth);
+    return new ColumnEstimate(
+        newMinimum,
+        newMaximum,
+        nullFraction,
+        distinctCount,
+        domainSize,
+        sourceRowCount,
+        averageWidth);
   }
 
   public ColumnEstimate withNullFraction(double newNullFraction) {
-    return new ColumnEstimate(minimum, maximum, newNullFraction, distinctCount, domainSize, sourceRowCount, averageWidth);
+    return new ColumnEstimate(
+        minimum, maximum, newNullFraction, distinctCount, domainSize, sourceRowCount, averageWidth);
   }
 
   public ColumnEstimate withSourceRowCount(double newSourceRowCount) {
-    return new ColumnEstimate(minimum, maximum, nullFraction, distinctCount, domainSize, newSourceRowCount, averageWidth);
+    return new ColumnEstimate(
+        minimum, maximum, nullFraction, distinctCount, domainSize, newSourceRowCount, averageWidth);
   }
 
   public ColumnEstimate withAverageWidth(double newAverageWidth) {
-    return new ColumnEstimate(minimum, maximum, nullFraction, distinctCount, domainSize, sourceRowCount, newAverageWidth);
+    return new ColumnEstimate(
+        minimum, maximum, nullFraction, distinctCount, domainSize, sourceRowCount, newAverageWidth);
   }
 
   public ColumnEstimate limitDistinctCount(double limit) {
     return limit >= distinctCount
         ? this
-        : new ColumnEstimate(minimum, maximum, nullFraction, limit, domainSize, sourceRowCount, averageWidth);
+        : new ColumnEstimate(
+            minimum, maximum, nullFraction, limit, domainSize, sourceRowCount, averageWidth);
   }
 
   public ColumnEstimate limitDomainSize(double limit) {
-    return new ColumnEstimate(minimum, maximum, nullFraction, Math.min(distinctCount, limit), Math.min(domainSize, limit), sourceRowCount, averageWidth);
+    return new ColumnEstimate(
+        minimum,
+        maximum,
+        nullFraction,
+        Math.min(distinctCount, limit),
+        Math.min(domainSize, limit),
+        sourceRowCount,
+        averageWidth);
   }
 }

@@ -20,5 +20,6 @@ public record TableEstimate(
    * The plausible fractions of the table's rows that satisfy {@code condition}, whose column ids
    * are indexes into {@code columnNames}.
    */
-  public record SampledPredicate(Expression condition, double minSelectivity, double maxSelectivity) {}
+  public record SampledPredicate(
+      Expression condition, double minSelectivity, double maxSelectivity) {}
 }

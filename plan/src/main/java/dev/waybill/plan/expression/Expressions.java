@@ -1,16 +1,16 @@
 package dev.waybill.plan.expression;
 
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.expression.SpecialForm.Form;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.function.Function;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import dev.waybill.common.type.Type;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import dev.waybill.plan.expression.SpecialForm.Form;
+import org.jspecify.annotations.Nullable;
 
 /** Builds, inspects and rewrites expressions whose types are already resolved. */
 public final class Expressions {
@@ -86,9 +86,11 @@ public final class Expressions {
   public static Expression mapArguments(Expression expression, UnaryOperator<Expression> mapper) {
     return switch (expression) {
       case Column _, Literal _ -> expression;
-      case Call call -> new Call(call.name(), call.arguments().stream().map(mapper).toList(), call.type());
+      case Call call ->
+          new Call(call.name(), call.arguments().stream().map(mapper).toList(), call.type());
       case SpecialForm special ->
-          new SpecialForm(special.form(), special.arguments().stream().map(mapper).toList(), special.type());
+          new SpecialForm(
+              special.form(), special.arguments().stream().map(mapper).toList(), special.type());
     };
   }
 

@@ -1,9 +1,9 @@
 package dev.waybill.sql.cost;
 
-import dev.waybill.sql.ClusterShape;
-import dev.waybill.plan.node.JoinType;
-import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.plan.node.JoinType;
+import dev.waybill.sql.ClusterShape;
+import dev.waybill.sql.rewrite.Joins;
 
 /** Prices operators in approximate nanoseconds of processor time, summed over the cluster. */
 public final class CostModel {
@@ -51,7 +51,8 @@ public final class CostModel {
     broadcastLimitBytes =
         configuredLimit >= 0
             ? configuredLimit
-            : Math.max(MIN_BROADCAST_LIMIT_BYTES, shape.workerMemoryBytes() / BROADCAST_MEMORY_DIVISOR);
+            : Math.max(
+                MIN_BROADCAST_LIMIT_BYTES, shape.workerMemoryBytes() / BROADCAST_MEMORY_DIVISOR);
   }
 
   /** One input of a join. {@code isPartitioned} means that a shuffle join need not shuffle it. */
@@ -65,7 +66,8 @@ public final class CostModel {
   public record JoinStrategy(boolean isBroadcast, boolean swapsInputs, double cost) {}
 
   /** Returns the cheapest strategy that is valid for {@code type}. */
-  public JoinStrategy chooseJoinStrategy(JoinType type, boolean hasKeys, JoinInput left, JoinInput right) {
+  public JoinStrategy chooseJoinStrategy(
+      JoinType type, boolean hasKeys, JoinInput left, JoinInput right) {
     JoinStrategy unswapped = chooseDistribution(type, hasKeys, left, right, false);
     if (type == JoinType.MARK) {
       return unswapped;
@@ -74,9 +76,11 @@ public final class CostModel {
     return swapped.cost() < unswapped.cost() ? swapped : unswapped;
   }
 
-  public boolean allowsBroadcast() { return allowsBroadcast; }
+  public boolean allowsBroadcast() {
+    return allowsBroadcast;
+  }
 
-/** Returns whether an equi-join may build {@code build} on every worker. */
+  /** Returns whether an equi-join may build {@code build} on every worker. */
   public boolean canBroadcast(JoinInput build) {
     return allowsBroadcast && getTableBytes(build) <= broadcastLimitBytes;
   }
@@ -104,8 +108,10 @@ public final class CostModel {
     if (sourceRowCount * Long.BYTES > broadcastLimitBytes) {
       return Double.POSITIVE_INFINITY;
     }
-    double accessCost = FILTER_PROBE_COST + getCacheMissCost(sourceRowCount * FILTER_ENTRY_BYTES) / 2;
-    return shape.workerCount() * sourceRowCount * (BUILD_ROW_COST + accessCost) + targetRowCount * accessCost;
+    double accessCost =
+        FILTER_PROBE_COST + getCacheMissCost(sourceRowCount * FILTER_ENTRY_BYTES) / 2;
+    return shape.workerCount() * sourceRowCount * (BUILD_ROW_COST + accessCost)
+        + targetRowCount * accessCost;
   }
 
   /** Returns the rows that remain when each task groups its own rows in a bounded table. */
@@ -113,36 +119,54 @@ public final class CostModel {
     if (groupCount > MAX_PARTIAL_GROUP_COUNT) {
       return inputRowCount;
     }
-    double taskCount = Math.clamp(inputRowCount / SINGLE_TASK_ROW_COUNT, 1, (double) shape.slotCount() * TASKS_PER_SLOT);
+    double taskCount =
+        Math.clamp(
+            inputRowCount / SINGLE_TASK_ROW_COUNT, 1, (double) shape.slotCount() * TASKS_PER_SLOT);
     return Math.min(inputRowCount, groupCount * taskCount);
   }
 
   /** Returns a power of two that divides a shuffle of {@code byteCount} into cache-sized parts. */
   public int choosePartitionCount(double byteCount) {
     int minimum = shape.slotCount() * TASKS_PER_SLOT;
-    int maximum = Math.max(MAX_SMALL_CLUSTER_PARTITION_COUNT, shape.slotCount() * MAX_PARTITIONS_PER_SLOT);
+    int maximum =
+        Math.max(MAX_SMALL_CLUSTER_PARTITION_COUNT, shape.slotCount() * MAX_PARTITIONS_PER_SLOT);
     int count = Math.clamp((long) (byteCount / PARTITION_BYTES), minimum, maximum);
     return Integer.highestOneBit(2 * count - 1);
   }
 
-  private JoinStrategy chooseDistribution(JoinType type, boolean hasKeys, JoinInput probe, JoinInput build, boolean swapsInputs) {
-    double buildCost = build.rowCount() * BUILD_ROW_COST + getCopyCost(build.rowCount(), build.rowWidth());
-    double probeCost = probe.rowCount() * (hasKeys ? PROBE_ROW_COST : build.rowCount() * NESTED_LOOP_PAIR_COST);
+  private JoinStrategy chooseDistribution(
+      JoinType type, boolean hasKeys, JoinInput probe, JoinInput build, boolean swapsInputs) {
+    double buildCost =
+        build.rowCount() * BUILD_ROW_COST + getCopyCost(build.rowCount(), build.rowWidth());
+    double probeCost =
+        probe.rowCount() * (hasKeys ? PROBE_ROW_COST : build.rowCount() * NESTED_LOOP_PAIR_COST);
     // Without keys, a partitioned join runs as one task while the other slots are idle.
     double partitionedCost =
-        getExchangeCost(probe) + getExchangeCost(build) + (buildCost + probeCost) * (hasKeys ? 1 : shape.slotCount());
+        getExchangeCost(probe)
+            + getExchangeCost(build)
+            + (buildCost + probeCost) * (hasKeys ? 1 : shape.slotCount());
     if (!Joins.isProbeDriven(type) || (hasKeys && !canBroadcast(build))) {
       return new JoinStrategy(false, swapsInputs, partitionedCost);
     }
     double missCost = getCacheMissCost(getTableBytes(build));
-    double workerCost = buildCost + build.rowCount() * missCost + getShuffleCost(build.rowCount(), build.rowWidth()) / 2;
-    double broadcastCost = getExchangeCost(build) + shape.workerCount() * workerCost + probeCost + probe.rowCount() * missCost;
+    double workerCost =
+        buildCost
+            + build.rowCount() * missCost
+            + getShuffleCost(build.rowCount(), build.rowWidth()) / 2;
+    double broadcastCost =
+        getExchangeCost(build)
+            + shape.workerCount() * workerCost
+            + probeCost
+            + probe.rowCount() * missCost;
     boolean isBroadcast = !hasKeys || broadcastCost <= partitionedCost;
-    return new JoinStrategy(isBroadcast, swapsInputs, isBroadcast ? broadcastCost : partitionedCost);
+    return new JoinStrategy(
+        isBroadcast, swapsInputs, isBroadcast ? broadcastCost : partitionedCost);
   }
 
   private static double getExchangeCost(JoinInput input) {
-    return input.isPartitioned() ? 0 : STAGE_COST + getShuffleCost(input.rowCount(), input.rowWidth());
+    return input.isPartitioned()
+        ? 0
+        : STAGE_COST + getShuffleCost(input.rowCount(), input.rowWidth());
   }
 
   private static double getTableBytes(JoinInput build) {
@@ -152,6 +176,7 @@ public final class CostModel {
   private static double getCacheMissCost(double tableBytes) {
     return tableBytes <= CACHE_BYTES
         ? 0
-        : CACHE_MISS_COST * Math.min(1, Math.log(tableBytes / CACHE_BYTES) / Math.log(UNCACHED_SIZE_RATIO));
+        : CACHE_MISS_COST
+            * Math.min(1, Math.log(tableBytes / CACHE_BYTES) / Math.log(UNCACHED_SIZE_RATIO));
   }
 }

@@ -1,9 +1,9 @@
 package dev.waybill.sql.cost;
 
+import dev.waybill.plan.estimate.ColumnEstimate;
+import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import java.util.Collection;
-import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.estimate.ColumnEstimate;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -45,7 +45,10 @@ public record Estimate(double rowCount, double maxRowCount, Map<Column, ColumnEs
 
   /** Returns the bytes per row of the values of {@code expressions}. */
   public double getWidth(Collection<? extends Expression> expressions) {
-    return expressions.stream().mapToDouble(expression -> ExpressionEstimator.estimateExpression(expression, this).averageWidth()).sum();
+    return expressions.stream()
+        .mapToDouble(
+            expression -> ExpressionEstimator.estimateExpression(expression, this).averageWidth())
+        .sum();
   }
 
   public double getByteCount() {
@@ -69,7 +72,8 @@ public record Estimate(double rowCount, double maxRowCount, Map<Column, ColumnEs
       combinationCount = Math.min(combinationCount * sourceCombinations, ROW_COUNT_LIMIT);
     }
     // The expected number of distinct values among rowCount uniform draws.
-    return Math.max(largestDistinctCount, -combinationCount * Math.expm1(-rowCount / combinationCount));
+    return Math.max(
+        largestDistinctCount, -combinationCount * Math.expm1(-rowCount / combinationCount));
   }
 
   public Estimate withRowCount(double newRowCount) {

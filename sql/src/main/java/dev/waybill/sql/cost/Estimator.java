@@ -1,40 +1,40 @@
 package dev.waybill.sql.cost;
 
-import dev.waybill.plan.node.Aggregate;
-import dev.waybill.sql.rewrite.Aggregates;
-import dev.waybill.plan.expression.Column;
+import dev.waybill.common.type.Type;
 import dev.waybill.plan.estimate.ColumnEstimate;
-import dev.waybill.plan.node.ConstantRows;
-import dev.waybill.plan.node.Expand;
+import dev.waybill.plan.estimate.TableEstimate;
+import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
-import java.util.IdentityHashMap;
 import dev.waybill.plan.node.Join;
-import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.plan.node.Limit;
-import java.util.LinkedHashMap;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
-import java.util.Map;
-import java.util.Objects;
 import dev.waybill.plan.node.PlanNode;
-import java.util.function.Predicate;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RuntimeFilter;
 import dev.waybill.plan.node.Scan;
-import java.util.Set;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Sort;
-import dev.waybill.plan.stage.Stage;
-import dev.waybill.plan.stage.StageStatistics;
-import dev.waybill.plan.estimate.TableEstimate;
-import dev.waybill.common.type.Type;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.plan.stage.StageStatistics;
+import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Estimates the output of plan nodes, and caches the result for each node instance. */
 public final class Estimator {
@@ -51,7 +51,10 @@ public final class Estimator {
 
   /** Creates an estimator that resolves shuffle reads in {@code stages}, which may grow. */
   public Estimator(
-      List<TableEstimate> tables, CostModel costModel, Map<Integer, Stage> stages, Map<Integer, StageStatistics> sealedStages) {
+      List<TableEstimate> tables,
+      CostModel costModel,
+      Map<Integer, Stage> stages,
+      Map<Integer, StageStatistics> sealedStages) {
     this.tables = tables;
     this.costModel = costModel;
     this.stages = stages;
@@ -73,23 +76,39 @@ public final class Estimator {
 
   /** Discards the cached estimates that depend on a stage, after a stage was replaced. */
   public void invalidateStages() {
-    cache.keySet().removeIf(node -> !(node instanceof Scan) && !(node instanceof Filter filter && filter.input() instanceof Scan));
+    cache
+        .keySet()
+        .removeIf(node ->
+            !(node instanceof Scan)
+                && !(node instanceof Filter filter && filter.input() instanceof Scan));
   }
 
   public TableEstimate getTable(Scan scan) {
-    return tables.stream().filter(table -> table.tableName().equals(scan.tableName())).findFirst().orElseThrow();
+    return tables.stream()
+        .filter(table -> table.tableName().equals(scan.tableName()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private Estimate computeEstimate(PlanNode node) {
     return switch (node) {
       case Scan scan -> estimateScan(scan);
-      case ConstantRows constant -> estimateProjections(new Estimate(1, 1, Map.of()), constant.rows(), constant.outputs());
+      case ConstantRows constant ->
+          estimateProjections(new Estimate(1, 1, Map.of()), constant.rows(), constant.outputs());
       case ShuffleRead read -> estimateRead(read);
       case Filter filter -> estimateFilter(filter);
-      case Project project -> estimateProjections(estimateNode(project.input()), List.of(project.expressions()), project.outputs());
-      case Expand expand -> estimateProjections(estimateNode(expand.input()), expand.projections(), expand.outputs());
+      case Project project ->
+          estimateProjections(
+              estimateNode(project.input()), List.of(project.expressions()), project.outputs());
+      case Expand expand ->
+          estimateProjections(estimateNode(expand.input()), expand.projections(), expand.outputs());
       case Join join ->
-          JoinEstimator.estimateJoin(join.type(), estimateNode(join.left()), estimateNode(join.right()), Joins.getConditions(join), join.mark())
+          JoinEstimator.estimateJoin(
+                  join.type(),
+                  estimateNode(join.left()),
+                  estimateNode(join.right()),
+                  Joins.getConditions(join),
+                  join.mark())
               .selectColumns(join.outputs());
       case RuntimeFilter filter -> estimateRuntimeFilter(filter);
       case Aggregate aggregate -> estimateAggregate(aggregate);
@@ -97,17 +116,25 @@ public final class Estimator {
       case Sort _, GroupTopN _ -> estimateNode(node.inputs().getFirst());
       case Limit limit -> {
         Estimate input = estimateNode(limit.input());
-        yield new Estimate(input.rowCount(), Math.min(input.maxRowCount(), (double) limit.count()), input.columns());
+        yield new Estimate(
+            input.rowCount(),
+            Math.min(input.maxRowCount(), (double) limit.count()),
+            input.columns());
       }
       case RangeIndex range ->
-          estimateNode(range.input()).withColumn(range.output(), ExpressionEstimator.createUnknown(Type.BIGINT, range.rangeCount()));
+          estimateNode(range.input())
+              .withColumn(
+                  range.output(),
+                  ExpressionEstimator.createUnknown(Type.BIGINT, range.rangeCount()));
       case Union union -> estimateUnion(union);
     };
   }
 
   private Estimate estimateScan(Scan scan) {
     TableEstimate table = getTable(scan);
-    List<ColumnEstimate> columns = Lists.map(scan.columnNames(), name -> table.columns().get(table.columnNames().indexOf(name)));
+    List<ColumnEstimate> columns =
+        Lists.map(
+            scan.columnNames(), name -> table.columns().get(table.columnNames().indexOf(name)));
     double rowCount = (double) table.rowCount();
     return new Estimate(rowCount, rowCount, Lists.zipToMap(scan.outputs(), columns));
   }
@@ -118,8 +145,10 @@ public final class Estimator {
     StageStatistics actual = sealedStages.get(read.stageId());
     Estimate corrected = actual == null ? source : correctEstimate(source, actual);
     List<Column> sourceColumns = root.outputs();
-    List<ColumnEstimate> columns = Lists.map(read.columnIndexes(), index -> corrected.getColumn(sourceColumns.get(index)));
-    return new Estimate(corrected.rowCount(), corrected.maxRowCount(), Lists.zipToMap(read.outputs(), columns));
+    List<ColumnEstimate> columns =
+        Lists.map(read.columnIndexes(), index -> corrected.getColumn(sourceColumns.get(index)));
+    return new Estimate(
+        corrected.rowCount(), corrected.maxRowCount(), Lists.zipToMap(read.outputs(), columns));
   }
 
   /** Scales distinct counts and widths up if a sealed stage wrote more than estimated. */
@@ -135,7 +164,16 @@ public final class Estimator {
     for (Column column : estimate.columns().keySet()) {
       ColumnEstimate old = estimate.getColumn(column);
       double distinctCount = Math.min(old.domainSize(), old.distinctCount() * rowFactor);
-      columns.put(column, new ColumnEstimate(old.minimum(), old.maximum(), old.nullFraction(), distinctCount, old.domainSize(), old.sourceRowCount(), old.averageWidth() * widthFactor));
+      columns.put(
+          column,
+          new ColumnEstimate(
+              old.minimum(),
+              old.maximum(),
+              old.nullFraction(),
+              distinctCount,
+              old.domainSize(),
+              old.sourceRowCount(),
+              old.averageWidth() * widthFactor));
     }
     return new Estimate(rowCount, rowCount, columns);
   }
@@ -148,23 +186,36 @@ public final class Estimator {
     }
     TableEstimate table = getTable(scan);
     Map<Expression, Expression> conjunctsByCanonicalForm =
-        Lists.zipToMap(Lists.map(conjuncts, conjunct -> TableEstimator.canonicalizeCondition(conjunct, scan, table.columnNames())), conjuncts);
+        Lists.zipToMap(
+            Lists.map(
+                conjuncts,
+                conjunct ->
+                    TableEstimator.canonicalizeCondition(conjunct, scan, table.columnNames())),
+            conjuncts);
     List<Expression> sampledConjuncts = List.of();
     Estimate sampled = input;
     for (TableEstimate.SampledPredicate predicate : table.predicates()) {
       List<Expression> covered = Expressions.splitConjuncts(predicate.condition());
-      if (covered.size() > sampledConjuncts.size() && conjunctsByCanonicalForm.keySet().containsAll(covered)) {
+      if (covered.size() > sampledConjuncts.size()
+          && conjunctsByCanonicalForm.keySet().containsAll(covered)) {
         sampledConjuncts = Lists.map(covered, conjunctsByCanonicalForm::get);
         sampled = FilterEstimator.estimateFilter(input, sampledConjuncts);
-        double selectivity = Math.clamp(sampled.rowCount() / input.rowCount(), predicate.minSelectivity(), predicate.maxSelectivity());
+        double selectivity =
+            Math.clamp(
+                sampled.rowCount() / input.rowCount(),
+                predicate.minSelectivity(),
+                predicate.maxSelectivity());
         sampled = sampled.withRowCount(input.rowCount() * selectivity);
       }
     }
-    return FilterEstimator.estimateFilter(sampled, Lists.filter(conjuncts, Predicate.not(sampledConjuncts::contains)));
+    return FilterEstimator.estimateFilter(
+        sampled, Lists.filter(conjuncts, Predicate.not(sampledConjuncts::contains)));
   }
 
   private static Estimate estimateProjections(
-      Estimate input, List<? extends List<? extends Expression>> projections, List<Column> outputs) {
+      Estimate input,
+      List<? extends List<? extends Expression>> projections,
+      List<Column> outputs) {
     Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
     for (Column output : outputs) {
       int index = columns.size();
@@ -175,13 +226,15 @@ public final class Estimator {
               ? ExpressionEstimator.estimateExpression(alternatives.getFirst(), input)
               : ExpressionEstimator.estimateAlternatives(alternatives, input));
     }
-    return new Estimate(input.rowCount() * projections.size(), input.maxRowCount() * projections.size(), columns);
+    return new Estimate(
+        input.rowCount() * projections.size(), input.maxRowCount() * projections.size(), columns);
   }
 
   private Estimate estimateRuntimeFilter(RuntimeFilter filter) {
     Estimate input = estimateNode(filter.input());
     ColumnEstimate key = input.getColumn(filter.key());
-    ColumnEstimate source = estimateNode(filter.source()).getColumn(filter.source().outputs().getFirst());
+    ColumnEstimate source =
+        estimateNode(filter.source()).getColumn(filter.source().outputs().getFirst());
     double selectivity = JoinEstimator.estimateCoverage(key, source) * (1 - key.nullFraction());
     return input
         .withColumn(filter.key(), key.withNullFraction(0).limitDomainSize(source.distinctCount()))
@@ -191,20 +244,25 @@ public final class Estimator {
   private Estimate estimateAggregate(Aggregate aggregate) {
     Estimate input = estimateNode(aggregate.input());
     double groupCount = input.getGroupCount(aggregate.keys());
-    boolean isLocal = aggregate.step().producesState() && !(aggregate.input() instanceof ShuffleRead);
-    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>(input.selectColumns(aggregate.keys()).columns());
+    boolean isLocal =
+        aggregate.step().producesState() && !(aggregate.input() instanceof ShuffleRead);
+    Map<Column, ColumnEstimate> columns =
+        new LinkedHashMap<>(input.selectColumns(aggregate.keys()).columns());
     for (Column output : Aggregates.getOutputs(aggregate.calls())) {
       columns.put(output, ExpressionEstimator.createUnknown(output.type(), groupCount));
     }
-    double rowCount = isLocal ? costModel.estimatePartialRowCount(input.rowCount(), groupCount) : groupCount;
-    return new Estimate(rowCount, aggregate.keys().isEmpty() ? rowCount : input.maxRowCount(), columns);
+    double rowCount =
+        isLocal ? costModel.estimatePartialRowCount(input.rowCount(), groupCount) : groupCount;
+    return new Estimate(
+        rowCount, aggregate.keys().isEmpty() ? rowCount : input.maxRowCount(), columns);
   }
 
   private Estimate estimateWindow(Window window) {
     Estimate estimate = estimateNode(window.input());
     double partitionRowCount = estimate.rowCount() / estimate.getGroupCount(window.partitionBy());
     for (WindowCall call : window.calls()) {
-      ColumnEstimate output = ExpressionEstimator.createUnknown(call.output().type(), estimate.rowCount());
+      ColumnEstimate output =
+          ExpressionEstimator.createUnknown(call.output().type(), estimate.rowCount());
       if (Set.of("row_number", "rank", "dense_rank").contains(call.name())) {
         output = output.withRange(1, partitionRowCount).limitDomainSize(partitionRowCount);
       }
@@ -219,12 +277,18 @@ public final class Estimator {
     Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
     for (Column output : union.outputs()) {
       int index = columns.size();
-      List<ColumnEstimate> sources = Lists.map(union.inputs(), input -> estimateNode(input).getColumn(input.outputs().get(index)));
+      List<ColumnEstimate> sources =
+          Lists.map(
+              union.inputs(), input -> estimateNode(input).getColumn(input.outputs().get(index)));
       // Branches usually share their values, except for a constant that tags each branch.
-      double distinctCount = sources.stream().mapToDouble(ColumnEstimate::distinctCount).reduce(sources.size(), Math::max);
+      double distinctCount =
+          sources.stream()
+              .mapToDouble(ColumnEstimate::distinctCount)
+              .reduce(sources.size(), Math::max);
       ColumnEstimate merged = ExpressionEstimator.mergeEstimates(sources, distinctCount);
       columns.put(output, merged.withSourceRowCount(merged.sourceRowCount() * sources.size()));
     }
-    return new Estimate(rowCount, inputs.stream().mapToDouble(Estimate::maxRowCount).sum(), columns);
+    return new Estimate(
+        rowCount, inputs.stream().mapToDouble(Estimate::maxRowCount).sum(), columns);
   }
 }

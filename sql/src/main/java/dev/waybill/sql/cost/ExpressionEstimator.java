@@ -1,25 +1,25 @@
 package dev.waybill.sql.cost;
 
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.estimate.ColumnEstimate;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.estimate.ColumnEstimate;
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.plan.expression.Expressions;
-import java.time.Instant;
-import java.util.LinkedHashSet;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.sql.rewrite.ExpressionProperties;
+import dev.waybill.sql.rewrite.Lists;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import dev.waybill.plan.expression.SpecialForm;
-import dev.waybill.common.type.Type;
-import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates the values of scalar expressions. */
 public final class ExpressionEstimator {
@@ -29,9 +29,43 @@ public final class ExpressionEstimator {
   private static final double DEFAULT_STRING_WIDTH = 24;
   private static final double SECONDS_PER_DAY = 86_400;
   private static final Map<String, Double> DAYS_PER_UNIT =
-      Map.of("year", 365.25, "quarter", 91.3, "month", 30.4, "week", 7.0, "day", 1.0, "hour", 1.0 / 24, "minute", 1.0 / 1440);
+      Map.of(
+          "year",
+          365.25,
+          "quarter",
+          91.3,
+          "month",
+          30.4,
+          "week",
+          7.0,
+          "day",
+          1.0,
+          "hour",
+          1.0 / 24,
+          "minute",
+          1.0 / 1440);
   private static final Map<String, Integer> VALUES_PER_FIELD =
-      Map.of("quarter", 4, "month", 12, "week", 53, "day", 31, "hour", 24, "minute", 60, "dayofweek", 7, "dow", 7, "isodow", 7, "dayofyear", 366);
+      Map.of(
+          "quarter",
+          4,
+          "month",
+          12,
+          "week",
+          53,
+          "day",
+          31,
+          "hour",
+          24,
+          "minute",
+          60,
+          "dayofweek",
+          7,
+          "dow",
+          7,
+          "isodow",
+          7,
+          "dayofyear",
+          366);
 
   private ExpressionEstimator() {}
 
@@ -51,10 +85,14 @@ public final class ExpressionEstimator {
   }
 
   /** Estimates a value that is one of {@code alternatives}, each equally often. */
-  static ColumnEstimate estimateAlternatives(List<? extends Expression> alternatives, Estimate input) {
+  static ColumnEstimate estimateAlternatives(
+      List<? extends Expression> alternatives, Estimate input) {
     List<ColumnEstimate> estimates =
-        Lists.map(new LinkedHashSet<>(alternatives), alternative -> estimateExpression(alternative, input));
-    return mergeEstimates(estimates, estimates.stream().mapToDouble(ColumnEstimate::distinctCount).sum());
+        Lists.map(
+            new LinkedHashSet<>(alternatives),
+            alternative -> estimateExpression(alternative, input));
+    return mergeEstimates(
+        estimates, estimates.stream().mapToDouble(ColumnEstimate::distinctCount).sum());
   }
 
   static ColumnEstimate mergeEstimates(List<ColumnEstimate> estimates, double distinctCount) {
@@ -74,13 +112,21 @@ public final class ExpressionEstimator {
       sourceRowCount = Math.max(sourceRowCount, estimate.sourceRowCount());
       width = Math.max(width, estimate.averageWidth());
     }
-    return new ColumnEstimate(minimum, maximum, nullFraction, distinctCount, domainSize, Math.max(sourceRowCount, distinctCount), width);
+    return new ColumnEstimate(
+        minimum,
+        maximum,
+        nullFraction,
+        distinctCount,
+        domainSize,
+        Math.max(sourceRowCount, distinctCount),
+        width);
   }
 
   /** Returns the estimate of a column about which only the row count is known. */
   static ColumnEstimate createUnknown(Type type, double rowCount) {
     double distinctCount = type.equals(Type.BOOLEAN) ? 2 : rowCount;
-    return new ColumnEstimate(Double.NaN, Double.NaN, 0, distinctCount, distinctCount, rowCount, getDefaultWidth(type));
+    return new ColumnEstimate(
+        Double.NaN, Double.NaN, 0, distinctCount, distinctCount, rowCount, getDefaultWidth(type));
   }
 
   static double getDefaultWidth(Type type) {
@@ -111,7 +157,14 @@ public final class ExpressionEstimator {
 
   private static ColumnEstimate estimateLiteral(Literal literal) {
     double value = convertToNumber(literal.getValue());
-    return new ColumnEstimate(value, value, literal.isNull() ? 1 : 0, 1, 1, 1, STRING_OVERHEAD_BYTES + literal.text().length());
+    return new ColumnEstimate(
+        value,
+        value,
+        literal.isNull() ? 1 : 0,
+        1,
+        1,
+        1,
+        STRING_OVERHEAD_BYTES + literal.text().length());
   }
 
   private static ColumnEstimate estimateCast(SpecialForm cast, Estimate input) {
@@ -147,14 +200,17 @@ public final class ExpressionEstimator {
   private static ColumnEstimate limitLength(ColumnEstimate estimate, double length) {
     return length < 0 || length > DEFAULT_STRING_WIDTH
         ? estimate
-        : estimate.limitDomainSize(Math.pow(16, length)).withAverageWidth(STRING_OVERHEAD_BYTES + length);
+        : estimate
+            .limitDomainSize(Math.pow(16, length))
+            .withAverageWidth(STRING_OVERHEAD_BYTES + length);
   }
 
   /** Returns how many values a date field or truncation has, or infinity for other calls. */
   private static double countDateValues(Call call, Estimate input) {
     boolean isTruncation = call.name().equals("date_trunc");
     String unit = call.name();
-    if ((isTruncation || unit.equals("date_part")) && call.arguments().getFirst() instanceof Literal literal) {
+    if ((isTruncation || unit.equals("date_part"))
+        && call.arguments().getFirst() instanceof Literal literal) {
       unit = literal.text().toLowerCase(Locale.ROOT);
     }
     Integer fieldValueCount = isTruncation ? null : VALUES_PER_FIELD.get(unit);

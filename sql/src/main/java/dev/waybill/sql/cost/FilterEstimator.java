@@ -1,16 +1,16 @@
 package dev.waybill.sql.cost;
 
+import dev.waybill.plan.estimate.ColumnEstimate;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.estimate.ColumnEstimate;
-import dev.waybill.sql.rewrite.Comparison;
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.plan.expression.Expressions;
-import java.util.List;
 import dev.waybill.plan.expression.Literal;
-import java.util.Set;
 import dev.waybill.plan.expression.SpecialForm.Form;
+import dev.waybill.sql.rewrite.Comparison;
+import dev.waybill.sql.rewrite.ExpressionProperties;
+import java.util.List;
+import java.util.Set;
 
 /** Estimates filters, assuming uniform values and independent columns. */
 public final class FilterEstimator {
@@ -26,7 +26,9 @@ public final class FilterEstimator {
       Set<Column> columns = Expressions.findColumns(conjunct);
       if (columns.size() == 1) {
         Column column = columns.iterator().next();
-        estimate = estimate.withColumn(column, restrictColumn(estimate.getColumn(column), conjunct, selectivity));
+        estimate =
+            estimate.withColumn(
+                column, restrictColumn(estimate.getColumn(column), conjunct, selectivity));
       }
       estimate = estimate.withRowCount(estimate.rowCount() * selectivity);
     }
@@ -50,7 +52,8 @@ public final class FilterEstimator {
       return 1 - rejectedFraction;
     } else if (Expressions.isForm(condition, Form.IN)) {
       ColumnEstimate value = ExpressionEstimator.estimateExpression(arguments.getFirst(), input);
-      return (1 - value.nullFraction()) * Math.min(1, (arguments.size() - 1) / value.distinctCount());
+      return (1 - value.nullFraction())
+          * Math.min(1, (arguments.size() - 1) / value.distinctCount());
     }
     return condition instanceof Call call ? estimateCall(call, input) : 0.5;
   }
@@ -59,7 +62,8 @@ public final class FilterEstimator {
     List<Expression> arguments = call.arguments();
     return switch (call.name()) {
       case "not" -> 1 - estimateSelectivity(arguments.getFirst(), input);
-      case "is_null" -> ExpressionEstimator.estimateExpression(arguments.getFirst(), input).nullFraction();
+      case "is_null" ->
+          ExpressionEstimator.estimateExpression(arguments.getFirst(), input).nullFraction();
       case "=", "is_not_distinct_from" -> estimateEquality(arguments, input);
       case "<>" -> Math.max(0.5, 1 - estimateEquality(arguments, input));
       case "<", "<=", ">", ">=" -> UNKNOWN_RANGE_SELECTIVITY;
@@ -68,16 +72,18 @@ public final class FilterEstimator {
   }
 
   private static double estimateEquality(List<Expression> operands, Estimate input) {
-    return 1 / Math.max(
-        ExpressionEstimator.estimateExpression(operands.getFirst(), input).distinctCount(),
-        ExpressionEstimator.estimateExpression(operands.getLast(), input).distinctCount());
+    return 1
+        / Math.max(
+            ExpressionEstimator.estimateExpression(operands.getFirst(), input).distinctCount(),
+            ExpressionEstimator.estimateExpression(operands.getLast(), input).distinctCount());
   }
 
   private static double estimateComparison(Comparison comparison, Estimate input) {
     ColumnEstimate value = ExpressionEstimator.estimateExpression(comparison.value(), input);
     double equalFraction = 1 / value.distinctCount();
     double bound = ExpressionEstimator.convertToNumber(comparison.literal().getValue());
-    double lowerFraction = (bound - value.minimum()) / (value.maximum() - value.minimum()) * (1 - equalFraction);
+    double lowerFraction =
+        (bound - value.minimum()) / (value.maximum() - value.minimum()) * (1 - equalFraction);
     double fraction =
         switch (comparison.operator()) {
           case "=" -> equalFraction;
@@ -88,14 +94,18 @@ public final class FilterEstimator {
           default -> 1 - lowerFraction;
         };
     return (1 - value.nullFraction())
-        * (Double.isNaN(fraction) ? UNKNOWN_RANGE_SELECTIVITY : Math.clamp(fraction, equalFraction, 1));
+        * (Double.isNaN(fraction)
+            ? UNKNOWN_RANGE_SELECTIVITY
+            : Math.clamp(fraction, equalFraction, 1));
   }
 
-  private static ColumnEstimate restrictColumn(ColumnEstimate column, Expression conjunct, double selectivity) {
+  private static ColumnEstimate restrictColumn(
+      ColumnEstimate column, Expression conjunct, double selectivity) {
     if (!ExpressionProperties.rejectsNulls(conjunct, Expressions.findColumns(conjunct))) {
       return column;
     }
-    double valueFraction = column.nullFraction() < 1 ? selectivity / (1 - column.nullFraction()) : 0;
+    double valueFraction =
+        column.nullFraction() < 1 ? selectivity / (1 - column.nullFraction()) : 0;
     ColumnEstimate restricted =
         column
             .withNullFraction(0)

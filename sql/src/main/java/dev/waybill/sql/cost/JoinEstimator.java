@@ -1,18 +1,18 @@
 package dev.waybill.sql.cost;
 
-import java.util.ArrayList;
-import dev.waybill.plan.expression.Column;
+import dev.waybill.common.type.Type;
 import dev.waybill.plan.estimate.ColumnEstimate;
+import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
 import dev.waybill.sql.rewrite.Joins;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.waybill.common.type.Type;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates joins, assuming that the smaller key domain is contained in the larger one. */
 public final class JoinEstimator {
@@ -34,9 +34,11 @@ public final class JoinEstimator {
     left.columns().keySet().forEach(column -> matchedColumns.put(column, left.getColumn(column)));
     right.columns().keySet().forEach(column -> matchedColumns.put(column, right.getColumn(column)));
     List<Joins.Equality> equalities = new ArrayList<>();
-    var product = new Estimate(left.rowCount() * right.rowCount(), Double.MAX_VALUE, matchedColumns);
+    var product =
+        new Estimate(left.rowCount() * right.rowCount(), Double.MAX_VALUE, matchedColumns);
     for (Expression condition : conditions) {
-      Joins.Equality equality = Joins.matchEquality(condition, left.columns().keySet(), right.columns().keySet());
+      Joins.Equality equality =
+          Joins.matchEquality(condition, left.columns().keySet(), right.columns().keySet());
       if (equality == null) {
         pairSelectivity *= FilterEstimator.estimateSelectivity(condition, product);
       } else {
@@ -48,14 +50,23 @@ public final class JoinEstimator {
 
   /** Returns an estimate with at least the columns that a join of {@code type} provides. */
   public static Estimate estimateJoin(
-      JoinType type, Estimate left, Estimate right, List<Expression> conditions, Join.@Nullable Mark mark) {
+      JoinType type,
+      Estimate left,
+      Estimate right,
+      List<Expression> conditions,
+      Join.@Nullable Mark mark) {
     return switch (type) {
-      case MARK -> left.withColumn(Objects.requireNonNull(mark).output(), ExpressionEstimator.createUnknown(Type.BOOLEAN, left.rowCount()));
+      case MARK ->
+          left.withColumn(
+              Objects.requireNonNull(mark).output(),
+              ExpressionEstimator.createUnknown(Type.BOOLEAN, left.rowCount()));
       case INNER -> new JoinEstimator(left, right, conditions).estimateInnerJoin();
       case LEFT, FULL -> new JoinEstimator(left, right, conditions).estimateOuterJoin(type);
       case LEFT_SEMI -> new JoinEstimator(left, right, conditions).estimateSemiJoin();
       case LEFT_ANTI -> new JoinEstimator(left, right, conditions).estimateAntiJoin();
-      case RIGHT, RIGHT_SEMI, RIGHT_ANTI -> estimateJoin(Joins.swapType(type), /* left= */ right, /* right= */ left, conditions, mark);
+      case RIGHT, RIGHT_SEMI, RIGHT_ANTI ->
+          estimateJoin(
+              Joins.swapType(type), /* left= */ right, /* right= */ left, conditions, mark);
     };
   }
 
@@ -90,14 +101,20 @@ public final class JoinEstimator {
         restrictKey(equality.right(), rightKey, leftKey);
       }
     }
-    // The columns of a composite key are correlated: it usually identifies a row of the smaller table.
+    // The columns of a composite key are correlated: it usually identifies a row of the smaller
+    // table.
     double smallerSourceRowCount = Math.min(leftSourceRowCount, rightSourceRowCount);
-    pairSelectivity /= Math.max(largestDomainSize, Math.min(combinationCount, smallerSourceRowCount));
+    pairSelectivity /=
+        Math.max(largestDomainSize, Math.min(combinationCount, smallerSourceRowCount));
   }
 
   private void restrictKey(Expression key, ColumnEstimate own, ColumnEstimate other) {
     if (key instanceof Column column) {
-      matchedColumns.put(column, own.withNullFraction(0).limitDomainSize(other.domainSize()).limitDistinctCount(other.distinctCount()));
+      matchedColumns.put(
+          column,
+          own.withNullFraction(0)
+              .limitDomainSize(other.domainSize())
+              .limitDistinctCount(other.distinctCount()));
     }
   }
 
@@ -114,7 +131,8 @@ public final class JoinEstimator {
   }
 
   private Estimate estimateSemiJoin() {
-    return new Estimate(left.rowCount() * getMatchedLeftFraction(), left.maxRowCount(), matchedColumns);
+    return new Estimate(
+        left.rowCount() * getMatchedLeftFraction(), left.maxRowCount(), matchedColumns);
   }
 
   private Estimate estimateAntiJoin() {
@@ -130,7 +148,9 @@ public final class JoinEstimator {
     left.columns().keySet().forEach(column -> columns.put(column, left.getColumn(column)));
     for (Column column : right.columns().keySet()) {
       ColumnEstimate estimate = right.getColumn(column);
-      columns.put(column, estimate.withNullFraction(Math.max(estimate.nullFraction(), getUnmatchedLeftFraction())));
+      columns.put(
+          column,
+          estimate.withNullFraction(Math.max(estimate.nullFraction(), getUnmatchedLeftFraction())));
     }
     double rowCount = getPairCount() + left.rowCount() * (1 - getMatchedLeftFraction());
     if (type == JoinType.FULL) {

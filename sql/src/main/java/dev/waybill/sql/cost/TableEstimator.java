@@ -1,27 +1,27 @@
 package dev.waybill.sql.cost;
 
-import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.estimate.ColumnEstimate;
-import dev.waybill.storage.table.ColumnStatistics;
-import dev.waybill.plan.expression.Expression;
+import dev.waybill.common.type.PhysicalType;
+import dev.waybill.common.type.Type;
 import dev.waybill.function.ExpressionCompiler;
+import dev.waybill.function.FunctionRegistry;
+import dev.waybill.plan.estimate.ColumnEstimate;
+import dev.waybill.plan.estimate.TableEstimate;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Filter;
-import dev.waybill.function.FunctionRegistry;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.storage.table.ColumnStatistics;
+import dev.waybill.storage.table.TableSnapshot;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import dev.waybill.common.type.PhysicalType;
-import dev.waybill.plan.node.PlanNode;
-import dev.waybill.plan.node.Scan;
 import java.util.Set;
-import dev.waybill.plan.estimate.TableEstimate;
-import dev.waybill.storage.table.TableSnapshot;
 import java.util.TreeMap;
-import dev.waybill.common.type.Type;
 
 /** Derives the estimates of scanned tables from their statistics and row samples. */
 public final class TableEstimator {
@@ -31,7 +31,8 @@ public final class TableEstimator {
   private TableEstimator() {}
 
   /** Estimates the columns that {@code root} scans and the filters directly above its scans. */
-  public static List<TableEstimate> estimateTables(PlanNode root, Map<String, TableSnapshot> snapshots) {
+  public static List<TableEstimate> estimateTables(
+      PlanNode root, Map<String, TableSnapshot> snapshots) {
     Map<String, Map<String, Type>> columnTypesByTable = new TreeMap<>();
     for (Scan scan : root.findNodes(Scan.class)) {
       columnTypesByTable
@@ -41,13 +42,20 @@ public final class TableEstimator {
     List<Filter> filters = root.findNodes(Filter.class);
     return Lists.map(
         columnTypesByTable.entrySet(),
-        entry -> estimateTable(entry.getKey(), Objects.requireNonNull(snapshots.get(entry.getKey())), entry.getValue(), filters));
+        entry ->
+            estimateTable(
+                entry.getKey(),
+                Objects.requireNonNull(snapshots.get(entry.getKey())),
+                entry.getValue(),
+                filters));
   }
 
   /** Numbers the columns of {@code condition} by their index in {@code columnNames}. */
-  static Expression canonicalizeCondition(Expression condition, Scan scan, List<String> columnNames) {
+  static Expression canonicalizeCondition(
+      Expression condition, Scan scan, List<String> columnNames) {
     return Expressions.mapColumns(
-        condition, column -> new Column(columnNames.indexOf(getColumnName(scan, column)), column.type()));
+        condition,
+        column -> new Column(columnNames.indexOf(getColumnName(scan, column)), column.type()));
   }
 
   private static String getColumnName(Scan scan, Column column) {
@@ -55,7 +63,10 @@ public final class TableEstimator {
   }
 
   private static TableEstimate estimateTable(
-      String tableName, TableSnapshot snapshot, Map<String, Type> columnTypes, List<Filter> filters) {
+      String tableName,
+      TableSnapshot snapshot,
+      Map<String, Type> columnTypes,
+      List<Filter> filters) {
     List<String> columnNames = List.copyOf(columnTypes.keySet());
     Set<TableEstimate.SampledPredicate> predicates = new LinkedHashSet<>();
     for (Filter filter : filters) {
@@ -68,7 +79,9 @@ public final class TableEstimator {
         snapshot.getRowCount(),
         snapshot.files().getFileCount(),
         columnNames,
-        Lists.map(columnTypes.entrySet(), entry -> estimateColumn(snapshot, entry.getKey(), entry.getValue())),
+        Lists.map(
+            columnTypes.entrySet(),
+            entry -> estimateColumn(snapshot, entry.getKey(), entry.getValue())),
         List.copyOf(predicates));
   }
 
@@ -98,7 +111,10 @@ public final class TableEstimator {
   private static Optional<TableEstimate.SampledPredicate> samplePredicate(
       Expression condition, Scan scan, TableSnapshot snapshot, List<String> columnNames) {
     Expression sampled =
-        Expressions.createAnd(Lists.filter(Expressions.splitConjuncts(condition), conjunct -> !FunctionRegistry.canFail(conjunct)));
+        Expressions.createAnd(
+            Lists.filter(
+                Expressions.splitConjuncts(condition),
+                conjunct -> !FunctionRegistry.canFail(conjunct)));
     List<Column> columns = List.copyOf(Expressions.findColumns(sampled));
     if (columns.isEmpty()) {
       return Optional.empty();
@@ -107,15 +123,17 @@ public final class TableEstimator {
         .statistics()
         .getSampleRows(Lists.map(columns, column -> getColumnName(scan, column)))
         .filter(sample -> sample.rowCount() > 0)
-        .map(
-            sample -> {
-              double sampleSize = sample.rowCount();
-              int matchCount = ExpressionCompiler.compileFilter(sampled, columns).selectRows(sample, new int[sample.rowCount()]);
-              boolean isReliable = matchCount >= MIN_MATCH_COUNT || sample.rowCount() == snapshot.getRowCount();
-              return new TableEstimate.SampledPredicate(
-                  canonicalizeCondition(sampled, scan, columnNames),
-                  (isReliable ? matchCount : matchCount / 2.0) / sampleSize,
-                  (isReliable ? matchCount : matchCount + 1) / sampleSize);
-            });
+        .map(sample -> {
+          double sampleSize = sample.rowCount();
+          int matchCount =
+              ExpressionCompiler.compileFilter(sampled, columns)
+                  .selectRows(sample, new int[sample.rowCount()]);
+          boolean isReliable =
+              matchCount >= MIN_MATCH_COUNT || sample.rowCount() == snapshot.getRowCount();
+          return new TableEstimate.SampledPredicate(
+              canonicalizeCondition(sampled, scan, columnNames),
+              (isReliable ? matchCount : matchCount / 2.0) / sampleSize,
+              (isReliable ? matchCount : matchCount + 1) / sampleSize);
+        });
   }
 }

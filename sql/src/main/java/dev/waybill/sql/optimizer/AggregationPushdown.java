@@ -1,31 +1,31 @@
 package dev.waybill.sql.optimizer;
 
+import dev.waybill.function.FunctionRegistry;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.AggregateCall;
-import dev.waybill.sql.rewrite.Aggregates;
-import java.util.Collection;
-import dev.waybill.plan.expression.Column;
-import dev.waybill.sql.rewrite.ColumnPruner;
-import dev.waybill.sql.cost.CostModel;
-import java.util.EnumSet;
-import dev.waybill.sql.cost.Estimate;
-import dev.waybill.sql.cost.Estimator;
 import dev.waybill.plan.node.Expand;
-import dev.waybill.plan.expression.Expression;
-import dev.waybill.sql.rewrite.ExpressionProperties;
-import dev.waybill.plan.expression.Expressions;
-import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import dev.waybill.sql.cost.CostModel;
+import dev.waybill.sql.cost.Estimate;
+import dev.waybill.sql.cost.Estimator;
+import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.sql.rewrite.ColumnPruner;
+import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.Collection;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import java.util.Map;
 import java.util.Optional;
-import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
-import dev.waybill.plan.node.Project;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -50,9 +50,11 @@ final class AggregationPushdown {
    * @param rowCost what they spend on each row of the subplan
    */
   private record Demand(List<Column> keys, Map<Column, Expression> arguments, double rowCost) {
-    Demand translate(Collection<Column> inputKeys, Map<Column, Expression> assignments, double inputRowCost) {
+    Demand translate(
+        Collection<Column> inputKeys, Map<Column, Expression> assignments, double inputRowCost) {
       Map<Column, Expression> inputArguments = new LinkedHashMap<>();
-      arguments.forEach((column, value) -> inputArguments.put(column, Expressions.substitute(value, assignments)));
+      arguments.forEach((column, value) ->
+          inputArguments.put(column, Expressions.substitute(value, assignments)));
       return new Demand(List.copyOf(inputKeys), inputArguments, inputRowCost);
     }
   }
@@ -87,33 +89,45 @@ final class AggregationPushdown {
         root,
         node ->
             switch (node) {
-              case Aggregate aggregate when canPush(aggregate) -> new AggregationPushdown(context, aggregate.calls()).rewriteAggregate(aggregate);
-              case Join join -> new AggregationPushdown(context, List.of()).deduplicateSubquery(join);
+              case Aggregate aggregate when canPush(aggregate) ->
+                  new AggregationPushdown(context, aggregate.calls()).rewriteAggregate(aggregate);
+              case Join join ->
+                  new AggregationPushdown(context, List.of()).deduplicateSubquery(join);
               default -> node;
             });
   }
 
   /** {@code single_value} is excluded because it would fail for groups that a join drops. */
   static boolean canPush(Aggregate aggregate) {
-    return Aggregates.isDecomposable(aggregate.calls()) && aggregate.calls().stream().noneMatch(call -> call.name().equals("single_value"));
+    return Aggregates.isDecomposable(aggregate.calls())
+        && aggregate.calls().stream().noneMatch(call -> call.name().equals("single_value"));
   }
 
   private PlanNode rewriteAggregate(Aggregate aggregate) {
     List<Column> arguments = Aggregates.findArgumentColumns(calls);
-    var demand = new Demand(aggregate.keys(), Lists.zipToMap(arguments, arguments), getAggregationRowCost(aggregate.input(), aggregate.keys()));
+    var demand =
+        new Demand(
+            aggregate.keys(),
+            Lists.zipToMap(arguments, arguments),
+            getAggregationRowCost(aggregate.input(), aggregate.keys()));
     return pushThrough(aggregate.input(), demand)
-        .map(input -> new Aggregate(input.node(), Aggregate.Step.FINAL, aggregate.keys(), input.finalCalls()))
+        .map(input ->
+            new Aggregate(input.node(), Aggregate.Step.FINAL, aggregate.keys(), input.finalCalls()))
         .orElse(aggregate);
   }
 
   /** Removes duplicates from the right input of a join that only tests whether a match exists. */
   private PlanNode deduplicateSubquery(Join join) {
     PlanNode right = join.right();
-    boolean testsExistence = EnumSet.of(JoinType.LEFT_SEMI, JoinType.LEFT_ANTI, JoinType.MARK).contains(join.type());
-    if (!testsExistence || !canGroupBy(right.outputs()) || getLocalRowRatio(right, right.outputs()) > MAX_ROW_RATIO) {
+    boolean testsExistence =
+        EnumSet.of(JoinType.LEFT_SEMI, JoinType.LEFT_ANTI, JoinType.MARK).contains(join.type());
+    if (!testsExistence
+        || !canGroupBy(right.outputs())
+        || getLocalRowRatio(right, right.outputs()) > MAX_ROW_RATIO) {
       return join;
     }
-    return Joins.replaceInput(join, 1, new Aggregate(right, Aggregate.Step.PARTIAL, right.outputs(), List.of()));
+    return Joins.replaceInput(
+        join, 1, new Aggregate(right, Aggregate.Step.PARTIAL, right.outputs(), List.of()));
   }
 
   /** Aggregates somewhere below {@code node}, if that is beneficial. */
@@ -128,9 +142,13 @@ final class AggregationPushdown {
 
   private Optional<Aggregated> pushThroughProject(Project project, Demand demand) {
     Map<Column, Expression> assignments = PlanNodes.getAssignments(project);
-    Demand inputDemand = demand.translate(findInputKeys(project, demand, 0), assignments, demand.rowCost());
+    Demand inputDemand =
+        demand.translate(findInputKeys(project, demand, 0), assignments, demand.rowCost());
     return pushThrough(project.input(), inputDemand)
-        .map(input -> input.withNode(PlanNodes.createProject(input.node(), input.appendState(demand.keys()), assignments)));
+        .map(input ->
+            input.withNode(
+                PlanNodes.createProject(
+                    input.node(), input.appendState(demand.keys()), assignments)));
   }
 
   private Optional<Aggregated> pushThroughExpand(Expand expand, Demand demand) {
@@ -140,16 +158,23 @@ final class AggregationPushdown {
     }
     List<Column> inputKeys = findInputKeys(expand, demand, 0);
     List<List<Expression>> keyRows =
-        Lists.map(expand.projections(), row -> Lists.map(demand.keys(), key -> row.get(expand.outputs().indexOf(key))));
+        Lists.map(
+            expand.projections(),
+            row -> Lists.map(demand.keys(), key -> row.get(expand.outputs().indexOf(key))));
     boolean isComplete = keyRows.stream().anyMatch(row -> row.containsAll(inputKeys));
-    Demand inputDemand = demand.translate(inputKeys, assignments, demand.rowCost() * keyRows.size());
-    return pushInto(expand.input(), inputDemand, isComplete ? Consumer.COMPLETE_EXPANSION : Consumer.PIPELINE)
-        .map(
-            input -> {
-              List<Column> state = input.appendState(List.of());
-              List<List<Expression>> rows = Lists.map(keyRows, row -> Stream.<Expression>concat(row.stream(), state.stream()).toList());
-              return input.withNode(new Expand(input.node(), rows, input.appendState(demand.keys())));
-            });
+    Demand inputDemand =
+        demand.translate(inputKeys, assignments, demand.rowCost() * keyRows.size());
+    return pushInto(
+            expand.input(),
+            inputDemand,
+            isComplete ? Consumer.COMPLETE_EXPANSION : Consumer.PIPELINE)
+        .map(input -> {
+          List<Column> state = input.appendState(List.of());
+          List<List<Expression>> rows =
+              Lists.map(
+                  keyRows, row -> Stream.<Expression>concat(row.stream(), state.stream()).toList());
+          return input.withNode(new Expand(input.node(), rows, input.appendState(demand.keys())));
+        });
   }
 
   private Optional<Aggregated> pushThroughJoin(Join join, Demand demand) {
@@ -158,18 +183,29 @@ final class AggregationPushdown {
     boolean usesRight =
         join.type() == JoinType.INNER
             && join.right().outputs().containsAll(argumentColumns)
-            && (!argumentColumns.isEmpty() || estimator.estimateRowCount(join.right()) > estimator.estimateRowCount(join.left()));
+            && (!argumentColumns.isEmpty()
+                || estimator.estimateRowCount(join.right())
+                    > estimator.estimateRowCount(join.left()));
     int inputIndex = usesRight ? 1 : 0;
     PlanNode target = join.inputs().get(inputIndex);
-    if (!target.outputs().containsAll(argumentColumns) || demand.arguments().values().stream().anyMatch(FunctionRegistry::canFail)) {
+    if (!target.outputs().containsAll(argumentColumns)
+        || demand.arguments().values().stream().anyMatch(FunctionRegistry::canFail)) {
       return Optional.empty();
     }
     Estimate output = estimator.estimateNode(join);
     double fanOut = output.rowCount() / estimator.estimateRowCount(target);
     double rowCost = fanOut * (demand.rowCost() + CostModel.getProbeCost(1, output.getRowWidth()));
-    Demand inputDemand = demand.translate(findInputKeys(join, demand, inputIndex), Map.of(), rowCost);
-    return pushInto(target, inputDemand, context.isShuffleJoin(join) ? Consumer.SHUFFLE_JOIN : Consumer.PIPELINE)
-        .map(input -> input.withNode(Joins.replaceOutputs(Joins.replaceInput(join, inputIndex, input.node()), input.appendState(demand.keys()))));
+    Demand inputDemand =
+        demand.translate(findInputKeys(join, demand, inputIndex), Map.of(), rowCost);
+    return pushInto(
+            target,
+            inputDemand,
+            context.isShuffleJoin(join) ? Consumer.SHUFFLE_JOIN : Consumer.PIPELINE)
+        .map(input ->
+            input.withNode(
+                Joins.replaceOutputs(
+                    Joins.replaceInput(join, inputIndex, input.node()),
+                    input.appendState(demand.keys()))));
   }
 
   private static List<Column> findInputKeys(PlanNode node, Demand demand, int inputIndex) {
@@ -185,18 +221,25 @@ final class AggregationPushdown {
     if (isBeneficial(node, demand, consumer)) {
       rowCost = Math.min(rowCost, getAggregatingRowCost(node, demand, consumer));
     }
-    Optional<Aggregated> lower = pushThrough(node, demand.translate(demand.keys(), Map.of(), rowCost));
+    Optional<Aggregated> lower =
+        pushThrough(node, demand.translate(demand.keys(), Map.of(), rowCost));
     if (!isBeneficial(lower.map(Aggregated::node).orElse(node), demand, consumer)) {
       return lower;
     }
     Aggregated input = lower.orElseGet(() -> projectArguments(node, demand));
     Aggregates.SplitCalls split = Aggregates.splitCalls(input.finalCalls(), context.allocator());
-    Aggregate.Step step = Aggregates.getStep(/* consumesState= */ lower.isPresent(), /* producesState= */ true);
-    return Optional.of(new Aggregated(new Aggregate(input.node(), step, demand.keys(), split.lower()), split.upper()));
+    Aggregate.Step step =
+        Aggregates.getStep(/* consumesState= */ lower.isPresent(), /* producesState= */ true);
+    return Optional.of(
+        new Aggregated(
+            new Aggregate(input.node(), step, demand.keys(), split.lower()), split.upper()));
   }
 
   private Aggregated projectArguments(PlanNode node, Demand demand) {
-    return new Aggregated(PlanNodes.createProject(node, Lists.union(demand.keys(), demand.arguments().keySet()), demand.arguments()), calls);
+    return new Aggregated(
+        PlanNodes.createProject(
+            node, Lists.union(demand.keys(), demand.arguments().keySet()), demand.arguments()),
+        calls);
   }
 
   /** Without keys an empty input would produce a row, and grouping would replace -0.0 with 0.0. */
@@ -210,9 +253,12 @@ final class AggregationPushdown {
     }
     Estimate estimate = context.estimator().estimateNode(node);
     double rowRatio =
-        consumer == Consumer.SHUFFLE_JOIN ? estimate.getGroupCount(demand.keys()) / estimate.rowCount() : getLocalRowRatio(node, demand.keys());
+        consumer == Consumer.SHUFFLE_JOIN
+            ? estimate.getGroupCount(demand.keys()) / estimate.rowCount()
+            : getLocalRowRatio(node, demand.keys());
     return rowRatio <= MAX_ROW_RATIO
-        && getAggregatingRowCost(node, demand, consumer) + rowRatio * demand.rowCost() < getPlainRowCost(node, demand, consumer);
+        && getAggregatingRowCost(node, demand, consumer) + rowRatio * demand.rowCost()
+            < getPlainRowCost(node, demand, consumer);
   }
 
   private double getPlainRowCost(PlanNode node, Demand demand, Consumer consumer) {
@@ -223,13 +269,17 @@ final class AggregationPushdown {
   private double getAggregatingRowCost(PlanNode node, Demand demand, Consumer consumer) {
     double aggregationCost = getAggregationRowCost(node, demand.keys());
     return consumer == Consumer.SHUFFLE_JOIN
-        ? aggregationCost + getLocalRowRatio(node, demand.keys()) * (getShuffleRowCost(node) + aggregationCost)
+        ? aggregationCost
+            + getLocalRowRatio(node, demand.keys()) * (getShuffleRowCost(node) + aggregationCost)
         : aggregationCost;
   }
 
   private double getLocalRowRatio(PlanNode node, List<Column> keys) {
     Estimate estimate = context.estimator().estimateNode(node);
-    return context.costModel().estimatePartialRowCount(estimate.rowCount(), estimate.getGroupCount(keys)) / estimate.rowCount();
+    return context
+            .costModel()
+            .estimatePartialRowCount(estimate.rowCount(), estimate.getGroupCount(keys))
+        / estimate.rowCount();
   }
 
   private double getShuffleRowCost(PlanNode node) {
@@ -237,6 +287,7 @@ final class AggregationPushdown {
   }
 
   private double getAggregationRowCost(PlanNode node, List<Column> keys) {
-    return CostModel.getAggregationCost(1, context.estimator().estimateNode(node).getWidth(keys), calls.size());
+    return CostModel.getAggregationCost(
+        1, context.estimator().estimateNode(node).getWidth(keys), calls.size());
   }
 }

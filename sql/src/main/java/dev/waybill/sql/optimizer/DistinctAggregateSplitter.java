@@ -1,31 +1,31 @@
 package dev.waybill.sql.optimizer;
 
+import dev.waybill.common.type.PhysicalType;
+import dev.waybill.common.type.Type;
+import dev.waybill.function.aggregate.AggregateFunctions;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.plan.expression.SpecialForm.Form;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.AggregateCall;
-import dev.waybill.function.aggregate.AggregateFunctions;
-import dev.waybill.sql.rewrite.Aggregates;
-import java.util.ArrayList;
-import dev.waybill.plan.expression.Column;
-import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.plan.node.Expand;
-import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.SortKey;
+import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
-import dev.waybill.plan.expression.Literal;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.waybill.common.type.PhysicalType;
-import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.Set;
-import dev.waybill.plan.node.SortKey;
-import dev.waybill.plan.expression.SpecialForm;
-import dev.waybill.common.type.Type;
-import dev.waybill.plan.expression.SpecialForm.Form;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces an aggregate with DISTINCT calls by two without. The lower one groups by the keys and
@@ -36,7 +36,8 @@ import dev.waybill.plan.expression.SpecialForm.Form;
  * in the arguments of the other groupings.
  */
 final class DistinctAggregateSplitter {
-  private static final Set<String> SELF_MERGING_FUNCTIONS = Set.of("min", "max", "any_value", "bool_and", "bool_or");
+  private static final Set<String> SELF_MERGING_FUNCTIONS =
+      Set.of("min", "max", "any_value", "bool_and", "bool_or");
 
   private final Aggregate aggregate;
   private final ColumnAllocator allocator;
@@ -57,22 +58,32 @@ final class DistinctAggregateSplitter {
     this.allocator = allocator;
     lowerKeys = new LinkedHashSet<>(aggregate.keys());
     List<List<Column>> argumentLists =
-        aggregate.calls().stream().filter(AggregateCall::isDistinct).map(AggregateCall::inputs).distinct().toList();
+        aggregate.calls().stream()
+            .filter(AggregateCall::isDistinct)
+            .map(AggregateCall::inputs)
+            .distinct()
+            .toList();
     boolean needsPlainGrouping =
-        aggregate.calls().stream().anyMatch(call -> !call.isDistinct() && (argumentLists.size() > 1 || getMergeFunction(call) == null));
+        aggregate.calls().stream()
+            .anyMatch(call ->
+                !call.isDistinct() && (argumentLists.size() > 1 || getMergeFunction(call) == null));
     groupings = needsPlainGrouping ? Lists.union(argumentLists, List.of(List.of())) : argumentLists;
   }
 
   static PlanNode splitAggregates(PlanNode root, ColumnAllocator allocator) {
     return PlanNodes.rewriteBottomUp(
         root,
-        node -> node instanceof Aggregate aggregate && canSplit(aggregate) ? new DistinctAggregateSplitter(aggregate, allocator).splitAggregate() : node);
+        node ->
+            node instanceof Aggregate aggregate && canSplit(aggregate)
+                ? new DistinctAggregateSplitter(aggregate, allocator).splitAggregate()
+                : node);
   }
 
   private static boolean canSplit(Aggregate aggregate) {
     List<AggregateCall> calls = aggregate.calls();
     return calls.stream().anyMatch(AggregateCall::isDistinct)
-        && calls.stream().allMatch(call -> call.inputs().containsAll(PlanNodes.getSortColumns(call.orderBy())))
+        && calls.stream()
+            .allMatch(call -> call.inputs().containsAll(PlanNodes.getSortColumns(call.orderBy())))
         && Aggregates.isDecomposable(Lists.filter(calls, call -> !call.isDistinct()));
   }
 
@@ -97,7 +108,8 @@ final class DistinctAggregateSplitter {
         addPlainCall(call);
       }
     }
-    var lower = new Aggregate(expandInput(), Aggregate.Step.SINGLE, List.copyOf(lowerKeys), lowerCalls);
+    var lower =
+        new Aggregate(expandInput(), Aggregate.Step.SINGLE, List.copyOf(lowerKeys), lowerCalls);
     var upper = new Aggregate(lower, Aggregate.Step.SINGLE, aggregate.keys(), upperCalls);
     return PlanNodes.createProject(upper, aggregate.outputs(), results);
   }
@@ -110,7 +122,10 @@ final class DistinctAggregateSplitter {
     List<Column> arguments = call.inputs();
     Column filter = call.filter();
     if (isExpanded()) {
-      arguments = Lists.map(arguments, argument -> expandColumn(call.inputs(), argument, Literal.of(argument.type(), null)));
+      arguments =
+          Lists.map(
+              arguments,
+              argument -> expandColumn(call.inputs(), argument, Literal.of(argument.type(), null)));
       if (filter != null || arguments.size() > 1 || !Aggregates.getFunction(call).ignoresNulls()) {
         filter = expandFilter(call.inputs(), filter);
       }
@@ -118,24 +133,52 @@ final class DistinctAggregateSplitter {
     lowerKeys.addAll(arguments);
     Map<Column, Column> renamed = Lists.zipToMap(call.inputs(), arguments);
     List<SortKey> orderBy =
-        Lists.map(call.orderBy(), key -> new SortKey(renamed.getOrDefault(key.column(), key.column()), key.isDescending(), key.isNullsFirst()));
+        Lists.map(
+            call.orderBy(),
+            key ->
+                new SortKey(
+                    renamed.getOrDefault(key.column(), key.column()),
+                    key.isDescending(),
+                    key.isNullsFirst()));
     upperCalls.add(
-        new AggregateCall(call.name(), call.argumentTypes(), arguments, false, filter == null ? null : aggregateFilter(filter), orderBy, call.outputs()));
+        new AggregateCall(
+            call.name(),
+            call.argumentTypes(),
+            arguments,
+            false,
+            filter == null ? null : aggregateFilter(filter),
+            orderBy,
+            call.outputs()));
   }
 
   private void addPlainCall(AggregateCall call) {
     Column output = call.outputs().getFirst();
     Column lowerResult = allocator.createColumn(output.type());
     Column filter = isExpanded() ? expandFilter(List.of(), call.filter()) : call.filter();
-    lowerCalls.add(new AggregateCall(call.name(), call.argumentTypes(), call.inputs(), false, filter, List.of(), List.of(lowerResult)));
+    lowerCalls.add(
+        new AggregateCall(
+            call.name(),
+            call.argumentTypes(),
+            call.inputs(),
+            false,
+            filter,
+            List.of(),
+            List.of(lowerResult)));
 
     // With expansion one lower group has the whole result, and the others have NULL or 0.
     String mergeFunction = isExpanded() ? "max" : Objects.requireNonNull(getMergeFunction(call));
-    Column merged = allocator.createColumn(AggregateFunctions.resolve(mergeFunction, List.of(output.type())).resultType());
+    Column merged =
+        allocator.createColumn(
+            AggregateFunctions.resolve(mergeFunction, List.of(output.type())).resultType());
     upperCalls.add(Aggregates.createCall(mergeFunction, List.of(lowerResult), null, merged));
-    Expression result = merged.type().equals(output.type()) ? merged : new SpecialForm(Form.CAST, List.of(merged), output.type());
+    Expression result =
+        merged.type().equals(output.type())
+            ? merged
+            : new SpecialForm(Form.CAST, List.of(merged), output.type());
     if (Aggregates.getFunction(call).isZeroOnEmptyInput()) {
-      result = new SpecialForm(Form.COALESCE, List.of(result, Literal.of(output.type(), 0L)), output.type());
+      result =
+          new SpecialForm(
+              Form.COALESCE, List.of(result, Literal.of(output.type(), 0L)), output.type());
     }
     results.put(output, result);
   }
@@ -152,7 +195,8 @@ final class DistinctAggregateSplitter {
   }
 
   private Column expandColumn(List<Column> grouping, Expression value, Literal otherValue) {
-    List<Expression> values = Lists.map(groupings, candidate -> candidate.equals(grouping) ? value : otherValue);
+    List<Expression> values =
+        Lists.map(groupings, candidate -> candidate.equals(grouping) ? value : otherValue);
     return expandedColumns.computeIfAbsent(values, _ -> allocator.createColumn(value.type()));
   }
 

@@ -1,24 +1,24 @@
 package dev.waybill.sql.optimizer;
 
-import java.util.ArrayList;
+import dev.waybill.common.type.Type;
+import dev.waybill.function.ConstantFolder;
+import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.sql.rewrite.Comparison;
-import dev.waybill.function.ConstantFolder;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
-import dev.waybill.function.FunctionRegistry;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.plan.expression.SpecialForm.Form;
+import dev.waybill.sql.rewrite.Comparison;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
-import dev.waybill.plan.expression.Literal;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.Set;
-import dev.waybill.plan.expression.SpecialForm;
-import dev.waybill.common.type.Type;
-import dev.waybill.plan.expression.SpecialForm.Form;
+import java.util.function.Predicate;
 
 /** Rewrites expressions into simpler ones that have the same value for every input, even NULL. */
 final class ExpressionSimplifier {
@@ -39,7 +39,9 @@ final class ExpressionSimplifier {
         case CASE -> simplifyCase(special);
         case IN -> simplifyIn(special);
         case CAST, TRY_CAST ->
-            special.arguments().getFirst().type().equals(special.type()) ? special.arguments().getFirst() : special;
+            special.arguments().getFirst().type().equals(special.type())
+                ? special.arguments().getFirst()
+                : special;
         case COALESCE -> special;
       };
     }
@@ -54,12 +56,14 @@ final class ExpressionSimplifier {
     if (Expressions.isCall(condition, "not")) {
       return condition.arguments().getFirst();
     } else if (Expressions.isForm(condition, Form.OR)) {
-      return simplifyConjunction(Lists.map(condition.arguments(), ExpressionSimplifier::negateCondition));
+      return simplifyConjunction(
+          Lists.map(condition.arguments(), ExpressionSimplifier::negateCondition));
     } else if (condition instanceof Literal) {
       return ConstantFolder.foldConstants(Expressions.createNot(condition));
     }
     // Every type is totally ordered, so this also holds for NaN.
-    String negatedOperator = condition instanceof Call call ? Comparison.negateOperator(call.name()) : null;
+    String negatedOperator =
+        condition instanceof Call call ? Comparison.negateOperator(call.name()) : null;
     return negatedOperator == null
         ? Expressions.createNot(condition)
         : new Call(negatedOperator, condition.arguments(), Type.BOOLEAN);
@@ -85,12 +89,18 @@ final class ExpressionSimplifier {
     List<Expression> common =
         Lists.filter(
             branches.getFirst(),
-            conjunct -> branches.stream().allMatch(branch -> branch.contains(conjunct)) && !FunctionRegistry.canFail(conjunct));
+            conjunct ->
+                branches.stream().allMatch(branch -> branch.contains(conjunct))
+                    && !FunctionRegistry.canFail(conjunct));
     if (common.isEmpty()) {
       return combineEqualities(disjuncts);
     }
     Expression remainder =
-        simplifyDisjunction(Lists.map(branches, branch -> Expressions.createAnd(Lists.filter(branch, Predicate.not(common::contains)))));
+        simplifyDisjunction(
+            Lists.map(
+                branches,
+                branch ->
+                    Expressions.createAnd(Lists.filter(branch, Predicate.not(common::contains)))));
     return simplifyConjunction(Lists.union(common, List.of(remainder)));
   }
 
@@ -124,11 +134,14 @@ final class ExpressionSimplifier {
       }
     }
     retained.add(elseResult);
-    return retained.size() == 1 ? elseResult : new SpecialForm(Form.CASE, List.copyOf(retained), caseExpression.type());
+    return retained.size() == 1
+        ? elseResult
+        : new SpecialForm(Form.CASE, List.copyOf(retained), caseExpression.type());
   }
 
   private static Expression simplifyIn(SpecialForm in) {
-    return unwrapCast(in.arguments().size() == 2 ? new Call("=", in.arguments(), Type.BOOLEAN) : in);
+    return unwrapCast(
+        in.arguments().size() == 2 ? new Call("=", in.arguments(), Type.BOOLEAN) : in);
   }
 
   /**

@@ -1,18 +1,18 @@
 package dev.waybill.sql.optimizer;
 
-import dev.waybill.sql.rewrite.Comparison;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.plan.node.Project;
-import java.util.Set;
 import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
+import dev.waybill.sql.rewrite.Comparison;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.List;
+import java.util.Set;
 
 /** Reduces the input of a window to the rows that a filter on its rank can keep. */
 final class GroupTopNInsertion {
@@ -23,14 +23,19 @@ final class GroupTopNInsertion {
 
   static PlanNode insertGroupTopN(PlanNode root) {
     return PlanNodes.rewriteBottomUp(
-        root, node -> node instanceof Filter filter ? new Filter(limitWindow(filter.input(), filter.condition()), filter.condition()) : node);
+        root,
+        node ->
+            node instanceof Filter filter
+                ? new Filter(limitWindow(filter.input(), filter.condition()), filter.condition())
+                : node);
   }
 
   private static PlanNode limitWindow(PlanNode node, Expression condition) {
     if (node instanceof Project project && project.expressions().equals(project.outputs())) {
       return PlanNodes.mapInputs(node, input -> limitWindow(input, condition));
     }
-    if (!(node instanceof Window window) || !window.calls().stream().allMatch(call -> RANK_FUNCTIONS.contains(call.name()))) {
+    if (!(node instanceof Window window)
+        || !window.calls().stream().allMatch(call -> RANK_FUNCTIONS.contains(call.name()))) {
       return node;
     }
     List<Expression> ranks = Lists.map(window.calls(), WindowCall::output);
@@ -43,7 +48,9 @@ final class GroupTopNInsertion {
     }
     return limit < 1 || limit > MAX_LIMIT || window.orderBy().isEmpty()
         ? window
-        : PlanNodes.replaceInput(window, new GroupTopN(window.input(), window.partitionBy(), window.orderBy(), (int) limit));
+        : PlanNodes.replaceInput(
+            window,
+            new GroupTopN(window.input(), window.partitionBy(), window.orderBy(), (int) limit));
   }
 
   private static long getMaxRank(Comparison comparison) {

@@ -1,28 +1,28 @@
 package dev.waybill.sql.optimizer;
 
-import dev.waybill.plan.node.Aggregate;
-import java.util.ArrayList;
+import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.plan.expression.SpecialForm.Form;
+import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Filter;
-import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
-import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.plan.node.Limit;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
-import java.util.Map;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
-import java.util.function.Predicate;
 import dev.waybill.plan.node.Project;
-import java.util.Set;
 import dev.waybill.plan.node.Sort;
-import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.node.Window;
-import dev.waybill.plan.expression.SpecialForm.Form;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Derives redundant predicates that can be evaluated earlier. None of them can fail. */
 final class ImpliedPredicates {
@@ -33,7 +33,9 @@ final class ImpliedPredicates {
     if (Joins.readsOnly(condition, columns)) {
       List<Expression> disjuncts = new ArrayList<>();
       disjuncts.add(replaceFallibleCasts(condition, disjuncts));
-      return Lists.filter(List.of(Expressions.createOr(disjuncts.reversed())), Predicate.not(FunctionRegistry::canFail));
+      return Lists.filter(
+          List.of(Expressions.createOr(disjuncts.reversed())),
+          Predicate.not(FunctionRegistry::canFail));
     }
     if (!Expressions.isForm(condition, Form.OR)) {
       return List.of();
@@ -41,18 +43,21 @@ final class ImpliedPredicates {
     List<Expression> disjuncts = new ArrayList<>();
     for (Expression disjunct : condition.arguments()) {
       List<Expression> implied = new ArrayList<>();
-      Expressions.splitConjuncts(disjunct).forEach(conjunct -> implied.addAll(restrictToColumns(conjunct, columns)));
+      Expressions.splitConjuncts(disjunct)
+          .forEach(conjunct -> implied.addAll(restrictToColumns(conjunct, columns)));
       if (implied.isEmpty()) {
         return List.of();
       }
       disjuncts.add(Expressions.createAnd(implied));
     }
-    return Expressions.splitConjuncts(ExpressionSimplifier.simplifyExpression(Expressions.createOr(disjuncts)));
+    return Expressions.splitConjuncts(
+        ExpressionSimplifier.simplifyExpression(Expressions.createOr(disjuncts)));
   }
 
   /** Uses TRY_CAST, and adds the condition under which each cast may fail to {@code failures}. */
   private static Expression replaceFallibleCasts(Expression original, List<Expression> failures) {
-    Expression expression = Expressions.mapArguments(original, argument -> replaceFallibleCasts(argument, failures));
+    Expression expression =
+        Expressions.mapArguments(original, argument -> replaceFallibleCasts(argument, failures));
     if (!Expressions.isForm(expression, Form.CAST) || !FunctionRegistry.canFail(expression)) {
       return expression;
     }
@@ -69,11 +74,18 @@ final class ImpliedPredicates {
               findColumnPredicates(filter.input(), column),
               Lists.filter(
                   Expressions.splitConjuncts(filter.condition()),
-                  conjunct -> Joins.readsOnly(conjunct, List.of(column)) && !FunctionRegistry.canFail(conjunct)));
-      case Project project when PlanNodes.getAssignments(project).get(column) instanceof Column source ->
-          Lists.map(findColumnPredicates(project.input(), source), predicate -> Expressions.substitute(predicate, Map.of(source, column)));
-      case Join join when join.type() == JoinType.INNER -> findInputPredicates(join.inputs(), column);
-      case Join join when Joins.isProbeDriven(join.type()) -> findInputPredicates(List.of(join.left()), column);
+                  conjunct ->
+                      Joins.readsOnly(conjunct, List.of(column))
+                          && !FunctionRegistry.canFail(conjunct)));
+      case Project project
+          when PlanNodes.getAssignments(project).get(column) instanceof Column source ->
+          Lists.map(
+              findColumnPredicates(project.input(), source),
+              predicate -> Expressions.substitute(predicate, Map.of(source, column)));
+      case Join join when join.type() == JoinType.INNER ->
+          findInputPredicates(join.inputs(), column);
+      case Join join when Joins.isProbeDriven(join.type()) ->
+          findInputPredicates(List.of(join.left()), column);
       case Aggregate _, Window _, Sort _, Limit _ -> findInputPredicates(node.inputs(), column);
       default -> List.of();
     };

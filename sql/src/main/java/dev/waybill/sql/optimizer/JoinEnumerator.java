@@ -1,32 +1,32 @@
 package dev.waybill.sql.optimizer;
 
-import dev.waybill.plan.node.Aggregate;
-import java.util.ArrayList;
 import dev.waybill.plan.expression.Column;
-import java.util.Comparator;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.JoinType;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.Window;
 import dev.waybill.sql.cost.CostModel;
 import dev.waybill.sql.cost.Estimate;
-import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.node.Filter;
 import dev.waybill.sql.cost.FilterEstimator;
+import dev.waybill.sql.cost.JoinEstimator;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import dev.waybill.plan.node.Join;
-import dev.waybill.sql.cost.JoinEstimator;
-import dev.waybill.plan.node.JoinType;
-import dev.waybill.sql.rewrite.Joins;
 import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
-import dev.waybill.plan.node.Project;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.function.Supplier;
-import dev.waybill.plan.node.Window;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the cheapest bushy join tree of a graph: by dynamic programming if the graph is small and
@@ -46,25 +46,40 @@ final class JoinEnumerator {
    * @param partitionColumns the canonical columns that the rows are partitioned by, if any
    */
   private record Tree(
-      long mask, Supplier<PlanNode> planFactory, Estimate estimate, double rowCount, Set<Column> partitionColumns, double cost) {
+      long mask,
+      Supplier<PlanNode> planFactory,
+      Estimate estimate,
+      double rowCount,
+      Set<Column> partitionColumns,
+      double cost) {
     double getRowRatio() {
       return rowCount / estimate.rowCount();
     }
 
     CostModel.JoinInput describeInput(Set<Column> keyColumns) {
-      boolean isPartitioned = !partitionColumns.isEmpty() && keyColumns.containsAll(partitionColumns);
+      boolean isPartitioned =
+          !partitionColumns.isEmpty() && keyColumns.containsAll(partitionColumns);
       return new CostModel.JoinInput(rowCount, estimate.getRowWidth(), isPartitioned);
     }
   }
 
   /** A join of two trees, followed by a filter of {@code postFilters}. */
-  private record JoinStep(JoinType type, List<Expression> conditions, Join.@Nullable Mark mark, List<Expression> postFilters) {
+  private record JoinStep(
+      JoinType type,
+      List<Expression> conditions,
+      Join.@Nullable Mark mark,
+      List<Expression> postFilters) {
     PlanNode createPlan(Tree left, Tree right) {
-      return PlanNodes.createFilter(Joins.createJoin(type, left.planFactory().get(), right.planFactory().get(), conditions, mark), postFilters);
+      return PlanNodes.createFilter(
+          Joins.createJoin(
+              type, left.planFactory().get(), right.planFactory().get(), conditions, mark),
+          postFilters);
     }
 
     Estimate estimateOutput(Tree left, Tree right) {
-      return FilterEstimator.estimateFilter(JoinEstimator.estimateJoin(type, left.estimate(), right.estimate(), conditions, mark), postFilters);
+      return FilterEstimator.estimateFilter(
+          JoinEstimator.estimateJoin(type, left.estimate(), right.estimate(), conditions, mark),
+          postFilters);
     }
   }
 
@@ -75,7 +90,11 @@ final class JoinEnumerator {
   private final Map<Long, Estimate> estimatesByMask = new HashMap<>();
   private final Map<Long, Double> groupCountsByMask = new HashMap<>();
 
-  JoinEnumerator(JoinGraph graph, OptimizerContext context, Set<Column> outputs, @Nullable AggregateUsage aggregateUsage) {
+  JoinEnumerator(
+      JoinGraph graph,
+      OptimizerContext context,
+      Set<Column> outputs,
+      @Nullable AggregateUsage aggregateUsage) {
     this.graph = graph;
     this.context = context;
     this.outputs = outputs;
@@ -110,7 +129,8 @@ final class JoinEnumerator {
   private Tree searchGreedily(List<Tree> leaves) {
     List<Tree> trees = new ArrayList<>(leaves);
     while (trees.size() > 1) {
-      Tree joined = findSmallestJoin(trees, false).or(() -> findSmallestJoin(trees, true)).orElseThrow();
+      Tree joined =
+          findSmallestJoin(trees, false).or(() -> findSmallestJoin(trees, true)).orElseThrow();
       trees.removeIf(tree -> (tree.mask() & joined.mask()) != 0);
       trees.add(joined);
     }
@@ -119,15 +139,21 @@ final class JoinEnumerator {
 
   private Optional<Tree> findSmallestJoin(List<Tree> trees, boolean allowsProduct) {
     return trees.stream()
-        .flatMap(left -> trees.stream().flatMap(right -> Stream.ofNullable(joinTrees(left, right, allowsProduct))))
+        .flatMap(left ->
+            trees.stream()
+                .flatMap(right -> Stream.ofNullable(joinTrees(left, right, allowsProduct))))
         .min(Comparator.comparingDouble(Tree::rowCount).thenComparingDouble(Tree::cost));
   }
 
   private Tree createLeaf(long mask, PlanNode relationPlan) {
     boolean isDependent = graph.getAttachment(mask) != null;
-    PlanNode plan = isDependent ? relationPlan : PlanNodes.createFilter(relationPlan, graph.getLocalPredicates(mask));
+    PlanNode plan =
+        isDependent
+            ? relationPlan
+            : PlanNodes.createFilter(relationPlan, graph.getLocalPredicates(mask));
     Estimate estimate = context.estimator().estimateNode(plan);
-    Set<Column> partitionColumns = Set.copyOf(Lists.map(findPartitionColumns(plan), graph::getCanonicalColumn));
+    Set<Column> partitionColumns =
+        Set.copyOf(Lists.map(findPartitionColumns(plan), graph::getCanonicalColumn));
     var leaf = new Tree(mask, () -> plan, estimate, estimate.rowCount(), partitionColumns, 0);
     return isDependent ? leaf : applyAggregation(leaf);
   }
@@ -141,7 +167,8 @@ final class JoinEnumerator {
       case Project project -> {
         List<Column> columns = findPartitionColumns(project.input());
         yield project.expressions().containsAll(columns)
-            ? Lists.map(columns, column -> project.outputs().get(project.expressions().indexOf(column)))
+            ? Lists.map(
+                columns, column -> project.outputs().get(project.expressions().indexOf(column)))
             : List.of();
       }
       default -> List.of();
@@ -151,18 +178,23 @@ final class JoinEnumerator {
   private @Nullable JoinStep findJoinStep(Tree left, Tree right, boolean allowsProduct) {
     Join attachment = graph.getAttachment(right.mask());
     // The strategy of an inner join covers both orders of its inputs.
-    if (graph.getAttachment(left.mask()) != null || (attachment == null && left.mask() > right.mask())) {
+    if (graph.getAttachment(left.mask()) != null
+        || (attachment == null && left.mask() > right.mask())) {
       return null;
     }
     List<Expression> predicates = graph.getConnectingPredicates(left.mask(), right.mask());
     if (attachment != null) {
       long requiredMask = graph.getRelationMask(PlanNodes.findReferencedColumns(attachment));
       return (requiredMask & ~(left.mask() | right.mask())) == 0
-          ? new JoinStep(attachment.type(), Joins.getConditions(attachment), attachment.mark(), predicates)
+          ? new JoinStep(
+              attachment.type(), Joins.getConditions(attachment), attachment.mark(), predicates)
           : null;
     }
-    boolean hasSingleRow = Math.min(left.estimate().maxRowCount(), right.estimate().maxRowCount()) <= 1;
-    return allowsProduct || hasSingleRow || !predicates.isEmpty() ? new JoinStep(JoinType.INNER, predicates, null, List.of()) : null;
+    boolean hasSingleRow =
+        Math.min(left.estimate().maxRowCount(), right.estimate().maxRowCount()) <= 1;
+    return allowsProduct || hasSingleRow || !predicates.isEmpty()
+        ? new JoinStep(JoinType.INNER, predicates, null, List.of())
+        : null;
   }
 
   private @Nullable Tree joinTrees(Tree left, Tree right, boolean allowsProduct) {
@@ -172,21 +204,37 @@ final class JoinEnumerator {
     }
     long mask = left.mask() | right.mask();
     Estimate estimate =
-        estimatesByMask.computeIfAbsent(mask, _ -> step.estimateOutput(left, right).selectColumns(graph.findRequiredColumns(mask, outputs)));
+        estimatesByMask.computeIfAbsent(
+            mask,
+            _ ->
+                step.estimateOutput(left, right)
+                    .selectColumns(graph.findRequiredColumns(mask, outputs)));
     List<Joins.Equality> equalities =
-        Joins.findEqualities(step.conditions(), left.estimate().columns().keySet(), right.estimate().columns().keySet());
+        Joins.findEqualities(
+            step.conditions(),
+            left.estimate().columns().keySet(),
+            right.estimate().columns().keySet());
     Set<Column> leftKeys = getCanonicalColumns(Lists.map(equalities, Joins.Equality::left));
     Set<Column> rightKeys = getCanonicalColumns(Lists.map(equalities, Joins.Equality::right));
     CostModel.JoinInput leftInput = left.describeInput(leftKeys);
     CostModel.JoinStrategy strategy =
-        context.costModel().chooseJoinStrategy(step.type(), !equalities.isEmpty(), leftInput, right.describeInput(rightKeys));
+        context
+            .costModel()
+            .chooseJoinStrategy(
+                step.type(), !equalities.isEmpty(), leftInput, right.describeInput(rightKeys));
     Set<Column> partitionColumns = leftInput.isPartitioned() ? left.partitionColumns() : leftKeys;
     if (strategy.isBroadcast()) {
       partitionColumns = (strategy.swapsInputs() ? right : left).partitionColumns();
     }
     double rowCount = estimate.rowCount() * Math.min(left.getRowRatio(), right.getRowRatio());
-    double cost = left.cost() + right.cost() + strategy.cost() + CostModel.getCopyCost(rowCount, estimate.getRowWidth());
-    return applyAggregation(new Tree(mask, () -> step.createPlan(left, right), estimate, rowCount, partitionColumns, cost));
+    double cost =
+        left.cost()
+            + right.cost()
+            + strategy.cost()
+            + CostModel.getCopyCost(rowCount, estimate.getRowWidth());
+    return applyAggregation(
+        new Tree(
+            mask, () -> step.createPlan(left, right), estimate, rowCount, partitionColumns, cost));
   }
 
   private Set<Column> getCanonicalColumns(List<Expression> keys) {
@@ -206,12 +254,23 @@ final class JoinEnumerator {
       return tree;
     }
     double groupCount =
-        groupCountsByMask.computeIfAbsent(tree.mask(), mask -> tree.estimate().getGroupCount(graph.findRequiredColumns(mask, usage.keyColumns())));
+        groupCountsByMask.computeIfAbsent(
+            tree.mask(),
+            mask ->
+                tree.estimate().getGroupCount(graph.findRequiredColumns(mask, usage.keyColumns())));
     boolean isComplete = Long.bitCount(tree.mask()) == graph.getRelations().size();
     if (!isComplete && groupCount > tree.rowCount() * AggregationPushdown.MAX_ROW_RATIO) {
       return tree;
     }
-    double cost = tree.cost() + CostModel.getAggregationCost(tree.rowCount(), tree.estimate().getRowWidth(), 1);
-    return new Tree(tree.mask(), tree.planFactory(), tree.estimate(), Math.min(groupCount, tree.rowCount()), tree.partitionColumns(), cost);
+    double cost =
+        tree.cost()
+            + CostModel.getAggregationCost(tree.rowCount(), tree.estimate().getRowWidth(), 1);
+    return new Tree(
+        tree.mask(),
+        tree.planFactory(),
+        tree.estimate(),
+        Math.min(groupCount, tree.rowCount()),
+        tree.partitionColumns(),
+        cost);
   }
 }

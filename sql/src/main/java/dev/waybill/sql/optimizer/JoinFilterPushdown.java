@@ -1,22 +1,22 @@
 package dev.waybill.sql.optimizer;
 
-import java.util.ArrayList;
+import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.plan.expression.Expressions;
-import dev.waybill.function.FunctionRegistry;
+import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
-import dev.waybill.sql.rewrite.Joins;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
-import dev.waybill.plan.expression.Literal;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.rewrite.ExpressionProperties;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Distributes the conditions of one join, and the conjuncts above it, among its inputs. */
 final class JoinFilterPushdown {
@@ -61,7 +61,9 @@ final class JoinFilterPushdown {
   static boolean canEnterJoins(Expression conjunct, PlanNode node) {
     return !ExpressionProperties.canRejectInput(conjunct)
         || node.findNodes(Join.class).stream()
-            .anyMatch(join -> Joins.matchEquality(conjunct, join.left().outputs(), join.right().outputs()) != null);
+            .anyMatch(join ->
+                Joins.matchEquality(conjunct, join.left().outputs(), join.right().outputs())
+                    != null);
   }
 
   /** Returns a semi or anti join that is equivalent under {@code conjuncts}, or null. */
@@ -69,27 +71,36 @@ final class JoinFilterPushdown {
     Join.Mark mark = join.mark();
     List<Expression> conditions = Joins.getConditions(join);
     if (mark != null && conjuncts.contains(mark.output())) {
-      List<Expression> matchConditions = Lists.union(conditions, Expressions.splitConjuncts(mark.condition()));
-      return replaceJoin(join, JoinType.LEFT_SEMI, matchConditions, Map.of(mark.output(), Literal.TRUE));
+      List<Expression> matchConditions =
+          Lists.union(conditions, Expressions.splitConjuncts(mark.condition()));
+      return replaceJoin(
+          join, JoinType.LEFT_SEMI, matchConditions, Map.of(mark.output(), Literal.TRUE));
     }
-    if (mark != null && mark.condition() == null && conjuncts.contains(Expressions.createNot(mark.output()))) {
-      return replaceJoin(join, JoinType.LEFT_ANTI, conditions, Map.of(mark.output(), Literal.FALSE));
+    if (mark != null
+        && mark.condition() == null
+        && conjuncts.contains(Expressions.createNot(mark.output()))) {
+      return replaceJoin(
+          join, JoinType.LEFT_ANTI, conditions, Map.of(mark.output(), Literal.FALSE));
     }
     List<Column> rightColumns = join.right().outputs();
     if (join.type() == JoinType.LEFT
         && rightColumns.stream()
-            .anyMatch(
-                column ->
-                    conjuncts.contains(Expressions.createIsNull(column))
-                        && ExpressionProperties.rejectsNulls(Expressions.createAnd(conditions), List.of(column)))) {
+            .anyMatch(column ->
+                conjuncts.contains(Expressions.createIsNull(column))
+                    && ExpressionProperties.rejectsNulls(
+                        Expressions.createAnd(conditions), List.of(column)))) {
       List<Expression> nulls = Lists.map(rightColumns, column -> Literal.of(column.type(), null));
       return replaceJoin(join, JoinType.LEFT_ANTI, conditions, Lists.zipToMap(rightColumns, nulls));
     }
     return null;
   }
 
-  private static PlanNode replaceJoin(Join join, JoinType type, List<Expression> conditions, Map<Column, Expression> constants) {
-    return PlanNodes.createProject(Joins.createJoin(type, join.left(), join.right(), conditions, null), join.outputs(), constants);
+  private static PlanNode replaceJoin(
+      Join join, JoinType type, List<Expression> conditions, Map<Column, Expression> constants) {
+    return PlanNodes.createProject(
+        Joins.createJoin(type, join.left(), join.right(), conditions, null),
+        join.outputs(),
+        constants);
   }
 
   private PlanNode distributeConjuncts(List<Expression> conjuncts) {
@@ -117,7 +128,8 @@ final class JoinFilterPushdown {
             pushdown.pushFilters(right.node(), right.conjuncts()),
             joinConditions,
             join.mark());
-    return PlanNodes.selectColumns(PlanNodes.createFilter(rewritten, retainedConjuncts), join.outputs());
+    return PlanNodes.selectColumns(
+        PlanNodes.createFilter(rewritten, retainedConjuncts), join.outputs());
   }
 
   private void addJoinCondition(Expression condition) {
@@ -131,8 +143,11 @@ final class JoinFilterPushdown {
   }
 
   /** Applies the predicates that hold for {@code sourceKey} to the equal {@code targetKey}. */
-  private void transferPredicates(Side source, Expression sourceKey, Side target, Expression targetKey) {
-    if (sourceKey instanceof Column column && ExpressionProperties.hasExactEquality(column) && !FunctionRegistry.canFail(targetKey)) {
+  private void transferPredicates(
+      Side source, Expression sourceKey, Side target, Expression targetKey) {
+    if (sourceKey instanceof Column column
+        && ExpressionProperties.hasExactEquality(column)
+        && !FunctionRegistry.canFail(targetKey)) {
       PlanNode filteredSource = PlanNodes.createFilter(source.node(), source.conjuncts());
       for (Expression predicate : ImpliedPredicates.findColumnPredicates(filteredSource, column)) {
         target.conjuncts().addAll(pushdown.translateConjunct(predicate, Map.of(column, targetKey)));

@@ -1,27 +1,27 @@
 package dev.waybill.sql.optimizer;
 
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.JoinType;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import dev.waybill.sql.rewrite.ExpressionProperties;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.expression.Expression;
-import dev.waybill.sql.rewrite.ExpressionProperties;
-import dev.waybill.plan.expression.Expressions;
-import dev.waybill.plan.node.Filter;
 import java.util.HashMap;
-import dev.waybill.plan.node.Join;
-import dev.waybill.plan.node.JoinType;
-import dev.waybill.sql.rewrite.Joins;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
-import dev.waybill.plan.node.Project;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The relations and predicates of a tree of joins whose order is free. A set of relations is a bit
@@ -56,7 +56,9 @@ final class JoinGraph {
 
   static boolean isReorderable(Join join) {
     return Joins.isProbeDriven(join.type())
-        && Lists.union(Joins.getConditions(join), Expressions.splitConjuncts(Joins.getMarkCondition(join))).stream()
+        && Lists.union(
+                Joins.getConditions(join), Expressions.splitConjuncts(Joins.getMarkCondition(join)))
+            .stream()
             .allMatch(condition -> JoinFilterPushdown.canEnterJoins(condition, join));
   }
 
@@ -86,9 +88,14 @@ final class JoinGraph {
     List<Expression> predicates = new ArrayList<>();
     for (List<Column> members : equivalenceClasses) {
       List<Column> local = Lists.filter(members, member -> getRelationMask(member) == mask);
-      local.stream().skip(1).forEach(member -> predicates.add(Expressions.createComparison("=", local.getFirst(), member)));
+      local.stream()
+          .skip(1)
+          .forEach(member ->
+              predicates.add(Expressions.createComparison("=", local.getFirst(), member)));
     }
-    conjuncts.stream().filter(conjunct -> conjunct.relationMask() == mask).forEach(conjunct -> predicates.add(conjunct.condition()));
+    conjuncts.stream()
+        .filter(conjunct -> conjunct.relationMask() == mask)
+        .forEach(conjunct -> predicates.add(conjunct.condition()));
     return predicates;
   }
 
@@ -114,10 +121,14 @@ final class JoinGraph {
 
   /** Returns the original join if {@code mask} is a single dependent relation, or null. */
   @Nullable Join getAttachment(long mask) {
-    return Long.bitCount(mask) == 1 ? relations.get(Long.numberOfTrailingZeros(mask)).attachment() : null;
+    return Long.bitCount(mask) == 1
+        ? relations.get(Long.numberOfTrailingZeros(mask)).attachment()
+        : null;
   }
 
-  /** Returns the columns of {@code mask} that later joins read or that are among {@code outputs}. */
+  /**
+   * Returns the columns of {@code mask} that later joins read or that are among {@code outputs}.
+   */
   Set<Column> findRequiredColumns(long mask, Collection<Column> outputs) {
     Set<Column> columns = new LinkedHashSet<>(outputs);
     for (List<Conjunct> conditions : List.of(conjuncts, attachmentConditions)) {
@@ -160,7 +171,8 @@ final class JoinGraph {
     return switch (node) {
       case Join join -> joinCount + 1 < MAX_RELATION_COUNT && isReorderable(join);
       case Project project -> PlanNodes.isColumnMapping(project) && canFlatten(project.input());
-      case Filter filter -> canFlatten(filter.input()) && !ExpressionProperties.canRejectInput(filter.condition());
+      case Filter filter ->
+          canFlatten(filter.input()) && !ExpressionProperties.canRejectInput(filter.condition());
       default -> false;
     };
   }
@@ -170,7 +182,9 @@ final class JoinGraph {
       case Join join when canFlatten(node) -> addJoin(join);
       case Project project when canFlatten(node) -> {
         addNode(project.input());
-        aliases.putAll(Lists.zipToMap(project.outputs(), Lists.map(project.expressions(), this::resolveAliases)));
+        aliases.putAll(
+            Lists.zipToMap(
+                project.outputs(), Lists.map(project.expressions(), this::resolveAliases)));
       }
       case Filter filter when canFlatten(node) -> {
         addNode(filter.input());
@@ -191,14 +205,17 @@ final class JoinGraph {
     Join.Mark mark = join.mark();
     if (mark != null) {
       relationMasks.put(mark.output(), 1L << relations.size());
-      mark = new Join.Mark(mark.output(), mark.condition() == null ? null : resolveAliases(mark.condition()));
+      mark =
+          new Join.Mark(
+              mark.output(), mark.condition() == null ? null : resolveAliases(mark.condition()));
     }
     List<Expression> conditions = Lists.map(Joins.getConditions(join), this::resolveAliases);
     Join attachment = Joins.createJoin(join.type(), join.left(), join.right(), conditions, mark);
     long mask = 1L << relations.size();
     addRelation(new Relation(join.right(), attachment));
     Set<Column> columns = PlanNodes.findReferencedColumns(attachment);
-    attachmentConditions.add(new Conjunct(Expressions.createAnd(conditions), columns, getRelationMask(columns) | mask));
+    attachmentConditions.add(
+        new Conjunct(Expressions.createAnd(conditions), columns, getRelationMask(columns) | mask));
   }
 
   private void addRelation(Relation relation) {
@@ -212,14 +229,20 @@ final class JoinGraph {
     boolean isEquivalence =
         Expressions.isCall(predicate, "=")
             && columns.size() == 2
-            && predicate.arguments().stream().allMatch(operand -> operand instanceof Column column && getAttachment(getRelationMask(column)) == null);
+            && predicate.arguments().stream()
+                .allMatch(operand ->
+                    operand instanceof Column column
+                        && getAttachment(getRelationMask(column)) == null);
     if (!isEquivalence) {
       // A constant predicate is applied to the first relation, which is never dependent.
-      conjuncts.add(new Conjunct(predicate, columns, columns.isEmpty() ? 1 : getRelationMask(columns)));
+      conjuncts.add(
+          new Conjunct(predicate, columns, columns.isEmpty() ? 1 : getRelationMask(columns)));
       return;
     }
-    List<List<Column>> overlapping = Lists.filter(equivalenceClasses, members -> !Collections.disjoint(members, columns));
+    List<List<Column>> overlapping =
+        Lists.filter(equivalenceClasses, members -> !Collections.disjoint(members, columns));
     equivalenceClasses.removeAll(overlapping);
-    equivalenceClasses.add(Lists.union(overlapping.stream().flatMap(List::stream).toList(), columns));
+    equivalenceClasses.add(
+        Lists.union(overlapping.stream().flatMap(List::stream).toList(), columns));
   }
 }

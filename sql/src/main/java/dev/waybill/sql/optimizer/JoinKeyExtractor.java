@@ -1,21 +1,21 @@
 package dev.waybill.sql.optimizer;
 
-import java.util.ArrayList;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the equalities of each join condition into hash keys, computed below the join. */
 final class JoinKeyExtractor {
@@ -28,7 +28,10 @@ final class JoinKeyExtractor {
   }
 
   static PlanNode extractKeys(PlanNode root, ColumnAllocator allocator) {
-    return PlanNodes.rewriteBottomUp(root, node -> node instanceof Join join ? new JoinKeyExtractor(allocator).rewriteJoin(join) : node);
+    return PlanNodes.rewriteBottomUp(
+        root,
+        node ->
+            node instanceof Join join ? new JoinKeyExtractor(allocator).rewriteJoin(join) : node);
   }
 
   private Join rewriteJoin(Join join) {
@@ -43,8 +46,13 @@ final class JoinKeyExtractor {
       }
     }
     Join.Mark mark = join.mark();
-    if (mark != null && mark.condition() instanceof Call condition && createKey(join, condition) instanceof Join.Key key) {
-      mark = new Join.Mark(mark.output(), Expressions.createComparison(condition.name(), key.left(), key.right()));
+    if (mark != null
+        && mark.condition() instanceof Call condition
+        && createKey(join, condition) instanceof Join.Key key) {
+      mark =
+          new Join.Mark(
+              mark.output(),
+              Expressions.createComparison(condition.name(), key.left(), key.right()));
     }
     return new Join(
         join.type(),
@@ -57,10 +65,14 @@ final class JoinKeyExtractor {
   }
 
   private Join.@Nullable Key createKey(Join join, Expression condition) {
-    Joins.Equality equality = Joins.matchEquality(condition, join.left().outputs(), join.right().outputs());
+    Joins.Equality equality =
+        Joins.matchEquality(condition, join.left().outputs(), join.right().outputs());
     return equality == null
         ? null
-        : new Join.Key(assignColumn(equality.left(), leftAssignments), assignColumn(equality.right(), rightAssignments), equality.isNullSafe());
+        : new Join.Key(
+            assignColumn(equality.left(), leftAssignments),
+            assignColumn(equality.right(), rightAssignments),
+            equality.isNullSafe());
   }
 
   private Column assignColumn(Expression expression, Map<Column, Expression> assignments) {

@@ -1,19 +1,19 @@
 package dev.waybill.sql.optimizer;
 
-import dev.waybill.sql.rewrite.ColumnAllocator;
-import dev.waybill.sql.rewrite.ColumnPruner;
-import dev.waybill.sql.cost.CostModel;
-import dev.waybill.sql.cost.Estimator;
-import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.node.Join;
-import java.util.List;
-import java.util.Map;
-import dev.waybill.plan.node.PlanNode;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.setting.Setting;
 import dev.waybill.plan.estimate.TableEstimate;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.cost.CostModel;
+import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.cost.TableEstimator;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.sql.rewrite.ColumnPruner;
 import dev.waybill.storage.table.TableSnapshot;
+import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** Applies the rewrite rules to the plan of one query, in a fixed order. */
@@ -32,17 +32,23 @@ public final class LogicalOptimizer {
     plan = root;
     allocator = new ColumnAllocator(root);
     UnaryOperator<Expression> simplifier =
-        settings.get(QuerySettings.SIMPLIFICATION) ? ExpressionSimplifier::simplifyExpression : UnaryOperator.identity();
+        settings.get(QuerySettings.SIMPLIFICATION)
+            ? ExpressionSimplifier::simplifyExpression
+            : UnaryOperator.identity();
     planSimplifier = new PlanSimplifier(simplifier);
     filterPushdown = new FilterPushdown(simplifier);
   }
 
   public static OptimizedPlan optimizePlan(
-      PlanNode root, Map<String, TableSnapshot> snapshots, QuerySettings settings, CostModel costModel) {
+      PlanNode root,
+      Map<String, TableSnapshot> snapshots,
+      QuerySettings settings,
+      CostModel costModel) {
     var optimizer = new LogicalOptimizer(root, settings);
     optimizer.normalizePlan();
     List<TableEstimate> tables = TableEstimator.estimateTables(optimizer.plan, snapshots);
-    optimizer.applyCostBasedRules(new OptimizerContext(optimizer.allocator, new Estimator(tables, costModel), costModel));
+    optimizer.applyCostBasedRules(
+        new OptimizerContext(optimizer.allocator, new Estimator(tables, costModel), costModel));
     return new OptimizedPlan(optimizer.plan, tables);
   }
 
@@ -54,20 +60,28 @@ public final class LogicalOptimizer {
     if (!plan.findNodes(Join.class).isEmpty()) {
       pushFilters();
     }
-    applyRule(QuerySettings.DISTINCT_SPLITTING, root -> DistinctAggregateSplitter.splitAggregates(root, allocator));
+    applyRule(
+        QuerySettings.DISTINCT_SPLITTING,
+        root -> DistinctAggregateSplitter.splitAggregates(root, allocator));
     simplifyAndPrune();
   }
 
   private void applyCostBasedRules(OptimizerContext context) {
     plan = MarkJoinSplitter.splitMarkJoins(plan, context);
-    applyRule(QuerySettings.JOIN_REORDERING, new JoinReorderer(context, settings.get(QuerySettings.AGGREGATION_PUSHDOWN))::reorderJoins);
+    applyRule(
+        QuerySettings.JOIN_REORDERING,
+        new JoinReorderer(context, settings.get(QuerySettings.AGGREGATION_PUSHDOWN))::reorderJoins);
     pruneColumns();
-    applyRule(QuerySettings.NULL_KEY_FILTERS, root -> NullKeyFilter.addFilters(root, context, filterPushdown));
+    applyRule(
+        QuerySettings.NULL_KEY_FILTERS,
+        root -> NullKeyFilter.addFilters(root, context, filterPushdown));
     plan = JoinKeyExtractor.extractKeys(plan, allocator);
     simplifyAndPrune();
     applyRule(QuerySettings.GROUP_TOP_N, GroupTopNInsertion::insertGroupTopN);
     applyRule(QuerySettings.PROJECTION_PUSHDOWN, new ProjectionPushdown(context)::pushProjections);
-    applyRule(QuerySettings.AGGREGATION_PUSHDOWN, root -> AggregationPushdown.pushAggregates(root, context));
+    applyRule(
+        QuerySettings.AGGREGATION_PUSHDOWN,
+        root -> AggregationPushdown.pushAggregates(root, context));
     simplifyAndPrune();
   }
 

@@ -1,23 +1,23 @@
 package dev.waybill.sql.optimizer;
 
-import dev.waybill.plan.node.Aggregate;
-import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.plan.expression.SpecialForm.Form;
+import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
-import dev.waybill.sql.rewrite.Joins;
-import java.util.List;
-import dev.waybill.plan.expression.Literal;
-import java.util.Map;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.plan.node.Project;
-import dev.waybill.plan.expression.SpecialForm;
-import dev.waybill.common.type.Type;
-import dev.waybill.plan.expression.SpecialForm.Form;
+import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Makes a three-valued IN over a large subquery partitionable. Its result depends on whether any
@@ -28,7 +28,8 @@ final class MarkJoinSplitter {
   private MarkJoinSplitter() {}
 
   static PlanNode splitMarkJoins(PlanNode root, OptimizerContext context) {
-    return PlanNodes.rewriteBottomUp(root, node -> node instanceof Join join ? splitIfLarge(join, context) : node);
+    return PlanNodes.rewriteBottomUp(
+        root, node -> node instanceof Join join ? splitIfLarge(join, context) : node);
   }
 
   private static PlanNode splitIfLarge(Join join, OptimizerContext context) {
@@ -36,37 +37,59 @@ final class MarkJoinSplitter {
     if (mark == null || mark.condition() == null || !Joins.getConditions(join).isEmpty()) {
       return join;
     }
-    Joins.Equality equality = Joins.matchEquality(mark.condition(), join.left().outputs(), join.right().outputs());
-    if (equality == null || equality.isNullSafe() || context.costModel().canBroadcast(context.describeInput(join.right()))) {
+    Joins.Equality equality =
+        Joins.matchEquality(mark.condition(), join.left().outputs(), join.right().outputs());
+    if (equality == null
+        || equality.isNullSafe()
+        || context.costModel().canBroadcast(context.describeInput(join.right()))) {
       return join;
     }
     ColumnAllocator allocator = context.allocator();
     Column hasMatch = allocator.createColumn(Type.BOOLEAN);
-    Join matches = Joins.createJoin(JoinType.MARK, join.left(), join.right(), List.of(mark.condition()), new Join.Mark(hasMatch, null));
+    Join matches =
+        Joins.createJoin(
+            JoinType.MARK,
+            join.left(),
+            join.right(),
+            List.of(mark.condition()),
+            new Join.Mark(hasMatch, null));
     PlanNode counts = countCandidates(join.right(), equality.right(), allocator);
     Column rowCount = counts.outputs().getFirst();
-    Expression hasNullCandidate = Expressions.createComparison("<", counts.outputs().getLast(), rowCount);
+    Expression hasNullCandidate =
+        Expressions.createComparison("<", counts.outputs().getLast(), rowCount);
     var result =
         new SpecialForm(
             Form.CASE,
             List.of(
-                hasMatch, Literal.TRUE,
-                Expressions.createComparison("=", rowCount, Literal.of(Type.BIGINT, 0L)), Literal.FALSE,
-                Expressions.createOr(List.of(hasNullCandidate, Expressions.createIsNull(equality.left()))), Literal.of(Type.BOOLEAN, null),
+                hasMatch,
+                Literal.TRUE,
+                Expressions.createComparison("=", rowCount, Literal.of(Type.BIGINT, 0L)),
+                Literal.FALSE,
+                Expressions.createOr(
+                    List.of(hasNullCandidate, Expressions.createIsNull(equality.left()))),
+                Literal.of(Type.BOOLEAN, null),
                 Literal.FALSE),
             Type.BOOLEAN);
-    return PlanNodes.createProject(Joins.createJoin(JoinType.INNER, matches, counts, List.of(), null), join.outputs(), Map.of(mark.output(), result));
+    return PlanNodes.createProject(
+        Joins.createJoin(JoinType.INNER, matches, counts, List.of(), null),
+        join.outputs(),
+        Map.of(mark.output(), result));
   }
 
   /** Returns {@code count(*)} and {@code count(candidate)} over a copy of {@code subquery}. */
-  private static PlanNode countCandidates(PlanNode subquery, Expression candidate, ColumnAllocator allocator) {
-    PlanNode candidates = allocator.copyPlan(new Project(subquery, List.of(candidate), List.of(allocator.createColumn(candidate.type()))));
+  private static PlanNode countCandidates(
+      PlanNode subquery, Expression candidate, ColumnAllocator allocator) {
+    PlanNode candidates =
+        allocator.copyPlan(
+            new Project(
+                subquery, List.of(candidate), List.of(allocator.createColumn(candidate.type()))));
     return new Aggregate(
         candidates,
         Aggregate.Step.SINGLE,
         List.of(),
         List.of(
             Aggregates.createCall("count", List.of(), null, allocator.createColumn(Type.BIGINT)),
-            Aggregates.createCall("count", candidates.outputs(), null, allocator.createColumn(Type.BIGINT))));
+            Aggregates.createCall(
+                "count", candidates.outputs(), null, allocator.createColumn(Type.BIGINT))));
   }
 }

@@ -1,15 +1,15 @@
 package dev.waybill.sql.optimizer;
 
-import dev.waybill.sql.cost.Estimate;
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Join;
-import dev.waybill.sql.rewrite.Joins;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.cost.Estimate;
+import dev.waybill.sql.rewrite.ExpressionProperties;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.List;
 
 /** Drops the rows that cannot match because of a NULL key, which would all go to one partition. */
 final class NullKeyFilter {
@@ -19,28 +19,39 @@ final class NullKeyFilter {
 
   static PlanNode addFilters(PlanNode root, OptimizerContext context, FilterPushdown pushdown) {
     return PlanNodes.rewriteBottomUp(
-        root, node -> node instanceof Join join && context.isShuffleJoin(join) ? filterInputs(join, context, pushdown) : node);
+        root,
+        node ->
+            node instanceof Join join && context.isShuffleJoin(join)
+                ? filterInputs(join, context, pushdown)
+                : node);
   }
 
-  private static PlanNode filterInputs(Join join, OptimizerContext context, FilterPushdown pushdown) {
-    List<Joins.Equality> equalities = Lists.filter(Joins.findEqualities(join), equality -> !equality.isNullSafe());
+  private static PlanNode filterInputs(
+      Join join, OptimizerContext context, FilterPushdown pushdown) {
+    List<Joins.Equality> equalities =
+        Lists.filter(Joins.findEqualities(join), equality -> !equality.isNullSafe());
     PlanNode left =
         Joins.dropsUnmatchedLeft(join.type())
-            ? filterInput(join.left(), Lists.map(equalities, Joins.Equality::left), context, pushdown)
+            ? filterInput(
+                join.left(), Lists.map(equalities, Joins.Equality::left), context, pushdown)
             : join.left();
     PlanNode right =
         Joins.dropsUnmatchedRight(join.type())
-            ? filterInput(join.right(), Lists.map(equalities, Joins.Equality::right), context, pushdown)
+            ? filterInput(
+                join.right(), Lists.map(equalities, Joins.Equality::right), context, pushdown)
             : join.right();
     return PlanNodes.replaceInputs(join, List.of(left, right));
   }
 
-  private static PlanNode filterInput(PlanNode input, List<Expression> keys, OptimizerContext context, FilterPushdown pushdown) {
+  private static PlanNode filterInput(
+      PlanNode input, List<Expression> keys, OptimizerContext context, FilterPushdown pushdown) {
     Estimate estimate = context.estimator().estimateNode(input);
     List<Expression> conjuncts =
         Expressions.findColumns(keys).stream()
             .filter(column -> estimate.getColumn(column).nullFraction() >= MIN_NULL_FRACTION)
-            .filter(column -> keys.stream().anyMatch(key -> ExpressionProperties.propagatesNulls(key, List.of(column))))
+            .filter(column ->
+                keys.stream()
+                    .anyMatch(key -> ExpressionProperties.propagatesNulls(key, List.of(column))))
             .map(column -> Expressions.createNot(Expressions.createIsNull(column)))
             .toList();
     return conjuncts.isEmpty() ? input : pushdown.pushFilters(input, conjuncts);

@@ -5,9 +5,9 @@ import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Sort;
+import dev.waybill.sql.rewrite.PlanNodes;
 
 /**
  * Removes the sorts whose order nothing observes. Each remaining sort is directly below a limit, or
@@ -23,18 +23,25 @@ final class OrderNormalizer {
   private static PlanNode normalizeNode(PlanNode node, boolean isOrderObserved) {
     return switch (node) {
       case Sort sort when !isOrderObserved -> normalizeNode(sort.input(), false);
-      case Limit limit -> applyLimit(normalizeNode(limit.input(), true), limit.offset(), limit.count());
-      case Project project -> PlanNodes.replaceInput(project, normalizeNode(project.input(), isOrderObserved));
-      case Filter filter -> applyFilter(normalizeNode(filter.input(), isOrderObserved), filter.condition());
+      case Limit limit ->
+          applyLimit(normalizeNode(limit.input(), true), limit.offset(), limit.count());
+      case Project project ->
+          PlanNodes.replaceInput(project, normalizeNode(project.input(), isOrderObserved));
+      case Filter filter ->
+          applyFilter(normalizeNode(filter.input(), isOrderObserved), filter.condition());
       default -> PlanNodes.mapInputs(node, input -> normalizeNode(input, false));
     };
   }
 
   private static PlanNode applyLimit(PlanNode node, long offset, long count) {
     return switch (node) {
-      case Project project -> PlanNodes.replaceInput(project, applyLimit(project.input(), offset, count));
+      case Project project ->
+          PlanNodes.replaceInput(project, applyLimit(project.input(), offset, count));
       case Limit inner -> {
-        long remainingCount = inner.count() == Limit.UNLIMITED ? Limit.UNLIMITED : Math.max(0, inner.count() - offset);
+        long remainingCount =
+            inner.count() == Limit.UNLIMITED
+                ? Limit.UNLIMITED
+                : Math.max(0, inner.count() - offset);
         long totalOffset = inner.offset() + Math.min(offset, Long.MAX_VALUE - inner.offset());
         yield new Limit(inner.input(), totalOffset, Math.min(count, remainingCount));
       }
@@ -47,7 +54,9 @@ final class OrderNormalizer {
       return new Filter(node, condition);
     }
     Expression inputCondition =
-        node instanceof Project project ? Expressions.substitute(condition, PlanNodes.getAssignments(project)) : condition;
+        node instanceof Project project
+            ? Expressions.substitute(condition, PlanNodes.getAssignments(project))
+            : condition;
     return PlanNodes.mapInputs(node, input -> applyFilter(input, inputCondition));
   }
 

@@ -1,30 +1,30 @@
 package dev.waybill.sql.optimizer;
 
-import dev.waybill.plan.node.Aggregate;
-import java.util.ArrayList;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.node.ConstantRows;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.ConstantRows;
 import dev.waybill.plan.node.Filter;
-import java.util.HashSet;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
-import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.plan.node.Limit;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
-import dev.waybill.plan.expression.Literal;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Scan;
-import java.util.Set;
 import dev.waybill.plan.node.ShuffleRead;
-import java.util.function.UnaryOperator;
 import dev.waybill.plan.node.Union;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Simplifies expressions, and removes or merges the nodes that then have no effect. */
 final class PlanSimplifier {
@@ -41,7 +41,8 @@ final class PlanSimplifier {
   private PlanNode simplifyNode(PlanNode original) {
     PlanNode node =
         switch (original) {
-          case Filter filter -> PlanNodes.createFilter(filter.input(), simplifyCondition(filter.condition()));
+          case Filter filter ->
+              PlanNodes.createFilter(filter.input(), simplifyCondition(filter.condition()));
           case Project project -> simplifyProject(project);
           case Join join -> simplifyJoin(Joins.orientLeft(join));
           case Union union -> simplifyUnion(union);
@@ -57,9 +58,11 @@ final class PlanSimplifier {
   private PlanNode simplifyProject(Project project) {
     PlanNode input = project.input();
     List<Expression> expressions = project.expressions();
-    if (input instanceof Project inner && !repeatsComputation(expressions, PlanNodes.getAssignments(inner), new HashSet<>())) {
+    if (input instanceof Project inner
+        && !repeatsComputation(expressions, PlanNodes.getAssignments(inner), new HashSet<>())) {
       Map<Column, Expression> assignments = PlanNodes.getAssignments(inner);
-      expressions = Lists.map(expressions, expression -> Expressions.substitute(expression, assignments));
+      expressions =
+          Lists.map(expressions, expression -> Expressions.substitute(expression, assignments));
       input = inner.input();
     }
     expressions = Lists.map(expressions, simplifier);
@@ -73,7 +76,8 @@ final class PlanSimplifier {
     for (Expression expression : expressions) {
       boolean isRepeated =
           expression instanceof Column column
-              ? !assignments.getOrDefault(column, column).arguments().isEmpty() && !usedColumns.add(column)
+              ? !assignments.getOrDefault(column, column).arguments().isEmpty()
+                  && !usedColumns.add(column)
               : repeatsComputation(expression.arguments(), assignments, usedColumns);
       if (isRepeated) {
         return true;
@@ -84,7 +88,8 @@ final class PlanSimplifier {
 
   private PlanNode simplifyJoin(Join join) {
     Expression residual = Joins.createResidual(simplifyCondition(join.residual()));
-    return new Join(join.type(), join.left(), join.right(), join.keys(), residual, join.mark(), join.outputs());
+    return new Join(
+        join.type(), join.left(), join.right(), join.keys(), residual, join.mark(), join.outputs());
   }
 
   private static PlanNode simplifyUnion(Union union) {
@@ -102,11 +107,13 @@ final class PlanSimplifier {
   private static boolean isAlwaysEmpty(PlanNode node) {
     return switch (node) {
       case Scan _, ConstantRows _, ShuffleRead _ -> false;
-      case Filter filter when filter.condition() instanceof Literal -> !filter.condition().equals(Literal.TRUE);
+      case Filter filter when filter.condition() instanceof Literal ->
+          !filter.condition().equals(Literal.TRUE);
       case Limit limit when limit.count() == 0 -> true;
       case Aggregate aggregate when aggregate.keys().isEmpty() -> false;
       case Join join when join.type() != JoinType.FULL ->
-          isEmptyConstant(join.left()) || (isEmptyConstant(join.right()) && Joins.dropsUnmatchedLeft(join.type()));
+          isEmptyConstant(join.left())
+              || (isEmptyConstant(join.right()) && Joins.dropsUnmatchedLeft(join.type()));
       default -> node.inputs().stream().allMatch(PlanSimplifier::isEmptyConstant);
     };
   }

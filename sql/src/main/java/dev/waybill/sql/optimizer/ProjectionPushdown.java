@@ -1,21 +1,21 @@
 package dev.waybill.sql.optimizer;
 
+import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.sql.cost.Estimate;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
-import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import java.util.Map;
-import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
-import dev.waybill.plan.node.Project;
 import java.util.Set;
 
 /** Computes an expression below a join if its result replaces columns that are at least as wide. */
@@ -31,7 +31,9 @@ final class ProjectionPushdown {
 
   PlanNode pushProjections(PlanNode node) {
     PlanNode rewritten = node;
-    if (node instanceof Project project && project.input() instanceof Join join && Joins.isProbeDriven(join.type())) {
+    if (node instanceof Project project
+        && project.input() instanceof Join join
+        && Joins.isProbeDriven(join.type())) {
       Project pushedLeft = pushIntoInput(project, 0);
       rewritten = join.type() == JoinType.INNER ? pushIntoInput(pushedLeft, 1) : pushedLeft;
     }
@@ -48,9 +50,11 @@ final class ProjectionPushdown {
     Map<Column, Expression> assignments = new LinkedHashMap<>();
     for (Set<Expression> candidateSet : candidatesByColumns.values()) {
       List<Expression> candidates = List.copyOf(candidateSet);
-      List<Column> results = context.allocator().createColumns(Lists.map(candidates, Expression::type));
+      List<Column> results =
+          context.allocator().createColumns(Lists.map(candidates, Expression::type));
       Map<Expression, Column> replacements = Lists.zipToMap(candidates, results);
-      List<Expression> remainder = Lists.map(expressions, expression -> Expressions.substitute(expression, replacements));
+      List<Expression> remainder =
+          Lists.map(expressions, expression -> Expressions.substitute(expression, replacements));
       Set<Column> replacedColumns = Expressions.findColumns(candidates);
       replacedColumns.removeAll(findRequiredColumns(join, remainder));
       if (isBeneficial(join, input, replacedColumns, candidates)) {
@@ -61,9 +65,17 @@ final class ProjectionPushdown {
     if (assignments.isEmpty()) {
       return project;
     }
-    List<Column> inputColumns = Lists.filter(Lists.union(input.outputs(), assignments.keySet()), findRequiredColumns(join, expressions)::contains);
-    Join rewritten = Joins.replaceInput(join, inputIndex, PlanNodes.createProject(input, inputColumns, assignments));
-    return new Project(Joins.replaceOutputs(rewritten, List.copyOf(Expressions.findColumns(expressions))), expressions, project.outputs());
+    List<Column> inputColumns =
+        Lists.filter(
+            Lists.union(input.outputs(), assignments.keySet()),
+            findRequiredColumns(join, expressions)::contains);
+    Join rewritten =
+        Joins.replaceInput(
+            join, inputIndex, PlanNodes.createProject(input, inputColumns, assignments));
+    return new Project(
+        Joins.replaceOutputs(rewritten, List.copyOf(Expressions.findColumns(expressions))),
+        expressions,
+        project.outputs());
   }
 
   private static Set<Column> findRequiredColumns(Join join, List<Expression> expressions) {
@@ -74,19 +86,28 @@ final class ProjectionPushdown {
 
   /** Collects the largest subexpressions that read only {@code columns} and cannot fail. */
   private static void collectCandidates(
-      List<Expression> expressions, Set<Column> columns, Map<Set<Column>, Set<Expression>> candidatesByColumns) {
+      List<Expression> expressions,
+      Set<Column> columns,
+      Map<Set<Column>, Set<Expression>> candidatesByColumns) {
     for (Expression expression : expressions) {
-      if (!(expression instanceof Column) && Joins.readsOnly(expression, columns) && !FunctionRegistry.canFail(expression)) {
-        candidatesByColumns.computeIfAbsent(Expressions.findColumns(expression), _ -> new LinkedHashSet<>()).add(expression);
+      if (!(expression instanceof Column)
+          && Joins.readsOnly(expression, columns)
+          && !FunctionRegistry.canFail(expression)) {
+        candidatesByColumns
+            .computeIfAbsent(Expressions.findColumns(expression), _ -> new LinkedHashSet<>())
+            .add(expression);
       } else {
         collectCandidates(expression.arguments(), columns, candidatesByColumns);
       }
     }
   }
 
-  private boolean isBeneficial(Join join, PlanNode input, Set<Column> replacedColumns, List<Expression> candidates) {
+  private boolean isBeneficial(
+      Join join, PlanNode input, Set<Column> replacedColumns, List<Expression> candidates) {
     Estimate estimate = context.estimator().estimateNode(input);
     double widthRatio = estimate.getWidth(replacedColumns) / estimate.getWidth(candidates);
-    return widthRatio >= 1 && estimate.rowCount() <= context.estimator().estimateRowCount(join) * widthRatio * ROW_COUNT_TOLERANCE;
+    return widthRatio >= 1
+        && estimate.rowCount()
+            <= context.estimator().estimateRowCount(join) * widthRatio * ROW_COUNT_TOLERANCE;
   }
 }

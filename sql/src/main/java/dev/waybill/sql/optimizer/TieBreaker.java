@@ -1,31 +1,31 @@
 package dev.waybill.sql.optimizer;
 
-import java.util.BitSet;
+import dev.waybill.common.type.Type;
+import dev.waybill.function.window.WindowFunctions;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.Limit;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.node.Sort;
+import dev.waybill.plan.node.SortKey;
+import dev.waybill.plan.node.Window;
+import dev.waybill.plan.node.WindowCall;
 import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.ColumnPruner;
 import dev.waybill.sql.rewrite.ColumnRenamer;
-import dev.waybill.plan.node.ConstantRows;
-import dev.waybill.plan.expression.Expression;
 import dev.waybill.sql.rewrite.ExpressionProperties;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import dev.waybill.plan.node.Limit;
 import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import java.util.Map;
-import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
-import java.util.function.Predicate;
-import dev.waybill.plan.node.Project;
-import dev.waybill.plan.node.Scan;
 import java.util.Set;
-import dev.waybill.plan.node.Sort;
-import dev.waybill.plan.node.SortKey;
-import dev.waybill.common.type.Type;
-import dev.waybill.plan.node.Window;
-import dev.waybill.plan.node.WindowCall;
-import dev.waybill.function.window.WindowFunctions;
+import java.util.function.Predicate;
 
 /**
  * Fixes the row order wherever SQL leaves it open and the result depends on it, so that any two
@@ -58,7 +58,8 @@ final class TieBreaker {
 
   /** Returns whether a column was observed for the first time. */
   private boolean recordObservedColumns(PlanNode node, List<Column> observedOutputs) {
-    List<List<Column>> inputColumns = ColumnPruner.findRequiredInputColumns(node, Set.copyOf(observedOutputs));
+    List<List<Column>> inputColumns =
+        ColumnPruner.findRequiredInputColumns(node, Set.copyOf(observedOutputs));
     boolean hasChanged = false;
     if (dependsOnInputOrder(node)) {
       BitSet indexes = getObservedIndexes(node);
@@ -76,11 +77,16 @@ final class TieBreaker {
 
   private BitSet getObservedIndexes(PlanNode node) {
     return indexesByNode.computeIfAbsent(
-        node, _ -> indexesByCanonicalNode.computeIfAbsent(ColumnRenamer.canonicalizePlan(node), _ -> new BitSet()));
+        node,
+        _ ->
+            indexesByCanonicalNode.computeIfAbsent(
+                ColumnRenamer.canonicalizePlan(node), _ -> new BitSet()));
   }
 
   private List<Column> getObservedColumns(PlanNode node) {
-    return getObservedIndexes(node).stream().mapToObj(node.inputs().getFirst().outputs()::get).toList();
+    return getObservedIndexes(node).stream()
+        .mapToObj(node.inputs().getFirst().outputs()::get)
+        .toList();
   }
 
   private static boolean dependsOnInputOrder(PlanNode node) {
@@ -93,7 +99,8 @@ final class TieBreaker {
   }
 
   private static boolean dependsOnPeerOrder(WindowCall call) {
-    return WindowFunctions.resolve(call.name(), Lists.map(call.arguments(), Expression::type)).requiresTieBreakers(call.frame());
+    return WindowFunctions.resolve(call.name(), Lists.map(call.arguments(), Expression::type))
+        .requiresTieBreakers(call.frame());
   }
 
   private PlanNode rewriteNode(PlanNode original) {
@@ -106,10 +113,21 @@ final class TieBreaker {
       case Sort sort -> new Sort(sort.input(), sort.keys(), excludeKeys(observed, sort.keys()));
       case Window window -> {
         List<Column> varying =
-            Lists.filter(observed, column -> !window.partitionBy().contains(column) || !ExpressionProperties.hasExactEquality(column));
-        yield new Window(window.input(), window.partitionBy(), window.orderBy(), excludeKeys(varying, window.orderBy()), window.calls());
+            Lists.filter(
+                observed,
+                column ->
+                    !window.partitionBy().contains(column)
+                        || !ExpressionProperties.hasExactEquality(column));
+        yield new Window(
+            window.input(),
+            window.partitionBy(),
+            window.orderBy(),
+            excludeKeys(varying, window.orderBy()),
+            window.calls());
       }
-      default -> PlanNodes.selectColumns(PlanNodes.mapInputs(node, input -> orderLimitInput(input, observed)), node.outputs());
+      default ->
+          PlanNodes.selectColumns(
+              PlanNodes.mapInputs(node, input -> orderLimitInput(input, observed)), node.outputs());
     };
   }
 
@@ -124,7 +142,10 @@ final class TieBreaker {
     if (PlanNodes.isScanPipeline(input)) {
       return appendRowPosition(input, allocator.createColumn(Type.BIGINT));
     }
-    return new Sort(input, List.of(PlanNodes.createAscendingKey(observed.getFirst())), observed.subList(1, observed.size()));
+    return new Sort(
+        input,
+        List.of(PlanNodes.createAscendingKey(observed.getFirst())),
+        observed.subList(1, observed.size()));
   }
 
   /** Orders a scan pipeline by (file, row), which the stage planner obtains without sorting. */
@@ -136,9 +157,16 @@ final class TieBreaker {
             node ->
                 switch (node) {
                   case Scan scan ->
-                      new Scan(scan.tableName(), scan.tableUri(), Lists.union(scan.columnNames(), List.of(Scan.ROW_POSITION_COLUMN)), Lists.union(scan.outputs(), positions));
+                      new Scan(
+                          scan.tableName(),
+                          scan.tableUri(),
+                          Lists.union(scan.columnNames(), List.of(Scan.ROW_POSITION_COLUMN)),
+                          Lists.union(scan.outputs(), positions));
                   case Project project ->
-                      PlanNodes.createProject(project.input(), Lists.union(project.outputs(), positions), PlanNodes.getAssignments(project));
+                      PlanNodes.createProject(
+                          project.input(),
+                          Lists.union(project.outputs(), positions),
+                          PlanNodes.getAssignments(project));
                   default -> node;
                 });
     return new Sort(extended, List.of(PlanNodes.createAscendingKey(position)), List.of());

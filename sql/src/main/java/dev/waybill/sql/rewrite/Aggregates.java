@@ -1,17 +1,17 @@
 package dev.waybill.sql.rewrite;
 
-import dev.waybill.plan.node.Aggregate;
-import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.function.aggregate.AggregateFunction;
 import dev.waybill.function.aggregate.AggregateFunctions;
-import java.util.ArrayList;
 import dev.waybill.plan.expression.Column;
-import java.util.stream.IntStream;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.Aggregate.Step;
+import dev.waybill.plan.node.AggregateCall;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import dev.waybill.plan.node.Aggregate.Step;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Splits aggregates into steps and merges them again. */
 public final class Aggregates {
@@ -27,12 +27,14 @@ public final class Aggregates {
   /** Creates a call for the SINGLE step, without DISTINCT and ORDER BY. */
   public static AggregateCall createCall(
       String name, List<Column> inputs, @Nullable Column filter, Column output) {
-    return new AggregateCall(name, Column.getTypes(inputs), inputs, false, filter, List.of(), List.of(output));
+    return new AggregateCall(
+        name, Column.getTypes(inputs), inputs, false, filter, List.of(), List.of(output));
   }
 
   public static boolean isDecomposable(List<AggregateCall> calls) {
     return calls.stream()
-        .allMatch(call -> !call.isDistinct() && call.orderBy().isEmpty() && getFunction(call).isDecomposable());
+        .allMatch(call ->
+            !call.isDistinct() && call.orderBy().isEmpty() && getFunction(call).isDecomposable());
   }
 
   /** Returns the inputs, filters and ORDER BY columns of {@code calls}. */
@@ -66,7 +68,8 @@ public final class Aggregates {
 
   /** Returns a call that computes the outputs of {@code call} from {@code state}. */
   public static AggregateCall createMergeCall(AggregateCall call, List<Column> state) {
-    return new AggregateCall(call.name(), call.argumentTypes(), state, false, null, List.of(), call.outputs());
+    return new AggregateCall(
+        call.name(), call.argumentTypes(), state, false, null, List.of(), call.outputs());
   }
 
   public static Step getStep(boolean consumesState, boolean producesState) {
@@ -87,13 +90,21 @@ public final class Aggregates {
     }
     List<AggregateCall> calls =
         IntStream.range(0, upper.calls().size())
-            .mapToObj(index -> replaceOutputs(lower.calls().get(index), upper.calls().get(index).outputs()))
+            .mapToObj(index ->
+                replaceOutputs(lower.calls().get(index), upper.calls().get(index).outputs()))
             .toList();
     Step step = getStep(lower.step().consumesState(), upper.step().producesState());
     return new Aggregate(lower.input(), step, upper.keys(), calls);
   }
 
   private static AggregateCall replaceOutputs(AggregateCall call, List<Column> outputs) {
-    return new AggregateCall(call.name(), call.argumentTypes(), call.inputs(), call.isDistinct(), call.filter(), call.orderBy(), outputs);
+    return new AggregateCall(
+        call.name(),
+        call.argumentTypes(),
+        call.inputs(),
+        call.isDistinct(),
+        call.filter(),
+        call.orderBy(),
+        outputs);
   }
 }

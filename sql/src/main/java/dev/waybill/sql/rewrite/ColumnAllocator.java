@@ -1,18 +1,18 @@
 package dev.waybill.sql.rewrite;
 
-import dev.waybill.plan.expression.Column;
-import java.util.List;
-import dev.waybill.plan.node.PlanNode;
 import dev.waybill.common.type.Type;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.PlanNode;
+import java.util.List;
 
 /** Creates columns whose ids occur nowhere in a plan. */
 public final class ColumnAllocator {
   private int nextId;
 
   /** Creates an allocator for a plan that has no columns yet. */
-public ColumnAllocator() {}
+  public ColumnAllocator() {}
 
-public ColumnAllocator(PlanNode root) {
+  public ColumnAllocator(PlanNode root) {
     for (PlanNode node : root.findNodes(PlanNode.class)) {
       for (Column column : node.outputs()) {
         nextId = Math.max(nextId, column.id() + 1);
@@ -20,9 +20,11 @@ public ColumnAllocator(PlanNode root) {
     }
   }
 
-  public int getColumnCount() { return nextId; }
+  public int getColumnCount() {
+    return nextId;
+  }
 
-public Column createColumn(Type type) {
+  public Column createColumn(Type type) {
     return new Column(nextId++, type);
   }
 

@@ -1,36 +1,40 @@
 package dev.waybill.sql.rewrite;
 
-import dev.waybill.plan.node.Aggregate;
-import java.util.ArrayList;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.ConstantRows;
 import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.Limit;
-import java.util.List;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RuntimeFilter;
 import dev.waybill.plan.node.Scan;
-import java.util.Set;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 
 /** Removes the columns, calls and nodes whose values nothing reads. */
 public final class ColumnPruner {
   private ColumnPruner() {}
 
-  /** Returns a plan whose outputs are exactly {@code outputs}, a subset of those of {@code root}. */
+  /**
+   * Returns a plan whose outputs are exactly {@code outputs}, a subset of those of {@code root}.
+   */
   public static PlanNode pruneColumns(PlanNode root, List<Column> outputs) {
     return PlanNodes.selectColumns(pruneNode(root, Set.copyOf(outputs)), outputs);
   }
 
-  /** Returns the columns that each input must provide for {@code node} to output {@code required}. */
+  /**
+   * Returns the columns that each input must provide for {@code node} to output {@code required}.
+   */
   public static List<List<Column>> findRequiredInputColumns(PlanNode node, Set<Column> required) {
     if (node instanceof Union union) {
       return Lists.map(union.inputs(), input -> selectByOutput(input.outputs(), union, required));
@@ -51,7 +55,10 @@ public final class ColumnPruner {
     List<PlanNode> inputs = new ArrayList<>();
     for (PlanNode input : node.inputs()) {
       List<Column> columns = inputColumns.get(inputs.size());
-      inputs.add(node instanceof Project ? pruneNode(input, Set.copyOf(columns)) : pruneColumns(input, columns));
+      inputs.add(
+          node instanceof Project
+              ? pruneNode(input, Set.copyOf(columns))
+              : pruneColumns(input, columns));
     }
     return PlanNodes.replaceInputs(narrowed, List.copyOf(inputs));
   }
@@ -68,17 +75,45 @@ public final class ColumnPruner {
   private static PlanNode removeOutputs(PlanNode node, Set<Column> required) {
     List<Column> outputs = Lists.filter(node.outputs(), required::contains);
     return switch (node) {
-      case Scan scan -> new Scan(scan.tableName(), scan.tableUri(), selectByOutput(scan.columnNames(), node, required), outputs);
-      case ConstantRows constant -> new ConstantRows(Lists.map(constant.rows(), row -> selectByOutput(row, node, required)), outputs);
-      case ShuffleRead read -> new ShuffleRead(read.stageId(), read.mode(), selectByOutput(read.columnIndexes(), node, required), outputs);
-      case Project project -> new Project(project.input(), selectByOutput(project.expressions(), node, required), outputs);
-      case Expand expand -> new Expand(expand.input(), Lists.map(expand.projections(), row -> selectByOutput(row, node, required)), outputs);
+      case Scan scan ->
+          new Scan(
+              scan.tableName(),
+              scan.tableUri(),
+              selectByOutput(scan.columnNames(), node, required),
+              outputs);
+      case ConstantRows constant ->
+          new ConstantRows(
+              Lists.map(constant.rows(), row -> selectByOutput(row, node, required)), outputs);
+      case ShuffleRead read ->
+          new ShuffleRead(
+              read.stageId(),
+              read.mode(),
+              selectByOutput(read.columnIndexes(), node, required),
+              outputs);
+      case Project project ->
+          new Project(
+              project.input(), selectByOutput(project.expressions(), node, required), outputs);
+      case Expand expand ->
+          new Expand(
+              expand.input(),
+              Lists.map(expand.projections(), row -> selectByOutput(row, node, required)),
+              outputs);
       case Join join -> Joins.replaceOutputs(join, outputs);
       case Union union -> new Union(union.inputs(), outputs);
       case Aggregate aggregate ->
-          new Aggregate(aggregate.input(), aggregate.step(), aggregate.keys(), Lists.filter(aggregate.calls(), call -> required.contains(call.outputs().getFirst())));
+          new Aggregate(
+              aggregate.input(),
+              aggregate.step(),
+              aggregate.keys(),
+              Lists.filter(
+                  aggregate.calls(), call -> required.contains(call.outputs().getFirst())));
       case Window window ->
-          new Window(window.input(), window.partitionBy(), window.orderBy(), window.tieBreakers(), Lists.filter(window.calls(), call -> required.contains(call.output())));
+          new Window(
+              window.input(),
+              window.partitionBy(),
+              window.orderBy(),
+              window.tieBreakers(),
+              Lists.filter(window.calls(), call -> required.contains(call.output())));
       case Filter _, RuntimeFilter _, Sort _, GroupTopN _, Limit _, RangeIndex _ -> node;
     };
   }

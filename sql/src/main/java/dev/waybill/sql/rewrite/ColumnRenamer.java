@@ -1,21 +1,16 @@
 package dev.waybill.sql.rewrite;
 
-import dev.waybill.plan.node.Aggregate;
-import dev.waybill.plan.node.AggregateCall;
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.node.ConstantRows;
-import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.AggregateCall;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
-import java.util.HashMap;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.Limit;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.RangeIndex;
@@ -24,11 +19,16 @@ import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.SortKey;
-import java.util.function.UnaryOperator;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
 import dev.waybill.plan.node.WindowFrame;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Replaces every column of a plan consistently. */
 public final class ColumnRenamer {
@@ -46,27 +46,69 @@ public final class ColumnRenamer {
   }
 
   /** Replaces each column with the one that {@code columnFactory} creates at its first use. */
-public static PlanNode renameColumns(PlanNode node, UnaryOperator<Column> columnFactory) {
+  public static PlanNode renameColumns(PlanNode node, UnaryOperator<Column> columnFactory) {
     return new ColumnRenamer(columnFactory).renameNode(node);
   }
 
   private PlanNode renameNode(PlanNode node) {
     return switch (node) {
-      case Scan scan -> new Scan(scan.tableName(), scan.tableUri(), scan.columnNames(), renameAll(scan.outputs()));
-      case ConstantRows constant -> new ConstantRows(constant.rows(), renameAll(constant.outputs()));
-      case ShuffleRead read -> new ShuffleRead(read.stageId(), read.mode(), read.columnIndexes(), renameAll(read.outputs()));
-      case Filter filter -> new Filter(renameNode(filter.input()), renameExpression(filter.condition()));
-      case Project project -> new Project(renameNode(project.input()), renameExpressions(project.expressions()), renameAll(project.outputs()));
+      case Scan scan ->
+          new Scan(
+              scan.tableName(), scan.tableUri(), scan.columnNames(), renameAll(scan.outputs()));
+      case ConstantRows constant ->
+          new ConstantRows(constant.rows(), renameAll(constant.outputs()));
+      case ShuffleRead read ->
+          new ShuffleRead(
+              read.stageId(), read.mode(), read.columnIndexes(), renameAll(read.outputs()));
+      case Filter filter ->
+          new Filter(renameNode(filter.input()), renameExpression(filter.condition()));
+      case Project project ->
+          new Project(
+              renameNode(project.input()),
+              renameExpressions(project.expressions()),
+              renameAll(project.outputs()));
       case Join join -> renameJoin(join);
-      case RuntimeFilter filter -> new RuntimeFilter(renameNode(filter.input()), renameColumn(filter.key()), renameNode(filter.source()));
-      case Aggregate aggregate -> new Aggregate(renameNode(aggregate.input()), aggregate.step(), renameAll(aggregate.keys()), aggregate.calls().stream().map(this::renameAggregateCall).toList());
-      case Expand expand -> new Expand(renameNode(expand.input()), expand.projections().stream().map(this::renameExpressions).toList(), renameAll(expand.outputs()));
-      case Window window -> new Window(renameNode(window.input()), renameAll(window.partitionBy()), renameSortKeys(window.orderBy()), renameAll(window.tieBreakers()), window.calls().stream().map(this::renameWindowCall).toList());
-      case Sort sort -> new Sort(renameNode(sort.input()), renameSortKeys(sort.keys()), renameAll(sort.tieBreakers()));
-      case GroupTopN topN -> new GroupTopN(renameNode(topN.input()), renameAll(topN.partitionBy()), renameSortKeys(topN.orderBy()), topN.limit());
+      case RuntimeFilter filter ->
+          new RuntimeFilter(
+              renameNode(filter.input()), renameColumn(filter.key()), renameNode(filter.source()));
+      case Aggregate aggregate ->
+          new Aggregate(
+              renameNode(aggregate.input()),
+              aggregate.step(),
+              renameAll(aggregate.keys()),
+              aggregate.calls().stream().map(this::renameAggregateCall).toList());
+      case Expand expand ->
+          new Expand(
+              renameNode(expand.input()),
+              expand.projections().stream().map(this::renameExpressions).toList(),
+              renameAll(expand.outputs()));
+      case Window window ->
+          new Window(
+              renameNode(window.input()),
+              renameAll(window.partitionBy()),
+              renameSortKeys(window.orderBy()),
+              renameAll(window.tieBreakers()),
+              window.calls().stream().map(this::renameWindowCall).toList());
+      case Sort sort ->
+          new Sort(
+              renameNode(sort.input()), renameSortKeys(sort.keys()), renameAll(sort.tieBreakers()));
+      case GroupTopN topN ->
+          new GroupTopN(
+              renameNode(topN.input()),
+              renameAll(topN.partitionBy()),
+              renameSortKeys(topN.orderBy()),
+              topN.limit());
       case Limit limit -> new Limit(renameNode(limit.input()), limit.offset(), limit.count());
-      case RangeIndex range -> new RangeIndex(renameNode(range.input()), renameSortKeys(range.keys()), renameNode(range.sample()), range.rangeCount(), renameColumn(range.output()));
-      case Union union -> new Union(union.inputs().stream().map(this::renameNode).toList(), renameAll(union.outputs()));
+      case RangeIndex range ->
+          new RangeIndex(
+              renameNode(range.input()),
+              renameSortKeys(range.keys()),
+              renameNode(range.sample()),
+              range.rangeCount(),
+              renameColumn(range.output()));
+      case Union union ->
+          new Union(
+              union.inputs().stream().map(this::renameNode).toList(), renameAll(union.outputs()));
     };
   }
 
@@ -76,20 +118,40 @@ public static PlanNode renameColumns(PlanNode node, UnaryOperator<Column> column
         join.type(),
         renameNode(join.left()),
         renameNode(join.right()),
-        join.keys().stream().map(key -> new Join.Key(renameColumn(key.left()), renameColumn(key.right()), key.isNullSafe())).toList(),
+        join.keys().stream()
+            .map(key ->
+                new Join.Key(renameColumn(key.left()), renameColumn(key.right()), key.isNullSafe()))
+            .toList(),
         renameOptionalExpression(join.residual()),
-        mark == null ? null : new Join.Mark(renameColumn(mark.output()), renameOptionalExpression(mark.condition())),
+        mark == null
+            ? null
+            : new Join.Mark(
+                renameColumn(mark.output()), renameOptionalExpression(mark.condition())),
         renameAll(join.outputs()));
   }
 
   private AggregateCall renameAggregateCall(AggregateCall call) {
-    return new AggregateCall(call.name(), call.argumentTypes(), renameAll(call.inputs()), call.isDistinct(), renameOptionalColumn(call.filter()), renameSortKeys(call.orderBy()), renameAll(call.outputs()));
+    return new AggregateCall(
+        call.name(),
+        call.argumentTypes(),
+        renameAll(call.inputs()),
+        call.isDistinct(),
+        renameOptionalColumn(call.filter()),
+        renameSortKeys(call.orderBy()),
+        renameAll(call.outputs()));
   }
 
   private WindowCall renameWindowCall(WindowCall call) {
     WindowFrame frame = call.frame();
-    return new WindowCall(call.name(), renameExpressions(call.arguments()), call.isDistinct(), call.ignoresNulls(), renameOptionalColumn(call.filter()),
-        new WindowFrame(frame.unit(), renameBound(frame.start()), renameBound(frame.end()), frame.exclusion()), renameColumn(call.output()));
+    return new WindowCall(
+        call.name(),
+        renameExpressions(call.arguments()),
+        call.isDistinct(),
+        call.ignoresNulls(),
+        renameOptionalColumn(call.filter()),
+        new WindowFrame(
+            frame.unit(), renameBound(frame.start()), renameBound(frame.end()), frame.exclusion()),
+        renameColumn(call.output()));
   }
 
   private WindowFrame.Bound renameBound(WindowFrame.Bound bound) {
@@ -97,7 +159,9 @@ public static PlanNode renameColumns(PlanNode node, UnaryOperator<Column> column
   }
 
   private List<SortKey> renameSortKeys(List<SortKey> keys) {
-    return keys.stream().map(key -> new SortKey(renameColumn(key.column()), key.isDescending(), key.isNullsFirst())).toList();
+    return keys.stream()
+        .map(key -> new SortKey(renameColumn(key.column()), key.isDescending(), key.isNullsFirst()))
+        .toList();
   }
 
   private List<Expression> renameExpressions(List<Expression> expressions) {

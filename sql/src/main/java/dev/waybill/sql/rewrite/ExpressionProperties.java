@@ -1,23 +1,24 @@
 package dev.waybill.sql.rewrite;
 
+import dev.waybill.common.type.Type;
+import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.expression.Call;
-import java.util.Collection;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
-import dev.waybill.function.FunctionRegistry;
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.waybill.plan.expression.Literal;
-import java.util.function.Predicate;
-import java.util.Set;
 import dev.waybill.plan.expression.SpecialForm;
-import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.SpecialForm.Form;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The properties of expressions that decide whether a rewrite is legal. */
 public final class ExpressionProperties {
-  private static final Set<String> ARITHMETIC_FUNCTIONS = Set.of("+", "-", "*", "/", "//", "%", "negate", "abs");
+  private static final Set<String> ARITHMETIC_FUNCTIONS =
+      Set.of("+", "-", "*", "/", "//", "%", "negate", "abs");
 
   private ExpressionProperties() {}
 
@@ -39,7 +40,8 @@ public final class ExpressionProperties {
     }
     return FunctionRegistry.canFail(
         Expressions.mapArguments(
-            expression, argument -> argument instanceof Literal ? argument : new Column(0, argument.type())));
+            expression,
+            argument -> argument instanceof Literal ? argument : new Column(0, argument.type())));
   }
 
   /** Returns whether equal values are indistinguishable, unlike 0.0 and -0.0 or 1 day and 24 h. */
@@ -54,7 +56,8 @@ public final class ExpressionProperties {
       return arguments.stream().anyMatch(argument -> rejectsNulls(argument, columns));
     } else if (Expressions.isForm(condition, Form.OR)) {
       return arguments.stream().allMatch(argument -> rejectsNulls(argument, columns));
-    } else if (Expressions.isCall(condition, "not") && Expressions.isCall(arguments.getFirst(), "is_null")) {
+    } else if (Expressions.isCall(condition, "not")
+        && Expressions.isCall(arguments.getFirst(), "is_null")) {
       return propagatesNulls(arguments.getFirst().arguments().getFirst(), columns);
     }
     return propagatesNulls(condition, columns);
@@ -66,7 +69,8 @@ public final class ExpressionProperties {
     return switch (expression) {
       case Column column -> columns.contains(column);
       case Literal literal -> literal.isNull();
-      case Call call -> FunctionRegistry.propagatesNull(call) && call.arguments().stream().anyMatch(isNull);
+      case Call call ->
+          FunctionRegistry.propagatesNull(call) && call.arguments().stream().anyMatch(isNull);
       case SpecialForm special ->
           switch (special.form()) {
             case CAST, TRY_CAST, IN -> isNull.test(special.arguments().getFirst());

@@ -1,17 +1,17 @@
 package dev.waybill.sql.rewrite;
 
-import java.util.ArrayList;
-import java.util.Collection;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.waybill.plan.node.PlanNode;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Builds and inspects joins. */
 public final class Joins {
@@ -22,7 +22,11 @@ public final class Joins {
 
   /** Creates a join without keys that outputs every column that {@code type} provides. */
   public static Join createJoin(
-      JoinType type, PlanNode left, PlanNode right, List<Expression> conditions, Join.@Nullable Mark mark) {
+      JoinType type,
+      PlanNode left,
+      PlanNode right,
+      List<Expression> conditions,
+      Join.@Nullable Mark mark) {
     List<Column> outputs =
         switch (type) {
           case INNER, LEFT, RIGHT, FULL -> Lists.union(left.outputs(), right.outputs());
@@ -38,11 +42,14 @@ public final class Joins {
   }
 
   public static Join replaceOutputs(Join join, List<Column> outputs) {
-    return new Join(join.type(), join.left(), join.right(), join.keys(), join.residual(), join.mark(), outputs);
+    return new Join(
+        join.type(), join.left(), join.right(), join.keys(), join.residual(), join.mark(), outputs);
   }
 
   public static Join replaceInput(Join join, int inputIndex, PlanNode input) {
-    return (Join) PlanNodes.replaceInputs(join, inputIndex == 0 ? List.of(input, join.right()) : List.of(join.left(), input));
+    return (Join)
+        PlanNodes.replaceInputs(
+            join, inputIndex == 0 ? List.of(input, join.right()) : List.of(join.left(), input));
   }
 
   public static List<Column> getLeftKeys(Join join) {
@@ -58,7 +65,9 @@ public final class Joins {
     List<Expression> equalities =
         Lists.map(
             join.keys(),
-            key -> Expressions.createComparison(key.isNullSafe() ? "is_not_distinct_from" : "=", key.left(), key.right()));
+            key ->
+                Expressions.createComparison(
+                    key.isNullSafe() ? "is_not_distinct_from" : "=", key.left(), key.right()));
     return Lists.union(equalities, Expressions.splitConjuncts(join.residual()));
   }
 
@@ -70,7 +79,10 @@ public final class Joins {
     return findEqualities(getConditions(join), join.left().outputs(), join.right().outputs());
   }
 
-  public static List<Equality> findEqualities(List<Expression> conditions, Collection<Column> leftColumns, Collection<Column> rightColumns) {
+  public static List<Equality> findEqualities(
+      List<Expression> conditions,
+      Collection<Column> leftColumns,
+      Collection<Column> rightColumns) {
     List<Equality> equalities = new ArrayList<>();
     for (Expression condition : conditions) {
       Equality equality = matchEquality(condition, leftColumns, rightColumns);
@@ -81,15 +93,17 @@ public final class Joins {
     return equalities;
   }
 
-/** Returns {@code condition} as an equality between the two inputs, or null if it is not one. */
+  /** Returns {@code condition} as an equality between the two inputs, or null if it is not one. */
   public static @Nullable Equality matchEquality(
       Expression condition, Collection<Column> leftColumns, Collection<Column> rightColumns) {
     boolean isNullSafe = Expressions.isCall(condition, "is_not_distinct_from");
-if (!isNullSafe && !Expressions.isCall(condition, "=")) {
+    if (!isNullSafe && !Expressions.isCall(condition, "=")) {
       return null;
     }
-    for (List<Expression> operands : List.of(condition.arguments(), condition.arguments().reversed())) {
-      if (readsOnly(operands.getFirst(), leftColumns) && readsOnly(operands.getLast(), rightColumns)) {
+    for (List<Expression> operands :
+        List.of(condition.arguments(), condition.arguments().reversed())) {
+      if (readsOnly(operands.getFirst(), leftColumns)
+          && readsOnly(operands.getLast(), rightColumns)) {
         return new Equality(operands.getFirst(), operands.getLast(), isNullSafe);
       }
     }
@@ -104,8 +118,16 @@ if (!isNullSafe && !Expressions.isCall(condition, "=")) {
 
   /** Returns the equivalent join with exchanged inputs. A MARK join has none. */
   public static Join swapInputs(Join join) {
-    List<Join.Key> keys = Lists.map(join.keys(), key -> new Join.Key(key.right(), key.left(), key.isNullSafe()));
-    return new Join(swapType(join.type()), join.right(), join.left(), keys, join.residual(), null, join.outputs());
+    List<Join.Key> keys =
+        Lists.map(join.keys(), key -> new Join.Key(key.right(), key.left(), key.isNullSafe()));
+    return new Join(
+        swapType(join.type()),
+        join.right(),
+        join.left(),
+        keys,
+        join.residual(),
+        null,
+        join.outputs());
   }
 
   public static JoinType swapType(JoinType type) {
@@ -117,7 +139,8 @@ if (!isNullSafe && !Expressions.isCall(condition, "=")) {
       case RIGHT_SEMI -> JoinType.LEFT_SEMI;
       case LEFT_ANTI -> JoinType.RIGHT_ANTI;
       case RIGHT_ANTI -> JoinType.LEFT_ANTI;
-      case MARK -> throw new IllegalArgumentException("The inputs of a MARK join cannot be swapped");
+      case MARK ->
+          throw new IllegalArgumentException("The inputs of a MARK join cannot be swapped");
     };
   }
 

@@ -3,19 +3,20 @@ package dev.waybill.sql.rewrite;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.function.Function;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** List operations that plan rewrites use throughout. Every result is immutable. */
 public final class Lists {
   private Lists() {}
 
-  public static <T, R> List<R> map(Collection<T> elements, Function<? super T, ? extends R> mapper) {
+  public static <T, R> List<R> map(
+      Collection<T> elements, Function<? super T, ? extends R> mapper) {
     List<R> mapped = new ArrayList<>(elements.size());
     for (T element : elements) {
       mapped.add(mapper.apply(element));

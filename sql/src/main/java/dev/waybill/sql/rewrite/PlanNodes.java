@@ -1,35 +1,35 @@
 package dev.waybill.sql.rewrite;
 
-import java.util.LinkedHashMap;
-import dev.waybill.plan.node.Aggregate;
-import java.util.ArrayList;
-import java.util.Collection;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.node.ConstantRows;
-import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.Limit;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RuntimeFilter;
 import dev.waybill.plan.node.Scan;
-import java.util.Set;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.SortKey;
-import java.util.function.UnaryOperator;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Builds, inspects and rewrites plan nodes. */
 public final class PlanNodes {
@@ -62,16 +62,36 @@ public final class PlanNodes {
     return switch (node) {
       case Scan _, ConstantRows _, ShuffleRead _ -> node;
       case Filter filter -> new Filter(inputs.getFirst(), filter.condition());
-      case Project project -> new Project(inputs.getFirst(), project.expressions(), project.outputs());
-      case Join join -> new Join(join.type(), inputs.getFirst(), inputs.get(1), join.keys(), join.residual(), join.mark(), join.outputs());
-      case RuntimeFilter filter -> new RuntimeFilter(inputs.getFirst(), filter.key(), inputs.get(1));
-      case Aggregate aggregate -> new Aggregate(inputs.getFirst(), aggregate.step(), aggregate.keys(), aggregate.calls());
+      case Project project ->
+          new Project(inputs.getFirst(), project.expressions(), project.outputs());
+      case Join join ->
+          new Join(
+              join.type(),
+              inputs.getFirst(),
+              inputs.get(1),
+              join.keys(),
+              join.residual(),
+              join.mark(),
+              join.outputs());
+      case RuntimeFilter filter ->
+          new RuntimeFilter(inputs.getFirst(), filter.key(), inputs.get(1));
+      case Aggregate aggregate ->
+          new Aggregate(inputs.getFirst(), aggregate.step(), aggregate.keys(), aggregate.calls());
       case Expand expand -> new Expand(inputs.getFirst(), expand.projections(), expand.outputs());
-      case Window window -> new Window(inputs.getFirst(), window.partitionBy(), window.orderBy(), window.tieBreakers(), window.calls());
+      case Window window ->
+          new Window(
+              inputs.getFirst(),
+              window.partitionBy(),
+              window.orderBy(),
+              window.tieBreakers(),
+              window.calls());
       case Sort sort -> new Sort(inputs.getFirst(), sort.keys(), sort.tieBreakers());
-      case GroupTopN topN -> new GroupTopN(inputs.getFirst(), topN.partitionBy(), topN.orderBy(), topN.limit());
+      case GroupTopN topN ->
+          new GroupTopN(inputs.getFirst(), topN.partitionBy(), topN.orderBy(), topN.limit());
       case Limit limit -> new Limit(inputs.getFirst(), limit.offset(), limit.count());
-      case RangeIndex range -> new RangeIndex(inputs.getFirst(), range.keys(), inputs.get(1), range.rangeCount(), range.output());
+      case RangeIndex range ->
+          new RangeIndex(
+              inputs.getFirst(), range.keys(), inputs.get(1), range.rangeCount(), range.output());
       case Union union -> new Union(inputs, union.outputs());
     };
   }
@@ -104,8 +124,10 @@ public final class PlanNodes {
           references.add(call.frame().end().value());
         }
       }
-      case Sort sort -> references.addAll(Lists.union(getSortColumns(sort.keys()), sort.tieBreakers()));
-      case GroupTopN topN -> references.addAll(Lists.union(topN.partitionBy(), getSortColumns(topN.orderBy())));
+      case Sort sort ->
+          references.addAll(Lists.union(getSortColumns(sort.keys()), sort.tieBreakers()));
+      case GroupTopN topN ->
+          references.addAll(Lists.union(topN.partitionBy(), getSortColumns(topN.orderBy())));
       case RangeIndex range -> references.addAll(getSortColumns(range.keys()));
     }
     references.removeIf(Objects::isNull);
@@ -151,11 +173,14 @@ public final class PlanNodes {
   }
 
   /** Returns the outputs of {@code input}, followed by {@code assignments}. */
-  public static PlanNode appendColumns(PlanNode input, Map<Column, ? extends Expression> assignments) {
+  public static PlanNode appendColumns(
+      PlanNode input, Map<Column, ? extends Expression> assignments) {
     return createProject(input, Lists.union(input.outputs(), assignments.keySet()), assignments);
   }
 
-  /** Returns a plan whose outputs are exactly {@code columns}, a subset of those of {@code node}. */
+  /**
+   * Returns a plan whose outputs are exactly {@code columns}, a subset of those of {@code node}.
+   */
   public static PlanNode selectColumns(PlanNode node, List<Column> columns) {
     if (node.outputs().equals(columns)) {
       return node;
@@ -174,9 +199,12 @@ public final class PlanNodes {
 
   /** Returns the outputs of {@code expand} that have the same expression in every projection. */
   public static Map<Column, Expression> getUniformAssignments(Expand expand) {
-    Map<Column, Expression> assignments = new LinkedHashMap<>(Lists.zipToMap(expand.outputs(), expand.projections().getFirst()));
+    Map<Column, Expression> assignments =
+        new LinkedHashMap<>(Lists.zipToMap(expand.outputs(), expand.projections().getFirst()));
     for (List<Expression> projection : expand.projections()) {
-      assignments.entrySet().retainAll(Lists.<Column, Expression>zipToMap(expand.outputs(), projection).entrySet());
+      assignments
+          .entrySet()
+          .retainAll(Lists.<Column, Expression>zipToMap(expand.outputs(), projection).entrySet());
     }
     return assignments;
   }
@@ -184,6 +212,8 @@ public final class PlanNodes {
   /** Replaces the instance {@code target} in the tree below {@code root}. */
   @SuppressWarnings("ReferenceEquality") // A tree can contain equal nodes.
   public static PlanNode replaceNode(PlanNode root, PlanNode target, PlanNode replacement) {
-    return root == target ? replacement : mapInputs(root, input -> replaceNode(input, target, replacement));
+    return root == target
+        ? replacement
+        : mapInputs(root, input -> replaceNode(input, target, replacement));
   }
 }

@@ -1,12 +1,12 @@
 package dev.waybill.sql.stage;
 
-import java.util.stream.Collectors;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.waybill.sql.rewrite.Lists;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** How the rows of a pipeline are divided among the tasks of its stage. */
 sealed interface Distribution {
@@ -35,7 +35,13 @@ sealed interface Distribution {
       return List.of();
     }
     List<Integer> indexes =
-        Lists.map(hash.keys(), key -> IntStream.range(0, columns.size()).filter(index -> key.contains(columns.get(index))).findFirst().orElse(-1));
+        Lists.map(
+            hash.keys(),
+            key ->
+                IntStream.range(0, columns.size())
+                    .filter(index -> key.contains(columns.get(index)))
+                    .findFirst()
+                    .orElse(-1));
     return indexes.contains(-1) ? List.of() : indexes;
   }
 
@@ -43,7 +49,8 @@ sealed interface Distribution {
   default boolean isHashOf(List<Column> columns) {
     return this instanceof Hash hash
         && hash.keys().size() == columns.size()
-        && IntStream.range(0, columns.size()).allMatch(index -> hash.keys().get(index).contains(columns.get(index)));
+        && IntStream.range(0, columns.size())
+            .allMatch(index -> hash.keys().get(index).contains(columns.get(index)));
   }
 
   /** Returns this distribution after each of {@code outputs} is computed by its expression. */
@@ -56,7 +63,8 @@ sealed interface Distribution {
             hash.keys(),
             key ->
                 IntStream.range(0, outputs.size())
-                    .filter(index -> expressions.get(index) instanceof Column source && key.contains(source))
+                    .filter(index ->
+                        expressions.get(index) instanceof Column source && key.contains(source))
                     .mapToObj(outputs::get)
                     .collect(Collectors.toSet()));
     return keys.contains(Set.of()) ? Basic.ARBITRARY : new Hash(keys);

@@ -1,16 +1,16 @@
 package dev.waybill.sql.stage;
 
-import java.util.ArrayList;
 import dev.waybill.plan.expression.Column;
-import java.util.Comparator;
-import dev.waybill.sql.cost.Estimate;
-import dev.waybill.sql.cost.Estimator;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.sql.cost.Estimate;
+import dev.waybill.sql.cost.Estimator;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 
 /** Ends pipelines in stages, and returns the fragments that read those stages. */
 final class Exchanges {
@@ -44,7 +44,8 @@ final class Exchanges {
   boolean isSmallSingleTask(Fragment fragment) {
     return fragment.isSingleTask()
         && ShuffleReads.findPartitionedReads(fragment.getRoot()).stream()
-            .allMatch(read -> estimator.estimateRowCount(read) <= (double) singleTaskRowCount * OVERSIZE_FACTOR);
+            .allMatch(read ->
+                estimator.estimateRowCount(read) <= (double) singleTaskRowCount * OVERSIZE_FACTOR);
   }
 
   /** Returns whether each group of {@code keys} is in one task. */
@@ -59,9 +60,13 @@ final class Exchanges {
     Stage stage = graph.getStage(read.stageId());
     Distribution distribution = Distribution.Basic.RANGE;
     if (stage.output() instanceof StageOutput.Hash hash) {
-      distribution = hash.keys().isEmpty() ? Distribution.Basic.SINGLE : Distribution.Hash.of(hash.keys());
+      distribution =
+          hash.keys().isEmpty() ? Distribution.Basic.SINGLE : Distribution.Hash.of(hash.keys());
     }
-    return Fragment.of(read, distribution.project(Lists.map(read.columnIndexes(), stage.root().outputs()::get), read.outputs()));
+    return Fragment.of(
+        read,
+        distribution.project(
+            Lists.map(read.columnIndexes(), stage.root().outputs()::get), read.outputs()));
   }
 
   /** Shuffles by the hash of {@code keys}, or to a single task if there are none. */
@@ -81,7 +86,8 @@ final class Exchanges {
     return shuffle(
         input,
         input.getOutputs().stream()
-            .sorted(Comparator.comparingDouble(column -> -estimate.getColumn(column).distinctCount()))
+            .sorted(
+                Comparator.comparingDouble(column -> -estimate.getColumn(column).distinctCount()))
             .limit(SPREAD_KEY_COUNT)
             .toList());
   }
@@ -95,7 +101,10 @@ final class Exchanges {
     if (!input.hasScan() && ShuffleReads.findPartitionedReads(root).isEmpty()) {
       return root;
     }
-    Fragment materialized = input.isMaterialized() ? input : shuffle(input, fitsSingleTask(root) ? List.of() : fallbackKeys);
+    Fragment materialized =
+        input.isMaterialized()
+            ? input
+            : shuffle(input, fitsSingleTask(root) ? List.of() : fallbackKeys);
     return ShuffleReads.replaceMode(materialized.getRoot(), ShuffleRead.Mode.BROADCAST);
   }
 
@@ -104,7 +113,9 @@ final class Exchanges {
     List<Integer> columnIndexes = Lists.map(columns, input.getOutputs()::indexOf);
     List<Pipeline> reads = new ArrayList<>();
     for (Pipeline branch : input.branches()) {
-      var read = new ShuffleRead(graph.addStage(branch, output), ShuffleRead.Mode.PARTITIONED, columnIndexes, columns);
+      var read =
+          new ShuffleRead(
+              graph.addStage(branch, output), ShuffleRead.Mode.PARTITIONED, columnIndexes, columns);
       reads.addAll(readStage(read).branches());
     }
     return Fragment.of(new Fragment(reads).getRoot(), reads.getFirst().distribution());

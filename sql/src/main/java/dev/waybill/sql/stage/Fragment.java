@@ -1,10 +1,10 @@
 package dev.waybill.sql.stage;
 
 import dev.waybill.plan.expression.Column;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Union;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.List;
 
 /**
  * The union of {@code branches}, which have the same outputs. A stage can have only one scan, so
@@ -30,7 +30,9 @@ record Fragment(List<Pipeline> branches) {
 
   /** Returns all branches as one plan. */
   PlanNode getRoot() {
-    return branches.size() == 1 ? branches.getFirst().root() : new Union(Lists.map(branches, Pipeline::root), getOutputs());
+    return branches.size() == 1
+        ? branches.getFirst().root()
+        : new Union(Lists.map(branches, Pipeline::root), getOutputs());
   }
 
   boolean hasScan() {

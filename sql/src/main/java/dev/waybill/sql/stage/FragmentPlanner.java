@@ -1,29 +1,17 @@
 package dev.waybill.sql.stage;
 
-import dev.waybill.plan.node.Aggregate;
-import dev.waybill.sql.rewrite.Aggregates;
-import java.util.ArrayList;
+import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.sql.rewrite.ColumnAllocator;
-import dev.waybill.plan.node.ConstantRows;
-import dev.waybill.sql.cost.CostModel;
-import dev.waybill.sql.cost.Estimate;
-import dev.waybill.sql.cost.Estimator;
-import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
 import dev.waybill.plan.node.Join;
-import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.plan.node.Limit;
-import java.util.LinkedHashMap;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
-import java.util.Map;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.plan.node.Project;
-import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RuntimeFilter;
 import dev.waybill.plan.node.Scan;
@@ -31,6 +19,18 @@ import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Window;
+import dev.waybill.sql.cost.CostModel;
+import dev.waybill.sql.cost.Estimate;
+import dev.waybill.sql.cost.Estimator;
+import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Distributes a logical plan, adding a shuffle wherever an operator's input lacks its grouping. */
 final class FragmentPlanner {
@@ -50,49 +50,75 @@ final class FragmentPlanner {
   /** Whether the settings force a parallelism even for inputs that are too small to need it. */
   private final boolean forcesParallelism;
 
-  FragmentPlanner(Exchanges exchanges, Estimator estimator, CostModel costModel, ColumnAllocator allocator, QuerySettings settings) {
+  FragmentPlanner(
+      Exchanges exchanges,
+      Estimator estimator,
+      CostModel costModel,
+      ColumnAllocator allocator,
+      QuerySettings settings) {
     this.exchanges = exchanges;
     this.estimator = estimator;
     this.costModel = costModel;
     this.allocator = allocator;
     joinPlanner = new JoinPlanner(exchanges, estimator, costModel);
     sortPlanner = new SortPlanner(exchanges, estimator, allocator);
-    forcesParallelism = settings.get(QuerySettings.SHUFFLE_PARTITIONS) > 0 || !settings.get(QuerySettings.SCAN_COALESCE);
+    forcesParallelism =
+        settings.get(QuerySettings.SHUFFLE_PARTITIONS) > 0
+            || !settings.get(QuerySettings.SCAN_COALESCE);
   }
 
   /** Returns the pipeline of the stage that writes the result. */
   Pipeline planRoot(PlanNode root) {
     Fragment fragment = planNode(root, List.of());
-    return (fragment.branches().size() == 1 ? fragment : exchanges.spread(fragment)).branches().getFirst();
+    return (fragment.branches().size() == 1 ? fragment : exchanges.spread(fragment))
+        .branches()
+        .getFirst();
   }
 
-  /** {@code preferredKeys} are the columns by which the consumer of {@code node} groups its rows. */
+  /**
+   * {@code preferredKeys} are the columns by which the consumer of {@code node} groups its rows.
+   */
   private Fragment planNode(PlanNode node, List<Column> preferredKeys) {
     return switch (node) {
       case Scan scan -> planScan(scan);
       case ConstantRows _ -> Fragment.of(node, Distribution.Basic.SINGLE);
       case ShuffleRead read -> exchanges.readStage(read);
-      case Filter _, Expand _, GroupTopN _ -> planNode(node.inputs().getFirst(), preferredKeys).append(node);
-      case Project project -> planNode(project.input(), findSourceColumns(project, preferredKeys)).append(node);
+      case Filter _, Expand _, GroupTopN _ ->
+          planNode(node.inputs().getFirst(), preferredKeys).append(node);
+      case Project project ->
+          planNode(project.input(), findSourceColumns(project, preferredKeys)).append(node);
       case Aggregate aggregate -> planAggregate(aggregate, preferredKeys);
       case Window window -> planWindow(window, preferredKeys);
       case Join join ->
-          joinPlanner.planJoin(join, planNode(join.left(), Joins.getLeftKeys(join)), planNode(join.right(), Joins.getRightKeys(join)));
-      case Limit limit -> sortPlanner.planLimit(limit, planNode(limit.input() instanceof Sort sort ? sort.input() : limit.input(), List.of()));
+          joinPlanner.planJoin(
+              join,
+              planNode(join.left(), Joins.getLeftKeys(join)),
+              planNode(join.right(), Joins.getRightKeys(join)));
+      case Limit limit ->
+          sortPlanner.planLimit(
+              limit,
+              planNode(
+                  limit.input() instanceof Sort sort ? sort.input() : limit.input(), List.of()));
       case Sort sort -> sortPlanner.planSort(sort, planNode(sort.input(), List.of()));
       case Union union -> planUnion(union);
       case RuntimeFilter _, RangeIndex _ ->
-          throw new IllegalArgumentException(node.getClass().getSimpleName() + " is not a logical operator");
+          throw new IllegalArgumentException(
+              node.getClass().getSimpleName() + " is not a logical operator");
     };
   }
 
   private static List<Column> findSourceColumns(Project project, List<Column> outputs) {
     Map<Column, Expression> assignments = PlanNodes.getAssignments(project);
-    return outputs.stream().map(assignments::get).filter(Column.class::isInstance).map(Column.class::cast).toList();
+    return outputs.stream()
+        .map(assignments::get)
+        .filter(Column.class::isInstance)
+        .map(Column.class::cast)
+        .toList();
   }
 
   private Fragment planScan(Scan scan) {
-    boolean isTiny = isTiny(scan) && estimator.getTable(scan).fileCount() <= MAX_SINGLE_TASK_FILE_COUNT;
+    boolean isTiny =
+        isTiny(scan) && estimator.getTable(scan).fileCount() <= MAX_SINGLE_TASK_FILE_COUNT;
     return Fragment.of(scan, isTiny ? Distribution.Basic.SINGLE : Distribution.Basic.ARBITRARY);
   }
 
@@ -110,14 +136,17 @@ final class FragmentPlanner {
       return groupRows(input, keys, preferredKeys).append(aggregate);
     }
     Aggregates.SplitCalls calls = Aggregates.splitCalls(aggregate.calls(), allocator);
-    Aggregate.Step localStep = Aggregates.getStep(aggregate.step().consumesState(), /* producesState= */ true);
+    Aggregate.Step localStep =
+        Aggregates.getStep(aggregate.step().consumesState(), /* producesState= */ true);
     var partial = new Aggregate(aggregate.input(), localStep, keys, calls.lower());
-    return groupRows(input.append(partial), keys, preferredKeys).append(new Aggregate(partial, Aggregate.Step.FINAL, keys, calls.upper()));
+    return groupRows(input.append(partial), keys, preferredKeys)
+        .append(new Aggregate(partial, Aggregate.Step.FINAL, keys, calls.upper()));
   }
 
   /** Returns whether an earlier plan already put a local step below {@code aggregate}. */
   private static boolean isPartiallyAggregated(Aggregate aggregate, Fragment input) {
-    return aggregate.step().consumesState() && (input.isMaterialized() || aggregate.input() instanceof Union);
+    return aggregate.step().consumesState()
+        && (input.isMaterialized() || aggregate.input() instanceof Union);
   }
 
   private Fragment planWindow(Window window, List<Column> preferredKeys) {
@@ -125,7 +154,11 @@ final class FragmentPlanner {
     GroupTopN topN = window.input() instanceof GroupTopN node ? node : null;
     Fragment input = planNode(topN == null ? window.input() : topN.input(), keys);
     if (!exchanges.isGroupedBy(input, keys)) {
-      input = groupRows(topN != null && reducesLocally(topN) ? input.append(topN) : input, keys, preferredKeys);
+      input =
+          groupRows(
+              topN != null && reducesLocally(topN) ? input.append(topN) : input,
+              keys,
+              preferredKeys);
     }
     return (topN == null ? input : input.append(topN)).append(window);
   }
@@ -133,10 +166,13 @@ final class FragmentPlanner {
   private boolean reducesLocally(GroupTopN topN) {
     Estimate input = estimator.estimateNode(topN.input());
     double retainedRowCount = input.getGroupCount(topN.partitionBy()) * topN.limit();
-    return costModel.estimatePartialRowCount(input.rowCount(), retainedRowCount) < input.rowCount() / 2;
+    return costModel.estimatePartialRowCount(input.rowCount(), retainedRowCount)
+        < input.rowCount() / 2;
   }
 
-  /** Shuffles so that each group of {@code keys}, and if possible of the consumer, is in one task. */
+  /**
+   * Shuffles so that each group of {@code keys}, and if possible of the consumer, is in one task.
+   */
   private Fragment groupRows(Fragment input, List<Column> keys, List<Column> preferredKeys) {
     PlanNode root = input.getRoot();
     if (isTiny(root) && !input.isSingleTask()) {
@@ -144,8 +180,10 @@ final class FragmentPlanner {
     }
     List<Column> sharedKeys = Lists.filter(Lists.union(preferredKeys, List.of()), keys::contains);
     double sharedGroupCount = estimator.estimateNode(root).getGroupCount(sharedKeys);
-    boolean isSpreadEvenly = sharedGroupCount >= (double) MIN_KEY_VALUES_PER_PARTITION * exchanges.getPartitionCount();
-    return exchanges.shuffle(input, isSpreadEvenly || sharedKeys.size() == keys.size() ? sharedKeys : keys);
+    boolean isSpreadEvenly =
+        sharedGroupCount >= (double) MIN_KEY_VALUES_PER_PARTITION * exchanges.getPartitionCount();
+    return exchanges.shuffle(
+        input, isSpreadEvenly || sharedKeys.size() == keys.size() ? sharedKeys : keys);
   }
 
   private Fragment planUnion(Union union) {
@@ -153,7 +191,8 @@ final class FragmentPlanner {
     for (PlanNode input : union.inputs()) {
       Fragment fragment = planNode(input, List.of());
       if (!input.outputs().equals(union.outputs())) {
-        fragment = fragment.append(new Project(input, List.copyOf(input.outputs()), union.outputs()));
+        fragment =
+            fragment.append(new Project(input, List.copyOf(input.outputs()), union.outputs()));
       }
       branches.addAll(fragment.branches());
     }
@@ -161,10 +200,15 @@ final class FragmentPlanner {
     Map<Distribution, List<Pipeline>> colocatedBranches = new LinkedHashMap<>();
     List<Pipeline> merged = new ArrayList<>();
     for (Pipeline branch : branches) {
-      boolean needsOwnStage = branch.hasScan() || branch.distribution() == Distribution.Basic.ARBITRARY;
-      (needsOwnStage ? merged : colocatedBranches.computeIfAbsent(branch.distribution(), _ -> new ArrayList<>())).add(branch);
+      boolean needsOwnStage =
+          branch.hasScan() || branch.distribution() == Distribution.Basic.ARBITRARY;
+      (needsOwnStage
+              ? merged
+              : colocatedBranches.computeIfAbsent(branch.distribution(), _ -> new ArrayList<>()))
+          .add(branch);
     }
-    colocatedBranches.forEach((distribution, group) -> merged.add(new Pipeline(new Fragment(group).getRoot(), distribution)));
+    colocatedBranches.forEach((distribution, group) ->
+        merged.add(new Pipeline(new Fragment(group).getRoot(), distribution)));
     return new Fragment(merged);
   }
 }

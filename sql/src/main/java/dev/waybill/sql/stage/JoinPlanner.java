@@ -1,21 +1,21 @@
 package dev.waybill.sql.stage;
 
+import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.AggregateCall;
-import dev.waybill.sql.rewrite.Aggregates;
-import java.util.ArrayList;
-import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.JoinType;
+import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.cost.CostModel;
 import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.cost.Estimator;
-import dev.waybill.plan.node.Join;
 import dev.waybill.sql.cost.JoinEstimator;
-import dev.waybill.plan.node.JoinType;
+import dev.waybill.sql.rewrite.Aggregates;
 import dev.waybill.sql.rewrite.Joins;
-import java.util.List;
 import dev.waybill.sql.rewrite.Lists;
-import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Chooses the build side of a join, and broadcasts or partitions its inputs. */
 final class JoinPlanner {
@@ -47,36 +47,50 @@ final class JoinPlanner {
     } else if (strategy.isBroadcast()) {
       return planBroadcastJoin(oriented, probe, build);
     }
-    return join.keys().isEmpty() ? planSingleTaskJoin(oriented, probe, build) : planShuffleJoin(oriented, probe, build);
+    return join.keys().isEmpty()
+        ? planSingleTaskJoin(oriented, probe, build)
+        : planShuffleJoin(oriented, probe, build);
   }
 
   private CostModel.JoinInput describeInput(PlanNode node, Fragment fragment, List<Column> keys) {
-    return CostModel.JoinInput.of(estimator.estimateNode(node), !fragment.getDistribution().findKeyIndexes(keys).isEmpty());
+    return CostModel.JoinInput.of(
+        estimator.estimateNode(node), !fragment.getDistribution().findKeyIndexes(keys).isEmpty());
   }
 
   private boolean isGathered(Fragment fragment) {
     return exchanges.isSmallSingleTask(fragment) && !fragment.hasScan();
   }
 
-  /** Returns whether {@code join} compares too many pairs for one task, however small its inputs. */
+  /**
+   * Returns whether {@code join} compares too many pairs for one task, however small its inputs.
+   */
   private boolean isLargeProduct(Join join) {
     double pairCount =
-        join.keys().isEmpty() ? estimator.estimateRowCount(join.left()) * estimator.estimateRowCount(join.right()) : estimator.estimateRowCount(join);
+        join.keys().isEmpty()
+            ? estimator.estimateRowCount(join.left()) * estimator.estimateRowCount(join.right())
+            : estimator.estimateRowCount(join);
     return pairCount > 20 * CostModel.SINGLE_TASK_ROW_COUNT;
   }
 
   private Fragment planSingleTaskJoin(Join join, Fragment probe, Fragment build) {
-    List<PlanNode> inputs = List.of(exchanges.gather(probe).getRoot(), exchanges.gather(build).getRoot());
+    List<PlanNode> inputs =
+        List.of(exchanges.gather(probe).getRoot(), exchanges.gather(build).getRoot());
     return Fragment.of(PlanNodes.replaceInputs(join, inputs), Distribution.Basic.SINGLE);
   }
 
   private Fragment planBroadcastJoin(Join join, Fragment probe, Fragment build) {
     PlanNode broadcast = exchanges.broadcast(build, Joins.getRightKeys(join));
-    Fragment parallelProbe = probe.isSingleTask() && isLargeProduct(join) && !probe.getOutputs().isEmpty() ? exchanges.spread(probe) : probe;
+    Fragment parallelProbe =
+        probe.isSingleTask() && isLargeProduct(join) && !probe.getOutputs().isEmpty()
+            ? exchanges.spread(probe)
+            : probe;
     return new Fragment(
         Lists.map(
             parallelProbe.branches(),
-            branch -> new Pipeline(PlanNodes.replaceInputs(join, List.of(branch.root(), broadcast)), deriveDistribution(join, branch.distribution()))));
+            branch ->
+                new Pipeline(
+                    PlanNodes.replaceInputs(join, List.of(branch.root(), broadcast)),
+                    deriveDistribution(join, branch.distribution()))));
   }
 
   private Fragment planShuffleJoin(Join join, Fragment probe, Fragment build) {
@@ -85,15 +99,23 @@ final class JoinPlanner {
     if (shufflesProbe) {
       keyIndexes = build.getDistribution().findKeyIndexes(Joins.getRightKeys(join));
     }
-    List<Join.Key> keys = keyIndexes.isEmpty() ? join.keys() : Lists.map(keyIndexes, join.keys()::get);
+    List<Join.Key> keys =
+        keyIndexes.isEmpty() ? join.keys() : Lists.map(keyIndexes, join.keys()::get);
     List<Column> buildKeys = Lists.map(keys, Join.Key::right);
-    Fragment right = shufflesProbe && shouldMaterialize(join, build) ? shuffleInput(build, buildKeys) : partitionInput(build, buildKeys);
+    Fragment right =
+        shufflesProbe && shouldMaterialize(join, build)
+            ? shuffleInput(build, buildKeys)
+            : partitionInput(build, buildKeys);
     Fragment left = partitionInput(probe, Lists.map(keys, Join.Key::left));
     Distribution distribution = Distribution.Basic.ARBITRARY;
     if (join.type() != JoinType.FULL) {
-      distribution = deriveDistribution(Joins.orientLeft(join), (Joins.isProbeDriven(join.type()) ? left : right).getDistribution());
+      distribution =
+          deriveDistribution(
+              Joins.orientLeft(join),
+              (Joins.isProbeDriven(join.type()) ? left : right).getDistribution());
     }
-    return Fragment.of(PlanNodes.replaceInputs(join, List.of(left.getRoot(), right.getRoot())), distribution);
+    return Fragment.of(
+        PlanNodes.replaceInputs(join, List.of(left.getRoot(), right.getRoot())), distribution);
   }
 
   /**
@@ -104,11 +126,16 @@ final class JoinPlanner {
     Estimate left = estimator.estimateNode(join.left());
     Estimate right = estimator.estimateNode(join.right());
     Join.Key key = join.keys().getFirst();
-    double droppedFraction = 1 - JoinEstimator.estimateCoverage(left.getColumn(key.left()), right.getColumn(key.right()));
+    double droppedFraction =
+        1
+            - JoinEstimator.estimateCoverage(
+                left.getColumn(key.left()), right.getColumn(key.right()));
     return !build.isMaterialized()
         && Joins.dropsUnmatchedLeft(join.type())
         && CostModel.getShuffleCost(right.rowCount(), right.getRowWidth())
-            < MAX_MATERIALIZATION_COST_RATIO * droppedFraction * CostModel.getShuffleCost(left.rowCount(), left.getRowWidth());
+            < MAX_MATERIALIZATION_COST_RATIO
+                * droppedFraction
+                * CostModel.getShuffleCost(left.rowCount(), left.getRowWidth());
   }
 
   private Fragment partitionInput(Fragment input, List<Column> keys) {
@@ -117,11 +144,15 @@ final class JoinPlanner {
 
   /** Also merges the groups of a partial aggregate, which the shuffle has brought together. */
   private Fragment shuffleInput(Fragment input, List<Column> keys) {
-    if (!(input.branches().getFirst().root() instanceof Aggregate partial) || !partial.step().producesState()) {
+    if (!(input.branches().getFirst().root() instanceof Aggregate partial)
+        || !partial.step().producesState()) {
       return exchanges.shuffle(input, keys);
     }
-    List<AggregateCall> calls = Lists.map(partial.calls(), call -> Aggregates.createMergeCall(call, call.outputs()));
-    return exchanges.shuffle(input, keys).append(new Aggregate(partial, Aggregate.Step.INTERMEDIATE, partial.keys(), calls));
+    List<AggregateCall> calls =
+        Lists.map(partial.calls(), call -> Aggregates.createMergeCall(call, call.outputs()));
+    return exchanges
+        .shuffle(input, keys)
+        .append(new Aggregate(partial, Aggregate.Step.INTERMEDIATE, partial.keys(), calls));
   }
 
   /** Only an inner join makes the right keys equivalent: an outer join replaces them with NULL. */

@@ -1,37 +1,37 @@
 package dev.waybill.sql.stage;
 
-import dev.waybill.plan.node.Aggregate;
-import java.util.ArrayList;
+import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.plan.expression.SpecialForm.Form;
+import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.ConstantRows;
 import dev.waybill.plan.node.Expand;
-import dev.waybill.plan.expression.Expression;
-import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
-import java.util.HashMap;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
-import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.plan.node.Limit;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RuntimeFilter;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Sort;
-import dev.waybill.plan.expression.SpecialForm;
-import dev.waybill.plan.stage.Stage;
-import dev.waybill.common.type.Type;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Window;
-import dev.waybill.plan.expression.SpecialForm.Form;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.sql.rewrite.ExpressionProperties;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Follows a join key down through operators and stages, to where its values originate. */
 final class KeyTracer {
@@ -50,7 +50,9 @@ final class KeyTracer {
   KeyTracer(StageGraph graph) {
     this.graph = graph;
     for (Stage stage : graph.listUnstartedStages()) {
-      stage.findNodes(ShuffleRead.class).forEach(read -> readCountsByStage.merge(read.stageId(), 1, Integer::sum));
+      stage
+          .findNodes(ShuffleRead.class)
+          .forEach(read -> readCountsByStage.merge(read.stageId(), 1, Integer::sum));
     }
   }
 
@@ -65,14 +67,18 @@ final class KeyTracer {
     List<PlanNode> sources = new ArrayList<>();
     if (node instanceof ShuffleRead read) {
       int columnIndex = read.columnIndexes().get(read.outputs().indexOf(column));
-      sources.add(new ShuffleRead(read.stageId(), ShuffleRead.Mode.BROADCAST, List.of(columnIndex), List.of(column)));
+      sources.add(
+          new ShuffleRead(
+              read.stageId(), ShuffleRead.Mode.BROADCAST, List.of(columnIndex), List.of(column)));
       // The inputs of a started stage may already have been released.
       if (graph.isStarted(read.stageId())) {
         return sources;
       }
     }
     List<InputColumn> origins = new ArrayList<>(findOrigins(node, column));
-    if (node instanceof Join join && Joins.dropsUnmatchedLeft(join.type()) && Joins.dropsUnmatchedRight(join.type())) {
+    if (node instanceof Join join
+        && Joins.dropsUnmatchedLeft(join.type())
+        && Joins.dropsUnmatchedRight(join.type())) {
       origins.addAll(findEqualKeys(join, column));
     }
     origins.forEach(origin -> sources.addAll(findSources(origin.input(), origin.column())));
@@ -94,14 +100,20 @@ final class KeyTracer {
     int inputStageId = node instanceof ShuffleRead read ? read.stageId() : stageId;
     List<Target> targets = new ArrayList<>();
     for (InputColumn origin : origins) {
-      targets.addAll(findTargets(inputStageId, origin.input(), origin.column(), precedesShuffle || inputStageId != stageId));
+      targets.addAll(
+          findTargets(
+              inputStageId,
+              origin.input(),
+              origin.column(),
+              precedesShuffle || inputStageId != stageId));
     }
     return targets;
   }
 
   /** Returns whether the stage behind {@code read} can still change and has no other reader. */
   private boolean isExclusive(ShuffleRead read) {
-    return !graph.isStarted(read.stageId()) && readCountsByStage.getOrDefault(read.stageId(), 0) == 1;
+    return !graph.isStarted(read.stageId())
+        && readCountsByStage.getOrDefault(read.stageId(), 0) == 1;
   }
 
   private static boolean canFilterInputs(PlanNode node, Column column) {
@@ -110,7 +122,10 @@ final class KeyTracer {
       case Project project -> toleratesPartialGroups(project, project.expressions());
       case Window window -> window.partitionBy().contains(column);
       case GroupTopN topN -> topN.partitionBy().contains(column);
-      case Join join -> join.type() == JoinType.INNER || (join.type() != JoinType.FULL && Joins.orientLeft(join).left().outputs().contains(column));
+      case Join join ->
+          join.type() == JoinType.INNER
+              || (join.type() != JoinType.FULL
+                  && Joins.orientLeft(join).left().outputs().contains(column));
       case ShuffleRead _, Aggregate _, Expand _, Union _ -> true;
       case Scan _, ConstantRows _, Sort _, Limit _, RangeIndex _, RuntimeFilter _ -> false;
     };
@@ -121,7 +136,8 @@ final class KeyTracer {
    * compute meaningless values for that key, which must not make a later expression fail.
    */
   private static boolean toleratesPartialGroups(PlanNode node, List<Expression> expressions) {
-    return PlanNodes.isScanPipeline(node) || expressions.stream().noneMatch(ExpressionProperties::canRejectInput);
+    return PlanNodes.isScanPipeline(node)
+        || expressions.stream().noneMatch(ExpressionProperties::canRejectInput);
   }
 
   /** Returns the input columns whose values {@code node} outputs as {@code column}. */
@@ -133,21 +149,29 @@ final class KeyTracer {
         yield List.of(new InputColumn(root, root.outputs().get(read.columnIndexes().get(index))));
       }
       case Project project -> findCopiedColumn(project.input(), project.expressions().get(index));
-      case Expand expand -> findCopiedColumn(expand.input(), PlanNodes.getUniformAssignments(expand).get(column));
-      case Union union -> Lists.map(union.inputs(), input -> new InputColumn(input, input.outputs().get(index)));
+      case Expand expand ->
+          findCopiedColumn(expand.input(), PlanNodes.getUniformAssignments(expand).get(column));
+      case Union union ->
+          Lists.map(union.inputs(), input -> new InputColumn(input, input.outputs().get(index)));
       default ->
-          node.inputs().stream().filter(input -> input.outputs().contains(column)).map(input -> new InputColumn(input, column)).toList();
+          node.inputs().stream()
+              .filter(input -> input.outputs().contains(column))
+              .map(input -> new InputColumn(input, column))
+              .toList();
     };
   }
 
-  private static List<InputColumn> findCopiedColumn(PlanNode input, @Nullable Expression expression) {
+  private static List<InputColumn> findCopiedColumn(
+      PlanNode input, @Nullable Expression expression) {
     if (expression instanceof SpecialForm(Form form, List<Expression> arguments, Type type)
         && form == Form.CAST
         && type.isInteger()
         && arguments.getFirst().type().isInteger()) {
       return findCopiedColumn(input, arguments.getFirst());
     }
-    return expression instanceof Column column ? List.of(new InputColumn(input, column)) : List.of();
+    return expression instanceof Column column
+        ? List.of(new InputColumn(input, column))
+        : List.of();
   }
 
   private static List<InputColumn> findEqualKeys(Join join, Column column) {
@@ -166,7 +190,8 @@ final class KeyTracer {
     List<PlanNode> branchSources = new ArrayList<>();
     for (InputColumn origin : findOrigins(union, column)) {
       List<PlanNode> sources = findSources(origin.input(), origin.column());
-      if (sources.isEmpty() || !sources.getFirst().outputs().getFirst().type().equals(column.type())) {
+      if (sources.isEmpty()
+          || !sources.getFirst().outputs().getFirst().type().equals(column.type())) {
         return List.of();
       }
       branchSources.add(sources.getFirst());

@@ -1,29 +1,31 @@
 package dev.waybill.sql.stage;
 
 import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.expression.Expression;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
-import java.util.Map;
+import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Scan;
-import java.util.Set;
 import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** The operators of a stage that is still being built. */
 record Pipeline(PlanNode root, Distribution distribution) {
   /** Appends {@code operator}, whose only input is replaced with this pipeline. */
   Pipeline append(PlanNode operator) {
     if (operator instanceof Project project) {
-      return new Pipeline(applyProject(project), distribution.project(project.expressions(), project.outputs()));
+      return new Pipeline(
+          applyProject(project), distribution.project(project.expressions(), project.outputs()));
     }
     PlanNode node = PlanNodes.replaceInput(operator, root);
     if (operator instanceof Expand expand) {
       Map<Column, Expression> uniform = PlanNodes.getUniformAssignments(expand);
-      return new Pipeline(node, distribution.project(List.copyOf(uniform.values()), List.copyOf(uniform.keySet())));
+      return new Pipeline(
+          node, distribution.project(List.copyOf(uniform.values()), List.copyOf(uniform.keySet())));
     }
     return new Pipeline(node, distribution.project(node.outputs(), node.outputs()));
   }
@@ -39,8 +41,12 @@ record Pipeline(PlanNode root, Distribution distribution) {
   /** Folds a selection of distinct columns into a shuffle read, which then stays reusable. */
   private PlanNode applyProject(Project project) {
     List<Expression> expressions = project.expressions();
-    if (root instanceof ShuffleRead read && PlanNodes.isColumnMapping(project) && Set.copyOf(expressions).size() == expressions.size()) {
-      List<Integer> indexes = Lists.map(expressions, column -> read.columnIndexes().get(read.outputs().indexOf(column)));
+    if (root instanceof ShuffleRead read
+        && PlanNodes.isColumnMapping(project)
+        && Set.copyOf(expressions).size() == expressions.size()) {
+      List<Integer> indexes =
+          Lists.map(
+              expressions, column -> read.columnIndexes().get(read.outputs().indexOf(column)));
       return new ShuffleRead(read.stageId(), read.mode(), indexes, project.outputs());
     }
     return new Project(root, expressions, project.outputs());

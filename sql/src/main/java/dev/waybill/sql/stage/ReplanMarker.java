@@ -1,15 +1,15 @@
 package dev.waybill.sql.stage;
 
-import dev.waybill.sql.cost.CostModel;
-import dev.waybill.sql.cost.Estimate;
-import dev.waybill.sql.cost.Estimator;
 import dev.waybill.plan.node.Join;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.sql.cost.CostModel;
+import dev.waybill.sql.cost.Estimate;
+import dev.waybill.sql.cost.Estimator;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.List;
 
 /** Marks the stages whose true size may change a decision, and delays the stages it affects. */
 final class ReplanMarker {
@@ -36,7 +36,10 @@ final class ReplanMarker {
                 || read.mode() == ShuffleRead.Mode.BROADCAST
                 || source.output().partitionCount() == 1
                 || stage.output() instanceof StageOutput.Indexed;
-        if (affectsDecision && !graph.isStarted(source.id()) && isUncertain(read) && !isSortSample(stage, read)) {
+        if (affectsDecision
+            && !graph.isStarted(source.id())
+            && isUncertain(read)
+            && !isSortSample(stage, read)) {
           graph.replaceStage(source.withReplanTrigger());
         }
       }
@@ -44,7 +47,8 @@ final class ReplanMarker {
   }
 
   private static boolean isSortSample(Stage stage, ShuffleRead read) {
-    return stage.root() instanceof RangeIndex range && range.sample().findNodes(ShuffleRead.class).contains(read);
+    return stage.root() instanceof RangeIndex range
+        && range.sample().findNodes(ShuffleRead.class).contains(read);
   }
 
   /** Shuffles the probe side only once the build side is known to be too large to broadcast. */
@@ -52,10 +56,14 @@ final class ReplanMarker {
     if (!costModel.allowsBroadcast() || !ShuffleReads.isMaterialized(join.right())) {
       return;
     }
-    for (ShuffleRead build : Lists.filter(ShuffleReads.findPartitionedReads(join.right()), this::isUncertain)) {
+    for (ShuffleRead build :
+        Lists.filter(ShuffleReads.findPartitionedReads(join.right()), this::isUncertain)) {
       for (ShuffleRead probe : ShuffleReads.findPartitionedReads(join.left())) {
         boolean isLarger = estimator.estimateRowCount(probe) > estimator.estimateRowCount(build);
-        if (isLarger && !graph.isStarted(probe.stageId()) && !graph.dependsOn(build.stageId(), probe.stageId()) && !graph.dependsOn(probe.stageId(), build.stageId())) {
+        if (isLarger
+            && !graph.isStarted(probe.stageId())
+            && !graph.dependsOn(build.stageId(), probe.stageId())
+            && !graph.dependsOn(probe.stageId(), build.stageId())) {
           graph.replaceStage(graph.getStage(probe.stageId()).withAwaitedStage(build.stageId()));
         }
       }

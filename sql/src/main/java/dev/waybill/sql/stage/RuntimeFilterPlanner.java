@@ -1,28 +1,28 @@
 package dev.waybill.sql.stage;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import dev.waybill.plan.expression.Column;
-import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.common.type.Type;
 import dev.waybill.plan.estimate.ColumnEstimate;
-import dev.waybill.sql.cost.CostModel;
-import dev.waybill.sql.cost.Estimate;
-import dev.waybill.sql.cost.Estimator;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.plan.expression.SpecialForm.Form;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.Join;
-import dev.waybill.sql.cost.JoinEstimator;
-import dev.waybill.sql.rewrite.Joins;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.RuntimeFilter;
 import dev.waybill.plan.node.ShuffleRead;
-import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.stage.Stage;
-import dev.waybill.common.type.Type;
-import dev.waybill.plan.expression.SpecialForm.Form;
+import dev.waybill.sql.cost.CostModel;
+import dev.waybill.sql.cost.Estimate;
+import dev.waybill.sql.cost.Estimator;
+import dev.waybill.sql.cost.JoinEstimator;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Filters scans by the keys that the other side of a join has written. The filters with the largest
@@ -42,7 +42,8 @@ final class RuntimeFilterPlanner {
 
   private record Candidate(PlanNode source, KeyTracer.Target target) {}
 
-  RuntimeFilterPlanner(StageGraph graph, Estimator estimator, CostModel costModel, ColumnAllocator allocator) {
+  RuntimeFilterPlanner(
+      StageGraph graph, Estimator estimator, CostModel costModel, ColumnAllocator allocator) {
     this.graph = graph;
     this.estimator = estimator;
     this.costModel = costModel;
@@ -59,7 +60,8 @@ final class RuntimeFilterPlanner {
       }
       Candidate best = candidates.remove(gains.indexOf(bestGain));
       boolean createsCycle =
-          best.source().findNodes(ShuffleRead.class).stream().anyMatch(read -> graph.dependsOn(read.stageId(), best.target().stageId()));
+          best.source().findNodes(ShuffleRead.class).stream()
+              .anyMatch(read -> graph.dependsOn(read.stageId(), best.target().stageId()));
       if (!createsCycle) {
         addFilter(best);
       }
@@ -73,10 +75,16 @@ final class RuntimeFilterPlanner {
       for (Join join : stage.findNodes(Join.class)) {
         for (Join.Key key : Lists.filter(join.keys(), key -> !key.isNullSafe())) {
           if (Joins.dropsUnmatchedLeft(join.type())) {
-            addCandidates(tracer.findSources(join.right(), key.right()), tracer.findTargets(stage.id(), join.left(), key.left(), false), candidates);
+            addCandidates(
+                tracer.findSources(join.right(), key.right()),
+                tracer.findTargets(stage.id(), join.left(), key.left(), false),
+                candidates);
           }
           if (Joins.dropsUnmatchedRight(join.type())) {
-            addCandidates(tracer.findSources(join.left(), key.left()), tracer.findTargets(stage.id(), join.right(), key.right(), false), candidates);
+            addCandidates(
+                tracer.findSources(join.left(), key.left()),
+                tracer.findTargets(stage.id(), join.right(), key.right(), false),
+                candidates);
           }
         }
       }
@@ -84,12 +92,15 @@ final class RuntimeFilterPlanner {
     return candidates;
   }
 
-  private void addCandidates(List<PlanNode> sources, List<KeyTracer.Target> targets, List<Candidate> candidates) {
+  private void addCandidates(
+      List<PlanNode> sources, List<KeyTracer.Target> targets, List<Candidate> candidates) {
     for (KeyTracer.Target target : targets) {
       boolean savesWork =
-          !(target.leaf() instanceof ShuffleRead read) || (target.precedesShuffle() && read.mode() != ShuffleRead.Mode.BROADCAST);
+          !(target.leaf() instanceof ShuffleRead read)
+              || (target.precedesShuffle() && read.mode() != ShuffleRead.Mode.BROADCAST);
       if (savesWork) {
-        sources.forEach(source -> candidates.add(new Candidate(convertSource(source, target.column().type()), target)));
+        sources.forEach(source ->
+            candidates.add(new Candidate(convertSource(source, target.column().type()), target)));
       }
     }
   }
@@ -98,7 +109,10 @@ final class RuntimeFilterPlanner {
     Column column = source.outputs().getFirst();
     return column.type().equals(type)
         ? source
-        : new Project(source, List.of(new SpecialForm(Form.TRY_CAST, List.of(column), type)), List.of(allocator.createColumn(type)));
+        : new Project(
+            source,
+            List.of(new SpecialForm(Form.TRY_CAST, List.of(column), type)),
+            List.of(allocator.createColumn(type)));
   }
 
   private double estimateGain(Candidate candidate) {
@@ -107,10 +121,13 @@ final class RuntimeFilterPlanner {
     Estimate input = estimator.estimateNode(filtered);
     Estimate source = estimator.estimateNode(candidate.source());
     ColumnEstimate sourceKey = source.getColumn(candidate.source().outputs().getFirst());
-    double passFraction = JoinEstimator.estimateCoverage(input.getColumn(target.column()), sourceKey);
-    if (filtered.findNodes(RuntimeFilter.class).stream().noneMatch(filter -> filter.key().equals(target.column()))) {
+    double passFraction =
+        JoinEstimator.estimateCoverage(input.getColumn(target.column()), sourceKey);
+    if (filtered.findNodes(RuntimeFilter.class).stream()
+        .noneMatch(filter -> filter.key().equals(target.column()))) {
       // Containment is too pessimistic if the source's domain is much larger, as a calendar's is.
-      passFraction = Math.min(passFraction, Math.sqrt(sourceKey.distinctCount() / sourceKey.domainSize()));
+      passFraction =
+          Math.min(passFraction, Math.sqrt(sourceKey.distinctCount() / sourceKey.domainSize()));
     }
     if (passFraction > MAX_PASS_FRACTION) {
       return 0;
@@ -135,7 +152,8 @@ final class RuntimeFilterPlanner {
         return node;
       }
     }
-    throw new IllegalStateException("Stage " + target.stageId() + " does not contain " + target.leaf());
+    throw new IllegalStateException(
+        "Stage " + target.stageId() + " does not contain " + target.leaf());
   }
 
   private void addFilter(Candidate candidate) {

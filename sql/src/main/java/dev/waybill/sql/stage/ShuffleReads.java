@@ -1,11 +1,11 @@
 package dev.waybill.sql.stage;
 
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Union;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.List;
 
 /** Inspects and changes the shuffle reads of plans. */
 final class ShuffleReads {
@@ -13,16 +13,22 @@ final class ShuffleReads {
 
   /** Returns whether {@code node} is a shuffle read or a union of them. */
   static boolean isMaterialized(PlanNode node) {
-    return node instanceof ShuffleRead || (node instanceof Union && node.inputs().stream().allMatch(ShuffleReads::isMaterialized));
+    return node instanceof ShuffleRead
+        || (node instanceof Union && node.inputs().stream().allMatch(ShuffleReads::isMaterialized));
   }
 
   /** Sets the mode of every read in {@code root}. */
   static PlanNode replaceMode(PlanNode root, ShuffleRead.Mode mode) {
     return PlanNodes.rewriteBottomUp(
-        root, node -> node instanceof ShuffleRead read ? new ShuffleRead(read.stageId(), mode, read.columnIndexes(), read.outputs()) : node);
+        root,
+        node ->
+            node instanceof ShuffleRead read
+                ? new ShuffleRead(read.stageId(), mode, read.columnIndexes(), read.outputs())
+                : node);
   }
 
   static List<ShuffleRead> findPartitionedReads(PlanNode root) {
-    return Lists.filter(root.findNodes(ShuffleRead.class), read -> read.mode() != ShuffleRead.Mode.BROADCAST);
+    return Lists.filter(
+        root.findNodes(ShuffleRead.class), read -> read.mode() != ShuffleRead.Mode.BROADCAST);
   }
 }

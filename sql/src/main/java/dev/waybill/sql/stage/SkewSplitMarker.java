@@ -6,15 +6,15 @@ import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
-import dev.waybill.sql.rewrite.Joins;
-import org.jspecify.annotations.Nullable;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RuntimeFilter;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.Stage;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.PlanNodes;
+import org.jspecify.annotations.Nullable;
 
 /** Marks the read of each stage whose skewed partitions the scheduler may divide between tasks. */
 final class SkewSplitMarker {
@@ -37,11 +37,15 @@ final class SkewSplitMarker {
   private static @Nullable ShuffleRead findSplittableRead(PlanNode node) {
     return switch (node) {
       case ShuffleRead read when read.mode() == ShuffleRead.Mode.PARTITIONED -> read;
-      case Filter _, RuntimeFilter _, Project _, Expand _, GroupTopN _, RangeIndex _ -> findSplittableRead(node.inputs().getFirst());
-      case Aggregate aggregate when aggregate.step().producesState() -> findSplittableRead(aggregate.input());
+      case Filter _, RuntimeFilter _, Project _, Expand _, GroupTopN _, RangeIndex _ ->
+          findSplittableRead(node.inputs().getFirst());
+      case Aggregate aggregate when aggregate.step().producesState() ->
+          findSplittableRead(aggregate.input());
       case Join join when Joins.isProbeDriven(join.type()) -> {
         ShuffleRead probeRead = findSplittableRead(join.left());
-        yield probeRead == null && join.type() == JoinType.INNER ? findSplittableRead(join.right()) : probeRead;
+        yield probeRead == null && join.type() == JoinType.INNER
+            ? findSplittableRead(join.right())
+            : probeRead;
       }
       default -> null;
     };

@@ -1,28 +1,28 @@
 package dev.waybill.sql.stage;
 
-import java.util.ArrayList;
+import dev.waybill.common.type.Type;
+import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.sql.rewrite.ColumnAllocator;
-import dev.waybill.sql.rewrite.ColumnPruner;
-import dev.waybill.sql.cost.Estimator;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
-import dev.waybill.plan.node.Filter;
-import dev.waybill.function.FunctionRegistry;
-import dev.waybill.plan.node.Limit;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.plan.expression.Literal;
-import org.jspecify.annotations.Nullable;
+import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.SortKey;
 import dev.waybill.plan.stage.StageOutput;
-import dev.waybill.common.type.Type;
+import dev.waybill.sql.cost.Estimator;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.sql.rewrite.ColumnPruner;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Plans LIMIT, top-N and the ORDER BY of a query. */
 final class SortPlanner {
@@ -59,12 +59,17 @@ final class SortPlanner {
   /** Plans {@code limit}. If its input is a sort, {@code input} is the input of that sort. */
   Fragment planLimit(Limit limit, Fragment input) {
     Sort sort = limit.input() instanceof Sort node ? node : null;
-    Fragment sorted = sort == null || findRowPosition(sort.input()) != null ? input : input.append(sort);
+    Fragment sorted =
+        sort == null || findRowPosition(sort.input()) != null ? input : input.append(sort);
     if (input.isSingleTask()) {
       return sorted.append(limit);
     }
     long localCount = getLocalCount(limit);
-    Fragment gathered = exchanges.gather(localCount == Limit.UNLIMITED ? input : sorted.append(new Limit(limit.input(), 0, localCount)));
+    Fragment gathered =
+        exchanges.gather(
+            localCount == Limit.UNLIMITED
+                ? input
+                : sorted.append(new Limit(limit.input(), 0, localCount)));
     return (sort == null ? gathered : gathered.append(sort)).append(limit);
   }
 
@@ -77,21 +82,38 @@ final class SortPlanner {
   }
 
   private Fragment partitionByRange(Sort sort, Fragment input) {
-    boolean isCheapToRepeat = input.isMaterialized() || input.branches().stream().allMatch(branch -> PlanNodes.isScanPipeline(branch.root()));
+    boolean isCheapToRepeat =
+        input.isMaterialized()
+            || input.branches().stream()
+                .allMatch(branch -> PlanNodes.isScanPipeline(branch.root()));
     Fragment source = isCheapToRepeat ? input : exchanges.spread(input);
     List<SortKey> keys =
-        Lists.union(sort.keys(), sort.tieBreakers().stream().limit(RANGE_TIE_BREAKER_COUNT).map(PlanNodes::createAscendingKey).toList());
-    PlanNode sample = sampleKeys(source, PlanNodes.getSortColumns(keys), estimator.estimateRowCount(sort.input()));
+        Lists.union(
+            sort.keys(),
+            sort.tieBreakers().stream()
+                .limit(RANGE_TIE_BREAKER_COUNT)
+                .map(PlanNodes::createAscendingKey)
+                .toList());
+    PlanNode sample =
+        sampleKeys(
+            source, PlanNodes.getSortColumns(keys), estimator.estimateRowCount(sort.input()));
     Column rangeIndex = allocator.createColumn(Type.BIGINT);
     int rangeCount = exchanges.getPartitionCount();
     var indexed =
-        new Fragment(Lists.map(source.branches(), branch -> new Pipeline(new RangeIndex(branch.root(), keys, sample, rangeCount, rangeIndex), branch.distribution())));
-    return exchanges.writeStages(indexed, new StageOutput.Indexed(rangeIndex, rangeCount), input.getOutputs());
+        new Fragment(
+            Lists.map(
+                source.branches(),
+                branch ->
+                    new Pipeline(
+                        new RangeIndex(branch.root(), keys, sample, rangeCount, rangeIndex),
+                        branch.distribution())));
+    return exchanges.writeStages(
+        indexed, new StageOutput.Indexed(rangeIndex, rangeCount), input.getOutputs());
   }
 
   /**
-   * Samples the rows whose hash is below a threshold, so that a recomputed sample, and with it every
-   * range boundary, is the same. A top-N bounds the sample if {@code rowCount} is too low.
+   * Samples the rows whose hash is below a threshold, so that a recomputed sample, and with it
+   * every range boundary, is the same. A top-N bounds the sample if {@code rowCount} is too low.
    */
   private PlanNode sampleKeys(Fragment source, List<Column> keys, double rowCount) {
     long sampleSize = (long) SAMPLE_ROWS_PER_RANGE * exchanges.getPartitionCount();
@@ -103,9 +125,16 @@ final class SortPlanner {
     List<Pipeline> branches = new ArrayList<>();
     for (Pipeline branch : source.branches()) {
       var hashed = new Project(branch.root(), expressions, Lists.union(columns, List.of(hash)));
-      var sampled = new Filter(hashed, Expressions.createComparison("<=", hash, Literal.of(Type.BIGINT, threshold)));
-      var bounded = new Limit(new Sort(sampled, List.of(PlanNodes.createAscendingKey(hash)), columns), 0, sampleSize);
-      branches.add(new Pipeline(ColumnPruner.pruneColumns(bounded, columns), Distribution.Basic.ARBITRARY));
+      var sampled =
+          new Filter(
+              hashed, Expressions.createComparison("<=", hash, Literal.of(Type.BIGINT, threshold)));
+      var bounded =
+          new Limit(
+              new Sort(sampled, List.of(PlanNodes.createAscendingKey(hash)), columns),
+              0,
+              sampleSize);
+      branches.add(
+          new Pipeline(ColumnPruner.pruneColumns(bounded, columns), Distribution.Basic.ARBITRARY));
     }
     return exchanges.broadcast(new Fragment(branches), List.of());
   }

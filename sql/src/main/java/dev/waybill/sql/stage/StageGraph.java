@@ -1,18 +1,18 @@
 package dev.waybill.sql.stage;
 
-import java.util.Collections;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.sql.rewrite.ColumnRenamer;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
 import java.util.Map;
 import java.util.Objects;
-import dev.waybill.plan.node.PlanNode;
 import java.util.Set;
-import dev.waybill.plan.stage.Stage;
-import dev.waybill.plan.stage.StageOutput;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -28,7 +28,10 @@ final class StageGraph {
   private record Signature(PlanNode canonicalRoot, List<Integer> keyIndexes, int partitionCount) {
     static Signature of(PlanNode root, StageOutput output) {
       List<Column> keys = output instanceof StageOutput.Hash hash ? hash.keys() : List.of();
-      return new Signature(ColumnRenamer.canonicalizePlan(root), Lists.map(keys, root.outputs()::indexOf), output.partitionCount());
+      return new Signature(
+          ColumnRenamer.canonicalizePlan(root),
+          Lists.map(keys, root.outputs()::indexOf),
+          output.partitionCount());
     }
   }
 
@@ -69,7 +72,9 @@ final class StageGraph {
       nextStageId++;
     }
     boolean isSingleTask = pipeline.isSingleTask() && pipeline.hasScan();
-    stages.put(nextStageId, new Stage(nextStageId, pipeline.root(), output, List.of(), false, isSingleTask));
+    stages.put(
+        nextStageId,
+        new Stage(nextStageId, pipeline.root(), output, List.of(), false, isSingleTask));
     stageIdsBySignature.put(signature, nextStageId);
     return nextStageId;
   }
@@ -101,7 +106,9 @@ final class StageGraph {
 
   private void collectInDependencyOrder(int stageId, Set<Integer> stageIds) {
     if (!stageIds.contains(stageId)) {
-      getStage(stageId).getDependencyIds().forEach(dependencyId -> collectInDependencyOrder(dependencyId, stageIds));
+      getStage(stageId)
+          .getDependencyIds()
+          .forEach(dependencyId -> collectInDependencyOrder(dependencyId, stageIds));
       stageIds.add(stageId);
     }
   }

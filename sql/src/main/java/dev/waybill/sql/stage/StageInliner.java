@@ -1,25 +1,25 @@
 package dev.waybill.sql.stage;
 
-import dev.waybill.plan.node.Aggregate;
-import dev.waybill.sql.rewrite.Aggregates;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.GroupTopN;
-import java.util.HashMap;
 import dev.waybill.plan.node.Limit;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
-import java.util.Map;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
-import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RuntimeFilter;
-import java.util.Set;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.SortKey;
+import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
+import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Turns the unstarted stages of a plan back into one logical plan, whose leaves are scans and reads
@@ -67,7 +67,10 @@ final class StageInliner {
     Column position = SortPlanner.findRowPosition(limit.input());
     return position == null
         ? limit
-        : new Limit(new Sort(limit.input(), List.of(PlanNodes.createAscendingKey(position)), List.of()), limit.offset(), limit.count());
+        : new Limit(
+            new Sort(limit.input(), List.of(PlanNodes.createAscendingKey(position)), List.of()),
+            limit.offset(),
+            limit.count());
   }
 
   /** Removes the limit that each task applied before the rows were gathered for {@code limit}. */

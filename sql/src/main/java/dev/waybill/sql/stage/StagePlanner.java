@@ -1,20 +1,20 @@
 package dev.waybill.sql.stage;
 
-import dev.waybill.sql.rewrite.ColumnAllocator;
-import dev.waybill.sql.cost.CostModel;
-import dev.waybill.sql.cost.Estimator;
+import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.Field;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
-import java.util.Map;
+import dev.waybill.plan.estimate.TableEstimate;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.stage.QueryPlan;
-import dev.waybill.common.setting.QuerySettings;
-import java.util.Set;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.plan.stage.StageStatistics;
-import dev.waybill.plan.estimate.TableEstimate;
+import dev.waybill.sql.cost.CostModel;
+import dev.waybill.sql.cost.Estimator;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Divides a logical plan into stages, initially and again when true sizes are known. */
 public final class StagePlanner {
@@ -29,11 +29,13 @@ public final class StagePlanner {
   }
 
   public QueryPlan planStages(PlanNode root, List<Field> fields) {
-    return createPlan(root, new StageOutput.Result(fields), choosePartitionCount(root), List.of(), Map.of());
+    return createPlan(
+        root, new StageOutput.Result(fields), choosePartitionCount(root), List.of(), Map.of());
   }
 
   /** Returns a plan with the same started stages as {@code plan}, whose result has not started. */
-  public QueryPlan replanStages(QueryPlan plan, Set<Integer> startedStageIds, Map<Integer, StageStatistics> sealedStages) {
+  public QueryPlan replanStages(
+      QueryPlan plan, Set<Integer> startedStageIds, Map<Integer, StageStatistics> sealedStages) {
     return createPlan(
         StageInliner.inlineStages(plan, startedStageIds),
         plan.stages().getLast().output(),
@@ -53,18 +55,29 @@ public final class StagePlanner {
     }
     var estimator = new Estimator(tables, costModel);
     double largestByteCount =
-        root.findNodes(PlanNode.class).stream().mapToDouble(node -> estimator.estimateNode(node).getByteCount()).max().orElseThrow();
+        root.findNodes(PlanNode.class).stream()
+            .mapToDouble(node -> estimator.estimateNode(node).getByteCount())
+            .max()
+            .orElseThrow();
     return costModel.choosePartitionCount(largestByteCount);
   }
 
   private QueryPlan createPlan(
-      PlanNode root, StageOutput result, int partitionCount, List<Stage> startedStages, Map<Integer, StageStatistics> sealedStages) {
+      PlanNode root,
+      StageOutput result,
+      int partitionCount,
+      List<Stage> startedStages,
+      Map<Integer, StageStatistics> sealedStages) {
     var graph = new StageGraph(startedStages, settings.get(QuerySettings.STAGE_REUSE));
     var estimator = new Estimator(tables, costModel, graph.getStages(), sealedStages);
     var allocator = new ColumnAllocator(root);
     int singleTaskRowCount = settings.get(QuerySettings.SINGLE_TASK_ROWS);
     var exchanges = new Exchanges(graph, estimator, partitionCount, singleTaskRowCount);
-    int resultStageId = graph.addStage(new FragmentPlanner(exchanges, estimator, costModel, allocator, settings).planRoot(root), result);
+    int resultStageId =
+        graph.addStage(
+            new FragmentPlanner(exchanges, estimator, costModel, allocator, settings)
+                .planRoot(root),
+            result);
     if (settings.get(QuerySettings.RUNTIME_FILTERS)) {
       new RuntimeFilterPlanner(graph, estimator, costModel, allocator).addFilters();
     }
