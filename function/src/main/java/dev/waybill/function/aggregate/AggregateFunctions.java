@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * GROUP (ORDER BY x)} is {@code percentile_cont(x, f)}, and DESC negates the DOUBLE {@code f}.
  */
 public final class AggregateFunctions {
-  private static final List<AggregateDefinition> PUBLIC_DEFINITIONS =
+  private static final List<AggregateDefinition> DEFINITIONS =
       Stream.of(
               ArithmeticAggregates.DEFINITIONS,
               SelectionAggregates.DEFINITIONS,
@@ -26,7 +26,7 @@ public final class AggregateFunctions {
           .toList();
 
   private static final Map<String, AggregateDefinition> DEFINITIONS_BY_NAME =
-      Stream.concat(PUBLIC_DEFINITIONS.stream(), Stream.of(SelectionAggregates.SINGLE_VALUE))
+      DEFINITIONS.stream()
           .flatMap(definition ->
               definition.description().names().stream().map(name -> Map.entry(name, definition)))
           .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
@@ -35,7 +35,7 @@ public final class AggregateFunctions {
 
   /** Returns the reference entries of the functions that users can call. */
   public static List<FunctionDescription> listDescriptions() {
-    return PUBLIC_DEFINITIONS.stream().map(AggregateDefinition::description).toList();
+    return DEFINITIONS.stream().map(AggregateDefinition::description).toList();
   }
 
   public static boolean isAggregate(String name) {

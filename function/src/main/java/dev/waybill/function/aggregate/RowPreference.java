@@ -1,7 +1,5 @@
 package dev.waybill.function.aggregate;
 
-import dev.waybill.common.error.ErrorCode;
-import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Vector;
 
@@ -10,11 +8,6 @@ import dev.waybill.common.vector.Vector;
 interface RowPreference {
   RowPreference FIRST = (_, _, _, _) -> false;
   RowPreference LAST = (_, _, _, _) -> true;
-  RowPreference SINGLE =
-      (_, _, _, _) -> {
-        throw new WaybillException(
-            ErrorCode.CARDINALITY_VIOLATION, "A scalar subquery returned more than one row");
-      };
 
   /** Returns whether the candidate row replaces the currently selected row. */
   boolean replacesRow(Vector[] candidate, int candidateRow, Vector[] current, int currentRow);

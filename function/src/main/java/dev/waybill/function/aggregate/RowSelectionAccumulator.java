@@ -11,8 +11,7 @@ import java.util.List;
  * Keeps the preferred row of each group. Rows are appended to shared columns, which are compacted
  * when most of their rows have been replaced.
  *
- * <p>A row whose last column is NULL is ignored. A single argument that may be NULL is followed by
- * a marker column for that reason.
+ * <p>A row is ignored if its last column is NULL, or its first unless {@code acceptsNullValue}.
  */
 final class RowSelectionAccumulator extends Accumulator {
   /** The stored row, NULL in every column, that empty groups refer to. */
@@ -32,10 +31,7 @@ final class RowSelectionAccumulator extends Accumulator {
 
   RowSelectionAccumulator(
       List<Type> argumentTypes, boolean acceptsNullValue, RowPreference preference) {
-    columnTypes =
-        acceptsNullValue && argumentTypes.size() == 1
-            ? List.of(argumentTypes.getFirst(), Type.BOOLEAN)
-            : argumentTypes;
+    columnTypes = argumentTypes;
     this.acceptsNullValue = acceptsNullValue;
     this.preference = preference;
     outputs = createBuilders();
@@ -46,7 +42,7 @@ final class RowSelectionAccumulator extends Accumulator {
 
   @Override
   public void addRows(int[] groupIds, Vector[] arguments, int rowCount) {
-    addStates(groupIds, convertToStates(arguments, rowCount), rowCount);
+    addStates(groupIds, arguments, rowCount);
   }
 
   @Override
@@ -90,9 +86,7 @@ final class RowSelectionAccumulator extends Accumulator {
 
   @Override
   public Vector[] convertToStates(Vector[] arguments, int rowCount) {
-    return arguments.length == builders.length
-        ? arguments
-        : new Vector[] {arguments[0], ConstantVectors.ONES};
+    return arguments;
   }
 
   @Override

@@ -83,19 +83,6 @@ final class SelectionAggregates {
               IGNORES_DUPLICATES,
               READS_NULLS));
 
-  /** The internal aggregate of scalar subqueries. */
-  static final AggregateDefinition SINGLE_VALUE =
-      define(
-          "single_value",
-          "x",
-          "The value of the only row; a second row is an error",
-          types ->
-              AggregateOverload.ofDecomposable(
-                  types.getFirst(),
-                  types.getFirst(),
-                  () -> new RowSelectionAccumulator(types, true, RowPreference.SINGLE)),
-          READS_NULLS);
-
   private SelectionAggregates() {}
 
   private static AggregateOverload resolveExtreme(List<Type> types, int sign) {

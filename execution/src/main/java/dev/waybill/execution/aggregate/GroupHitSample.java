@@ -1,0 +1,56 @@
+package dev.waybill.execution.aggregate;
+
+import java.util.Arrays;
+
+/**
+ * Describes which groups of a full table a sample of rows belongs to. It relies on ids being
+ * assigned in order of first occurrence, which gives frequent keys small ids.
+ */
+final class GroupHitSample {
+  private static final int SAMPLE_SIZE = 2048;
+  private static final int HOT_CANDIDATE_COUNT = 128;
+
+  /**
+   * A key with this fraction of the rows overloads its reduce partition unless it is aggregated.
+   */
+  private static final double MIN_HOT_KEY_FRACTION = 0.05;
+
+  /** The fraction of rows that a doubled table must absorb to pay for its cache misses. */
+  private static final double MIN_MARGINAL_HIT_FRACTION = 0.03;
+
+  private final int groupCount;
+  private final int[] candidateHitCounts = new int[HOT_CANDIDATE_COUNT];
+  private int marginalHitCount;
+  private int rowCount;
+
+  /** Starts a sample of the rows that follow the first {@code groupCount} groups. */
+  GroupHitSample(int groupCount) {
+    this.groupCount = groupCount;
+  }
+
+  void addRows(int[] groupIds, int count) {
+    for (int row = 0; row < count; row++) {
+      int groupId = groupIds[row];
+      if (groupId < HOT_CANDIDATE_COUNT) {
+        candidateHitCounts[groupId]++;
+      } else if (groupId >= groupCount / 2 && groupId < groupCount) {
+        marginalHitCount++;
+      }
+    }
+    rowCount += count;
+  }
+
+  boolean isComplete() {
+    return rowCount >= SAMPLE_SIZE;
+  }
+
+  /** Estimates the gain of doubling the table from the hits in its second half. */
+  boolean justifiesGrowth() {
+    return marginalHitCount >= MIN_MARGINAL_HIT_FRACTION * rowCount;
+  }
+
+  boolean hasHotKey() {
+    return Arrays.stream(candidateHitCounts)
+        .anyMatch(count -> count >= MIN_HOT_KEY_FRACTION * rowCount);
+  }
+}

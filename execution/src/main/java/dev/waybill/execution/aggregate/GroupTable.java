@@ -1,0 +1,108 @@
+package dev.waybill.execution.aggregate;
+
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BatchSink;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.execution.ColumnIndexes;
+import dev.waybill.execution.TaskContext;
+import dev.waybill.execution.hash.KeyTable;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.Aggregate;
+import java.util.Arrays;
+import java.util.List;
+
+/** The groups of an aggregation that are in memory: their keys and their aggregate state. */
+final class GroupTable implements AutoCloseable {
+  private final TaskContext context;
+  private final int[] keyIndexes;
+  private final int outputCount;
+  private final KeyTable keys;
+  private final Aggregators aggregators;
+  private int[] groupIds = new int[0];
+  private int groupCount;
+
+  GroupTable(Aggregate node, TaskContext context) {
+    List<Column> inputs = node.input().outputs();
+    List<Column> outputs = node.outputs();
+    this.context = context;
+    keyIndexes = ColumnIndexes.findIndexes(node.keys(), inputs);
+    outputCount = outputs.size();
+    keys = new KeyTable(Column.getTypes(node.keys()));
+    aggregators = new Aggregators(context, node.step(), node.calls(), inputs, outputs);
+  }
+
+  int getGroupCount() {
+    return groupCount;
+  }
+
+  long getRetainedBytes() {
+    return keys.getRetainedBytes() + aggregators.getRetainedBytes();
+  }
+
+  /** Adds the only group if the aggregation has no keys. */
+  void addGlobalGroup() {
+    if (keyIndexes.length == 0) {
+      groupCount = 1;
+    }
+  }
+
+  /** Aggregates {@code batch} and returns the group id of each row. */
+  int[] addRows(Batch batch) {
+    if (groupIds.length < batch.rowCount()) {
+      groupIds = new int[Batch.getScratchLength(batch.rowCount())];
+    }
+    addGlobalGroup();
+    if (keyIndexes.length > 0) {
+      keys.addKeys(selectKeys(batch), batch.rowCount(), groupIds);
+      groupCount = keys.getKeyCount();
+    }
+    aggregators.addRows(batch, groupIds, groupCount);
+    return groupIds;
+  }
+
+  /** Aggregates rows whose groups a {@linkplain #createFinder finder} has located. */
+  void addRowsToGroups(Batch batch, int[] existingGroupIds) {
+    aggregators.addRows(batch, existingGroupIds, groupCount);
+  }
+
+  KeyTable.Finder createFinder() {
+    return keys.createFinder();
+  }
+
+  Vector[] selectKeys(Batch batch) {
+    return batch.selectColumns(keyIndexes).columns();
+  }
+
+  /** Returns the output in which each row of {@code batch} is a group of its own. */
+  Batch convertToStates(Batch batch) {
+    Vector[] columns = Arrays.copyOf(selectKeys(batch), outputCount);
+    aggregators.convertToStates(batch, columns);
+    return new Batch(batch.rowCount(), columns);
+  }
+
+  /** Pushes all groups to {@code output} and removes them. */
+  void emitGroups(BatchSink output) {
+    if (groupCount == 0) {
+      return;
+    }
+    aggregators.finishInput(groupCount);
+    for (int startId = 0; startId < groupCount; startId += Batch.MAX_ROW_COUNT) {
+      context.checkCanceled();
+      int count = Math.min(Batch.MAX_ROW_COUNT, groupCount - startId);
+      Vector[] columns =
+          keyIndexes.length == 0
+              ? new Vector[outputCount]
+              : Arrays.copyOf(keys.readKeys(startId, count), outputCount);
+      aggregators.readOutputs(startId, count, columns);
+      output.addBatch(new Batch(count, columns));
+    }
+    keys.reset();
+    aggregators.reset();
+    groupCount = 0;
+  }
+
+  @Override
+  public void close() {
+    aggregators.close();
+  }
+}

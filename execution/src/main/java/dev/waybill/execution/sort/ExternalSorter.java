@@ -1,0 +1,174 @@
+package dev.waybill.execution.sort;
+
+import dev.waybill.common.memory.MemoryReservation;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BatchBuilder;
+import dev.waybill.common.vector.BatchSelector;
+import dev.waybill.common.vector.BatchSink;
+import dev.waybill.execution.TaskContext;
+import dev.waybill.execution.spill.SpillFile;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sorts any number of rows, and spills sorted runs when its reservation cannot grow. Reusable. */
+public final class ExternalSorter implements BatchSink, AutoCloseable {
+  /** The size up to which the buffer may exceed the memory limit, so that runs are not tiny. */
+  private static final long MIN_BUFFER_BYTES = 1 << 20;
+
+  /** Keeps every column of the buffer below the maximum array length. */
+  private static final long MAX_BUFFER_BYTES = 1L << 31;
+
+  /** A larger buffer is released after its slice, because other operators may need the memory. */
+  private static final long MAX_REUSED_BYTES = 64 << 20;
+
+  private static final int MAX_MERGE_WIDTH = 64;
+
+  /** A sorted file, whose rows have been merged {@code level} times. */
+  private record Run(SpillFile file, int level) {}
+
+  private final TaskContext context;
+  private final RowOrder order;
+  private final long rowLimit;
+  private final MemoryReservation reservation;
+  private final BatchSelector selector;
+  private final List<Run> runs = new ArrayList<>();
+  private BatchBuilder buffer;
+  private RowSorter sorter = new RowSorter();
+  private int mergeWidth = MAX_MERGE_WIDTH;
+
+  /** Creates a sorter of which only the first {@code rowLimit} rows will be read. */
+  public ExternalSorter(TaskContext context, RowOrder order, long rowLimit) {
+    this.context = context;
+    this.order = order;
+    this.rowLimit = rowLimit;
+    reservation = context.getMemoryPool().createReservation();
+    selector = new BatchSelector(order.getTypes());
+    buffer = new BatchBuilder(order.getTypes());
+  }
+
+  @Override
+  public void addBatch(Batch batch) {
+    addBatch(batch, 0);
+  }
+
+  /** Adds rows, and also reserves {@code callerBytes} that the caller releases after a spill. */
+  public void addBatch(Batch batch, long callerBytes) {
+    buffer.addBatch(batch);
+    // Twice the retained size leaves room for the next doubling of the arrays.
+    long requiredBytes =
+        2 * (buffer.getRetainedBytes() + callerBytes)
+            + (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount();
+    if (requiredBytes <= reservation.getBytes()) {
+      return;
+    }
+    if (requiredBytes <= MIN_BUFFER_BYTES) {
+      reservation.forceResize(requiredBytes);
+    } else if (requiredBytes > MAX_BUFFER_BYTES || !reservation.tryResize(requiredBytes)) {
+      spillBuffer();
+    }
+  }
+
+  public boolean hasSpilled() {
+    return !runs.isEmpty();
+  }
+
+  /** Returns the rows added since the last spill, in input order. */
+  public Batch getBufferedRows() {
+    return buffer.build();
+  }
+
+  /** Returns the sorter whose memory is reserved, for callers that sort the buffered rows. */
+  public RowSorter getRowSorter() {
+    return sorter;
+  }
+
+  /** Ends the input and returns the sorted rows, which are readable until {@link #reset}. */
+  public BatchCursor finishInput() {
+    if (runs.isEmpty()) {
+      return sortBuffer();
+    }
+    if (buffer.getRowCount() > 0) {
+      spillBuffer();
+    }
+    while (runs.size() > mergeWidth) {
+      mergeLastRuns(Math.min(mergeWidth, runs.size() - mergeWidth + 1));
+    }
+    return openMerger(runs);
+  }
+
+  /** Removes all rows. */
+  public void reset() {
+    deleteRuns(runs);
+    buffer.reset();
+    if (reservation.getBytes() > MAX_REUSED_BYTES) {
+      releaseBuffer();
+      reservation.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    reservation.close();
+    deleteRuns(runs);
+  }
+
+  private BatchCursor sortBuffer() {
+    Batch rows = buffer.build();
+    int[] sortedRows = sorter.sortRows(rows, order);
+    return new BatchCursor() {
+      private int nextIndex;
+
+      @Override
+      public @Nullable Batch nextBatch() {
+        context.checkCanceled();
+        int count = Math.min(Batch.MAX_ROW_COUNT, rows.rowCount() - nextIndex);
+        nextIndex += count;
+        return count == 0 ? null : selector.selectRows(rows, sortedRows, nextIndex - count, count);
+      }
+    };
+  }
+
+  /** Writes the buffer as a run. The reservation remains, for the next run and for merging. */
+  private void spillBuffer() {
+    // Reading a run requires an encoded and a decoded batch.
+    long readerBytes =
+        2L * Batch.MAX_ROW_COUNT * (buffer.getRetainedBytes() / buffer.getRowCount() + Long.BYTES);
+    mergeWidth =
+        Math.clamp(
+            Math.max(reservation.getBytes(), MIN_BUFFER_BYTES) / readerBytes, 2, MAX_MERGE_WIDTH);
+    writeRun(sortBuffer(), 0);
+    releaseBuffer();
+    while (runs.size() >= mergeWidth
+        && runs.get(runs.size() - mergeWidth).level() <= runs.getLast().level()) {
+      mergeLastRuns(mergeWidth);
+    }
+  }
+
+  private void releaseBuffer() {
+    buffer = new BatchBuilder(order.getTypes());
+    sorter = new RowSorter();
+  }
+
+  private void mergeLastRuns(int runCount) {
+    int startIndex = runs.size() - runCount;
+    writeRun(openMerger(runs.subList(startIndex, runs.size())), runs.get(startIndex).level() + 1);
+    deleteRuns(runs.subList(startIndex, startIndex + runCount));
+  }
+
+  private void writeRun(BatchCursor rows, int level) {
+    var file = new SpillFile(context, order.getTypes());
+    runs.add(new Run(file, level));
+    rows.transferRows(rowLimit, file);
+    file.finishWriting();
+  }
+
+  private BatchCursor openMerger(List<Run> inputs) {
+    return new RunMerger(context, order, inputs.stream().map(Run::file).toList());
+  }
+
+  private static void deleteRuns(List<Run> obsoleteRuns) {
+    obsoleteRuns.forEach(run -> run.file().close());
+    obsoleteRuns.clear();
+  }
+}

@@ -1,0 +1,19 @@
+package dev.waybill.execution.sort;
+
+import dev.waybill.common.vector.Vector;
+import dev.waybill.function.aggregate.ValueOrder;
+
+/** One column of a {@link RowOrder}. */
+public record OrderKey(
+    int columnIndex, ValueOrder valueOrder, boolean isDescending, boolean isNullsFirst) {
+  /** Compares two values, either of which may be NULL. */
+  public int compareValues(Vector left, int leftRow, Vector right, int rightRow) {
+    boolean isLeftNull = left.isNull(leftRow);
+    boolean isRightNull = right.isNull(rightRow);
+    if (isLeftNull || isRightNull) {
+      return Boolean.compare(isLeftNull, isRightNull) * (isNullsFirst ? -1 : 1);
+    }
+    int comparison = valueOrder.compareValues(left, leftRow, right, rightRow);
+    return isDescending ? -comparison : comparison;
+  }
+}

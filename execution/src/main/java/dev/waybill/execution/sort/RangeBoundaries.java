@@ -1,0 +1,115 @@
+package dev.waybill.execution.sort;
+
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BatchBuilder;
+import dev.waybill.common.vector.BatchSink;
+import dev.waybill.execution.TaskContext;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.Limit;
+import dev.waybill.plan.node.RangeIndex;
+import dev.waybill.plan.node.SortKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * The keys that divide a distributed sort into ranges. They depend only on the set of sampled rows,
+ * so every worker computes the same ones. Immutable.
+ */
+public final class RangeBoundaries implements AutoCloseable {
+  private final RowOrder order;
+  private final Batch boundaries;
+  private final long[] prefixes;
+
+  private RangeBoundaries(RowOrder order, Batch boundaries, long[] prefixes) {
+    this.order = order;
+    this.boundaries = boundaries;
+    this.prefixes = prefixes;
+  }
+
+  /**
+   * Selects quantiles of the rows that {@code sampleSource} pushes to the sink that it is given.
+   */
+  public static RangeBoundaries compute(
+      RangeIndex node, TaskContext context, Consumer<BatchSink> sampleSource) {
+    List<SortKey> keys = new ArrayList<>();
+    for (SortKey key : node.keys()) {
+      keys.add(
+          new SortKey(
+              new Column(keys.size(), key.column().type()),
+              key.isDescending(),
+              key.isNullsFirst()));
+    }
+    RowOrder order = RowOrder.of(keys.stream().map(SortKey::column).toList(), keys);
+    try (var sorter = new ExternalSorter(context, order, Limit.UNLIMITED)) {
+      var sampleSize = new AtomicLong();
+      sampleSource.accept(batch -> {
+        sorter.addBatch(batch);
+        sampleSize.addAndGet(batch.rowCount());
+      });
+      return selectQuantiles(order, sorter.finishInput(), sampleSize.get(), node.rangeCount());
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  /** Writes, for each row of {@code keys}, the number of boundaries that are not after it. */
+  void findRanges(Batch keys, long[] rangeIndexes) {
+    order.computePrefixes(keys, rangeIndexes);
+    for (int row = 0; row < keys.rowCount(); row++) {
+      long prefix = rangeIndexes[row];
+      int index = countSmallerPrefixes(prefix);
+      rangeIndexes[row] =
+          prefixes[index] == prefix ? searchTiedBoundaries(keys, row, index) : index;
+    }
+  }
+
+  private int countSmallerPrefixes(long prefix) {
+    int index = 0;
+    for (int step = prefixes.length / 2; step > 0; step /= 2) {
+      index += prefixes[index + step - 1] < prefix ? step : 0;
+    }
+    return index;
+  }
+
+  private int searchTiedBoundaries(Batch keys, int row, int firstTiedIndex) {
+    int low = firstTiedIndex;
+    int high = boundaries.rowCount();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (prefixes[middle] == prefixes[firstTiedIndex]
+          && order.compareRows(boundaries, middle, keys, row) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private static RangeBoundaries selectQuantiles(
+      RowOrder order, BatchCursor sample, long sampleSize, int rangeCount) {
+    var boundaries = new BatchBuilder(order.getTypes());
+    // Padding to a power of two gives the binary search a fixed number of steps.
+    long[] prefixes = new long[Integer.highestOneBit(2 * rangeCount - 1)];
+    Arrays.fill(prefixes, Long.MAX_VALUE);
+    long[] batchPrefixes = new long[Batch.MAX_ROW_COUNT];
+    long batchStart = 0;
+    for (Batch batch = sample.nextBatch(); batch != null; batch = sample.nextBatch()) {
+      order.computePrefixes(batch, batchPrefixes);
+      while (boundaries.getRowCount() < rangeCount - 1) {
+        long row = (boundaries.getRowCount() + 1) * sampleSize / rangeCount - batchStart;
+        if (row >= batch.rowCount()) {
+          break;
+        }
+        prefixes[boundaries.getRowCount()] = batchPrefixes[(int) row];
+        boundaries.appendRange(batch, (int) row, 1);
+      }
+      batchStart += batch.rowCount();
+    }
+    return new RangeBoundaries(order, boundaries.build(), prefixes);
+  }
+}

@@ -1,0 +1,156 @@
+package dev.waybill.execution.sort;
+
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Selections;
+import dev.waybill.common.vector.Vector;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Computes the sorting permutation of rows in memory, with reused arrays.
+ *
+ * <p>It tracks the ranges of rows that are still tied, and sorts them by one normalized word of one
+ * key at a time. Later words and keys are therefore read only for rows that require them.
+ */
+public final class RowSorter {
+  /** An upper estimate of the memory that sorting requires, including the lists of ties. */
+  static final int BYTES_PER_ROW = RadixSorter.BYTES_PER_ROW + 3 * Integer.BYTES;
+
+  private final RadixSorter radixSorter = new RadixSorter();
+  private RangeList ties = new RangeList();
+  private RangeList pending = new RangeList();
+  private RangeList nextPending = new RangeList();
+  private int[] groupOffsets = new int[0];
+  private int rowCount;
+
+  /** Returns the indexes of the rows of {@code batch} in order, valid until the next call. */
+  public int[] sortRows(Batch batch, RowOrder order) {
+    startSort(batch.rowCount());
+    breakTies(batch, order.keys());
+    return getSortedRows();
+  }
+
+  /** Starts a sort in which all rows are tied. */
+  public void startSort(int newRowCount) {
+    resetState(newRowCount);
+    int[] rows = getSortedRows();
+    for (int row = 0; row < rowCount; row++) {
+      rows[row] = row;
+    }
+    ties.addRange(0, rowCount);
+  }
+
+  /** Starts a sort whose first key is a group id below {@code groupCount}. */
+  public void startGroupedSort(int[] groupIds, int groupCount, int newRowCount) {
+    resetState(newRowCount);
+    if (groupOffsets.length <= groupCount) {
+      groupOffsets = new int[groupCount + groupCount / 8 + 1];
+    }
+    Selections.groupRows(groupIds, rowCount, groupCount, groupOffsets, getSortedRows());
+    for (int groupId = 0; groupId < groupCount; groupId++) {
+      ties.addRange(groupOffsets[groupId], groupOffsets[groupId + 1]);
+    }
+  }
+
+  /** Orders the tied rows by {@code keys}. */
+  public void breakTies(Batch batch, List<OrderKey> keys) {
+    for (OrderKey key : keys) {
+      Vector vector = batch.getColumn(key.columnIndex());
+      RangeList previousTies = ties;
+      ties = pending;
+      pending = previousTies;
+      boolean[] nulls = vector.nulls();
+      if (nulls != null) {
+        separateNulls(nulls, key.isNullsFirst());
+      }
+      for (int wordIndex = 0; pending.getRangeCount() > 0; wordIndex++) {
+        extractWords(key, vector, wordIndex);
+        sortByWord(key, vector, wordIndex);
+      }
+    }
+  }
+
+  public int[] getSortedRows() {
+    return radixSorter.getRows();
+  }
+
+  /** Sets {@code isStart[i]} to whether sorted row {@code i} is not tied with its predecessor. */
+  public void markTieStarts(boolean[] isStart) {
+    Arrays.fill(isStart, 0, rowCount, true);
+    for (int range = 0; range < ties.getRangeCount(); range++) {
+      for (int index = ties.getStart(range) + 1; index < ties.getEnd(range); index++) {
+        isStart[index] = false;
+      }
+    }
+  }
+
+  private void resetState(int newRowCount) {
+    rowCount = newRowCount;
+    radixSorter.reserveRows(rowCount);
+    ties.clear();
+  }
+
+  private void separateNulls(boolean[] nulls, boolean isNullsFirst) {
+    int[] rows = getSortedRows();
+    for (int range = 0; range < pending.getRangeCount(); range++) {
+      int start = pending.getStart(range);
+      int end = pending.getEnd(range);
+      int boundary = start;
+      for (int index = start; index < end; index++) {
+        int row = rows[index];
+        rows[index] = rows[boundary];
+        rows[boundary] = row;
+        boundary += nulls[row] == isNullsFirst ? 1 : 0;
+      }
+      (isNullsFirst ? ties : nextPending).addRange(start, boundary);
+      (isNullsFirst ? nextPending : ties).addRange(boundary, end);
+    }
+    advancePending();
+  }
+
+  private void extractWords(OrderKey key, Vector vector, int wordIndex) {
+    // One loop over all rows is faster than a loop for each of many short ranges.
+    if (pending.getTotalLength() > rowCount / 2) {
+      KeyWords.extractWords(
+          key, vector, wordIndex, getSortedRows(), 0, rowCount, radixSorter.getWords());
+      return;
+    }
+    for (int range = 0; range < pending.getRangeCount(); range++) {
+      KeyWords.extractWords(
+          key,
+          vector,
+          wordIndex,
+          getSortedRows(),
+          pending.getStart(range),
+          pending.getEnd(range),
+          radixSorter.getWords());
+    }
+  }
+
+  private void sortByWord(OrderKey key, Vector vector, int wordIndex) {
+    long[] words = radixSorter.getWords();
+    for (int range = 0; range < pending.getRangeCount(); range++) {
+      int end = pending.getEnd(range);
+      radixSorter.sortRange(pending.getStart(range), end);
+      for (int index = pending.getStart(range) + 1; index < end; index++) {
+        long word = words[index];
+        if (word == words[index - 1]) {
+          int tieStart = index - 1;
+          do {
+            index++;
+          } while (index < end && words[index] == word);
+          (KeyWords.hasNextWord(key, vector, wordIndex, word) ? nextPending : ties)
+              .addRange(tieStart, index);
+        }
+      }
+    }
+    advancePending();
+  }
+
+  private void advancePending() {
+    RangeList finished = pending;
+    pending = nextPending;
+    nextPending = finished;
+    nextPending.clear();
+  }
+}

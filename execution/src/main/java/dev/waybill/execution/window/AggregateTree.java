@@ -1,0 +1,183 @@
+package dev.waybill.execution.window;
+
+import static dev.waybill.execution.window.SortedRows.BLOCK_SIZE;
+
+import dev.waybill.common.vector.Vector;
+import dev.waybill.function.aggregate.Accumulator;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aggregates any range of sorted rows with a logarithmic number of merges, in bounded memory.
+ *
+ * <p>It is a two-level segment tree whose nodes are groups of one accumulator: a tree over the
+ * blocks, and a tree over the rows of each of a few cached blocks. Both are built on demand. In
+ * each tree of {@code n} leaves, node {@code i} has the children {@code 2i} and {@code 2i + 1}, and
+ * the leaves start at {@code n}. The groups below {@code BLOCK_SIZE} hold the caller's results.
+ */
+final class AggregateTree {
+  /** Suffices for both ends of the ranges before and after the excluded rows. */
+  private static final int CACHED_BLOCK_COUNT = 5;
+
+  /** Up to this length, merging the leaves is faster than building and using inner nodes. */
+  private static final int MAX_LEAF_SCAN_LENGTH = 16;
+
+  /** The group that receives the rows that the filter rejects. */
+  private static final int DISCARDED_GROUP = BLOCK_SIZE;
+
+  private static final int BLOCK_TREE_BASE = DISCARDED_GROUP + 1;
+
+  private final Accumulator accumulator;
+  private final MergeQueue merges;
+  private final List<Operand> arguments;
+  private final @Nullable Operand filter;
+  private final BlockCache cache = new BlockCache(CACHED_BLOCK_COUNT);
+  private final int[] remainingScanLengths = new int[CACHED_BLOCK_COUNT];
+  private final BitSet builtBlockNodes = new BitSet();
+  private final int[] groupIds = new int[BLOCK_SIZE];
+  private SortedRows rows = new InMemoryRows();
+  private int blockCount;
+  private int usedSlotCount;
+
+  AggregateTree(Accumulator accumulator, List<Operand> arguments, @Nullable Operand filter) {
+    this.accumulator = accumulator;
+    merges = new MergeQueue(accumulator);
+    this.arguments = arguments;
+    this.filter = filter;
+  }
+
+  void startInput(SortedRows newRows) {
+    rows = newRows;
+    blockCount = rows.getBlockCount();
+    usedSlotCount = 0;
+    cache.clear();
+    builtBlockNodes.clear();
+    accumulator.setGroupCount(0);
+    accumulator.setGroupCount(getRowTreeBase(0));
+  }
+
+  void clearResults() {
+    accumulator.clearGroups(0, BLOCK_SIZE);
+  }
+
+  /** Adds the result {@code sourceId} to the result {@code resultId}. */
+  void addResult(int resultId, int sourceId) {
+    merges.addMerge(resultId, sourceId);
+  }
+
+  /** Adds the rows {@code [start, end)} to the result {@code resultId}. */
+  void addRange(int resultId, long start, long end) {
+    long alignedStart = Math.min(end, (start + BLOCK_SIZE - 1) & -BLOCK_SIZE);
+    long alignedEnd = Math.max(alignedStart, end & -BLOCK_SIZE);
+    if (start < alignedStart) {
+      addRowsOfBlock(resultId, start, (int) (alignedStart - start));
+    }
+    if (alignedStart < alignedEnd) {
+      addNodes(
+          resultId,
+          BLOCK_TREE_BASE,
+          blockCount + SortedRows.getBlockIndex(alignedStart),
+          blockCount + SortedRows.getBlockIndex(alignedEnd));
+    }
+    if (alignedEnd < end) {
+      addRowsOfBlock(resultId, alignedEnd, (int) (end - alignedEnd));
+    }
+  }
+
+  Vector getResults(int resultCount) {
+    merges.applyMerges();
+    return accumulator.getResults(0, resultCount);
+  }
+
+  private int getRowTreeBase(int slot) {
+    return BLOCK_TREE_BASE + 2 * blockCount + 2 * BLOCK_SIZE * slot;
+  }
+
+  private void addRowsOfBlock(int resultId, long start, int length) {
+    int blockIndex = SortedRows.getBlockIndex(start);
+    int slot = cache.findSlot(blockIndex);
+    if (slot == BlockCache.ABSENT) {
+      slot = loadLeaves(blockIndex);
+    }
+    int base = getRowTreeBase(slot);
+    int firstLeaf = BLOCK_SIZE + SortedRows.getOffsetInBlock(start);
+    if (length > MAX_LEAF_SCAN_LENGTH && prepareInnerNodes(slot, length)) {
+      addNodes(resultId, base, firstLeaf, firstLeaf + length);
+      return;
+    }
+    for (int leaf = firstLeaf; leaf < firstLeaf + length; leaf++) {
+      merges.addMerge(resultId, base + leaf);
+    }
+  }
+
+  /** Returns whether a slot has inner nodes, and builds them once scans have cost as much. */
+  private boolean prepareInnerNodes(int slot, int scanLength) {
+    if (remainingScanLengths[slot] >= 0) {
+      remainingScanLengths[slot] -= scanLength;
+      if (remainingScanLengths[slot] >= 0) {
+        return false;
+      }
+      int base = getRowTreeBase(slot);
+      for (int node = 2 * BLOCK_SIZE - 1; node > 1; node--) {
+        merges.addMerge(base + node / 2, base + node);
+      }
+    }
+    return true;
+  }
+
+  private void addNodes(int resultId, int base, int startLeaf, int endLeaf) {
+    for (int left = startLeaf, right = endLeaf; left < right; left = (left + 1) / 2, right /= 2) {
+      if (left % 2 == 1) {
+        merges.addMerge(resultId, getNodeGroup(base, left));
+      }
+      if (right % 2 == 1) {
+        merges.addMerge(resultId, getNodeGroup(base, right - 1));
+      }
+    }
+  }
+
+  private int getNodeGroup(int base, int node) {
+    if (base == BLOCK_TREE_BASE && !builtBlockNodes.get(node)) {
+      buildBlockNode(node);
+    }
+    return base + node;
+  }
+
+  private void buildBlockNode(int node) {
+    builtBlockNodes.set(node);
+    if (node >= blockCount) {
+      accumulateBlock(node - blockCount, BLOCK_TREE_BASE + node, 0);
+    } else {
+      merges.addMerge(BLOCK_TREE_BASE + node, getNodeGroup(BLOCK_TREE_BASE, 2 * node));
+      merges.addMerge(BLOCK_TREE_BASE + node, getNodeGroup(BLOCK_TREE_BASE, 2 * node + 1));
+    }
+  }
+
+  private int loadLeaves(int blockIndex) {
+    int slot = cache.assignSlot(blockIndex);
+    if (slot == usedSlotCount) {
+      accumulator.setGroupCount(getRowTreeBase(++usedSlotCount));
+    } else {
+      merges.applyMerges();
+      accumulator.clearGroups(getRowTreeBase(slot), getRowTreeBase(slot + 1));
+    }
+    remainingScanLengths[slot] = BLOCK_SIZE;
+    accumulateBlock(blockIndex, getRowTreeBase(slot) + BLOCK_SIZE, 1);
+    return slot;
+  }
+
+  /** Adds row {@code i} of a block to the group {@code firstGroupId + i * groupIdStep}. */
+  private void accumulateBlock(int blockIndex, int firstGroupId, int groupIdStep) {
+    int rowCount = rows.getBlockRowCount(blockIndex);
+    Vector condition = filter == null ? null : filter.readBlock(rows, blockIndex);
+    for (int row = 0; row < rowCount; row++) {
+      groupIds[row] =
+          Operand.passesFilter(condition, row) ? firstGroupId + row * groupIdStep : DISCARDED_GROUP;
+    }
+    var values = new Vector[arguments.size()];
+    Arrays.setAll(values, index -> arguments.get(index).readBlock(rows, blockIndex));
+    accumulator.addRows(groupIds, values, rowCount);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.waybill.execution.window;
+
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.common.vector.VectorSelector;
+import dev.waybill.execution.sort.OrderKey;
+import dev.waybill.execution.sort.RowSorter;
+
+/** Buffered rows that are read through their sorting permutation. */
+final class InMemoryRows implements SortedRows {
+  private Batch rows = new Batch(0);
+  private int[] sortedRows = new int[0];
+  private int[] selectedRows = new int[0];
+  private boolean[] isPartitionStart = new boolean[0];
+  private boolean[] isPeerGroupStart = new boolean[0];
+
+  /** Sorts {@code newRows} with {@code sorter}, in which the rows of each partition are tied. */
+  void sortPartitions(Batch newRows, RowSorter sorter, WindowOrder order, boolean marksPeers) {
+    rows = newRows;
+    sortedRows = sorter.getSortedRows();
+    if (isPartitionStart.length < rows.rowCount()) {
+      isPartitionStart = new boolean[sortedRows.length];
+      isPeerGroupStart = new boolean[marksPeers ? sortedRows.length : 0];
+    }
+    sorter.markTieStarts(isPartitionStart);
+    sorter.breakTies(rows, order.getPeerKeys());
+    if (marksPeers) {
+      sorter.markTieStarts(isPeerGroupStart);
+    }
+    sorter.breakTies(rows, order.getTieBreakerKeys());
+  }
+
+  /** Drops the references to the sorter's arrays, whose reservation may end. */
+  void releaseRows() {
+    rows = new Batch(0);
+    sortedRows = new int[0];
+  }
+
+  @Override
+  public long getRowCount() {
+    return rows.rowCount();
+  }
+
+  @Override
+  public Vector readBlock(int columnIndex, int blockIndex, VectorSelector selector) {
+    return selector.selectRows(
+        rows.getColumn(columnIndex),
+        sortedRows,
+        blockIndex * BLOCK_SIZE,
+        getBlockRowCount(blockIndex));
+  }
+
+  @Override
+  public Vector readRows(int columnIndex, long[] rowIndexes, int count, VectorSelector selector) {
+    if (selectedRows.length < count) {
+      selectedRows = new int[Batch.getScratchLength(count)];
+    }
+    for (int index = 0; index < count; index++) {
+      selectedRows[index] = sortedRows[(int) rowIndexes[index]];
+    }
+    return selector.selectRows(rows.getColumn(columnIndex), selectedRows, 0, count);
+  }
+
+  @Override
+  public void readSegmentStarts(SegmentKind kind, int blockIndex, boolean[] isStart) {
+    boolean[] flags = kind == SegmentKind.PARTITION ? isPartitionStart : isPeerGroupStart;
+    System.arraycopy(flags, blockIndex * BLOCK_SIZE, isStart, 0, getBlockRowCount(blockIndex));
+  }
+
+  @Override
+  public int compareKey(OrderKey key, long rowIndex, Vector values, int valueIndex) {
+    return key.compareValues(
+        rows.getColumn(key.columnIndex()), sortedRows[(int) rowIndex], values, valueIndex);
+  }
+}

@@ -1,0 +1,155 @@
+package dev.waybill.execution.window;
+
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.common.vector.VectorBuilder;
+import dev.waybill.execution.TaskContext;
+import dev.waybill.function.aggregate.AggregateFunction;
+import dev.waybill.function.aggregate.QuantileAccumulator;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.Window;
+import dev.waybill.plan.node.WindowCall;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes a quantile, a mode or a DISTINCT aggregate over a moving frame, by updating a {@link
+ * FrameSummary} with the rows that enter and leave. Memory is proportional to the size of a frame.
+ */
+final class IncrementalAggregateEvaluator implements WindowEvaluator {
+  private static final int MIN_EXTRA_BLOCK_COUNT = 4;
+  private static final ValueCodes NO_CODES =
+      new ValueCodes(0, new int[0], new LongVector(new long[0], null), 0);
+
+  private final Frames frames;
+  private final boolean isDistinct;
+  private final @Nullable Operand parameter;
+  private final ValueCodes.Encoder encoder;
+  private final Function<ValueCodes, FrameSummary> summaryFactory;
+  private final VectorBuilder results;
+  private final long[] currentStarts;
+  private final long[] currentEnds;
+  private ValueCodes codes = NO_CODES;
+  private FrameSummary summary = new CountSummary();
+  private int[] occurrenceCounts = new int[0];
+
+  IncrementalAggregateEvaluator(
+      Window node,
+      WindowCall call,
+      Function<ValueCodes, FrameSummary> summaryFactory,
+      Frames frames,
+      TaskContext context) {
+    List<Column> columns = node.input().outputs();
+    Expression argument = call.arguments().getFirst();
+    this.frames = frames;
+    isDistinct = call.isDistinct();
+    parameter = call.arguments().size() > 1 ? new Operand(call.arguments().get(1), columns) : null;
+    encoder =
+        new ValueCodes.Encoder(
+            argument.type(),
+            new Operand(argument, columns),
+            Operand.createFilter(call, columns),
+            context.getMemoryPool().createReservation());
+    this.summaryFactory = summaryFactory;
+    results = VectorBuilder.create(call.output().type());
+    currentStarts = new long[frames.getRangeCount()];
+    currentEnds = new long[frames.getRangeCount()];
+  }
+
+  /** Returns the summary of a holistic or DISTINCT call, or null if it has no incremental form. */
+  static @Nullable Function<ValueCodes, FrameSummary> findSummaryFactory(
+      WindowCall call, AggregateFunction function) {
+    if (function.name().equals("count")) {
+      return _ -> new CountSummary();
+    }
+    if (function.name().equals("mode")) {
+      return ModeSummary::new;
+    }
+    if (function.isDecomposable()) {
+      return call.arguments().size() == 1
+          ? codes -> new DistinctAggregateSummary(function, codes)
+          : null;
+    }
+    return function.createSortedAccumulator() instanceof QuantileAccumulator accumulator
+        ? codes -> new QuantileSummary(accumulator.getQuantile(), codes)
+        : null;
+  }
+
+  @Override
+  public Vector evaluateBlock(WindowBlock block) {
+    frames.computeFrames(block);
+    encodeFramedRows(block);
+    results.reset();
+    for (int row = 0; row < block.getRowCount(); row++) {
+      for (int range = 0; range < frames.getRangeCount(); range++) {
+        moveRange(range, frames.getStarts(range)[row], frames.getEnds(range)[row]);
+      }
+      summary.appendResult(results);
+    }
+    return results.build();
+  }
+
+  @Override
+  public boolean readsPeerGroups() {
+    return frames.readsPeerGroups();
+  }
+
+  @Override
+  public void close() {
+    encoder.reservation().close();
+  }
+
+  /**
+   * Ensures that the codes cover the block's frames. It encodes twice as much, to amortize this.
+   */
+  private void encodeFramedRows(WindowBlock block) {
+    long start =
+        Arrays.stream(frames.getStarts(0), 0, block.getRowCount())
+            .reduce(block.getRows().getRowCount() - 1, Math::min);
+    long end =
+        Arrays.stream(frames.getEnds(frames.getRangeCount() - 1), 0, block.getRowCount())
+            .reduce(start, Math::max);
+    if (block.getIndex() > 0 && start >= codes.startRow() && end <= codes.getEndRow()) {
+      return;
+    }
+    int startBlock = SortedRows.getBlockIndex(start);
+    int endBlock = SortedRows.getBlockIndex(2 * end - start) + MIN_EXTRA_BLOCK_COUNT;
+    codes =
+        encoder.encodeBlocks(
+            block.getRows(), startBlock, Math.min(endBlock, block.getRows().getBlockCount()));
+    summary = summaryFactory.apply(codes);
+    if (parameter != null) {
+      summary.setParameter(parameter.getCurrentValues(block));
+    }
+    occurrenceCounts = new int[codes.distinctCount()];
+    Arrays.fill(currentStarts, start);
+    Arrays.fill(currentEnds, start);
+  }
+
+  private void moveRange(int range, long start, long end) {
+    long oldStart = currentStarts[range];
+    long oldEnd = currentEnds[range];
+    updateRows(oldStart, Math.min(oldEnd, start), -1);
+    updateRows(Math.max(oldStart, end), oldEnd, -1);
+    updateRows(start, Math.min(end, oldStart), 1);
+    updateRows(Math.max(start, oldEnd), end, 1);
+    currentStarts[range] = start;
+    currentEnds[range] = end;
+  }
+
+  private void updateRows(long start, long end, int delta) {
+    for (long rowIndex = start; rowIndex < end; rowIndex++) {
+      int code = codes.getCode(rowIndex);
+      if (code != ValueCodes.IGNORED) {
+        int oldCount = occurrenceCounts[code];
+        occurrenceCounts[code] += delta;
+        if (!isDistinct || oldCount == 0 || oldCount + delta == 0) {
+          summary.updateCount(code, delta);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.waybill.execution.window;
+
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.common.vector.VectorSelector;
+import dev.waybill.execution.sort.OrderKey;
+
+/** Random access to the rows of whole partitions in window order, in blocks of one batch each. */
+interface SortedRows {
+  int BLOCK_SIZE = Batch.MAX_ROW_COUNT;
+
+  /** A kind of run of adjacent rows. */
+  enum SegmentKind {
+    PARTITION,
+    PEER_GROUP
+  }
+
+  static int getBlockIndex(long rowIndex) {
+    return (int) (rowIndex / BLOCK_SIZE);
+  }
+
+  static long getBlockStart(int blockIndex) {
+    return (long) blockIndex * BLOCK_SIZE;
+  }
+
+  static int getOffsetInBlock(long rowIndex) {
+    return (int) rowIndex & (BLOCK_SIZE - 1);
+  }
+
+  long getRowCount();
+
+  default int getBlockCount() {
+    return getBlockIndex(getRowCount() + BLOCK_SIZE - 1);
+  }
+
+  default int getBlockRowCount(int blockIndex) {
+    return (int) Math.min(BLOCK_SIZE, getRowCount() - getBlockStart(blockIndex));
+  }
+
+  Vector readBlock(int columnIndex, int blockIndex, VectorSelector selector);
+
+  Vector readRows(int columnIndex, long[] rowIndexes, int count, VectorSelector selector);
+
+  /** Writes whether each row of a block is the first of its segment. */
+  void readSegmentStarts(SegmentKind kind, int blockIndex, boolean[] isStart);
+
+  /** Compares the {@code key} of a row with an element of {@code values}. */
+  int compareKey(OrderKey key, long rowIndex, Vector values, int valueIndex);
+}

@@ -1,0 +1,146 @@
+package dev.waybill.execution.window;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BatchSink;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.execution.ColumnIndexes;
+import dev.waybill.execution.Operator;
+import dev.waybill.execution.TaskContext;
+import dev.waybill.execution.hash.KeyTable;
+import dev.waybill.execution.sort.ExternalSorter;
+import dev.waybill.execution.sort.RowSorter;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.Limit;
+import dev.waybill.plan.node.Window;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Buffers a slice, orders it and appends the results of the calls block by block. In memory it
+ * groups partitions by hashing and sorts each one. After a spill it sorts by the partition keys
+ * too.
+ */
+final class WindowOperator implements Operator {
+  /** A larger partition table is not reused, because its reservation can end with the slice. */
+  private static final long MAX_REUSED_BYTES = 4 << 20;
+
+  private final TaskContext context;
+  private final List<Type> types;
+  private final List<Type> keyTypes;
+  private final int[] keyIndexes;
+  private final WindowOrder order;
+  private final List<WindowEvaluator> evaluators;
+  private final boolean readsPeerGroups;
+  private final BatchSink output;
+  private final ExternalSorter sorter;
+  private final InMemoryRows inMemoryRows = new InMemoryRows();
+  private final WindowBlock block;
+  private KeyTable partitions;
+  private int[] batchPartitionIds = new int[0];
+  private int[] partitionIds = new int[0];
+  private int hashedRowCount;
+
+  WindowOperator(
+      Window node, List<WindowEvaluator> evaluators, TaskContext context, BatchSink output) {
+    this.context = context;
+    types = Column.getTypes(node.input().outputs());
+    keyTypes = Column.getTypes(node.partitionBy());
+    keyIndexes = ColumnIndexes.findIndexes(node.partitionBy(), node.input().outputs());
+    order = WindowOrder.of(node);
+    this.evaluators = evaluators;
+    readsPeerGroups = evaluators.stream().anyMatch(WindowEvaluator::readsPeerGroups);
+    this.output = output;
+    sorter = new ExternalSorter(context, order.totalOrder(), Limit.UNLIMITED);
+    block = new WindowBlock(types);
+    partitions = new KeyTable(keyTypes);
+  }
+
+  @Override
+  public void addBatch(Batch batch) {
+    if (keyIndexes.length > 0 && !sorter.hasSpilled()) {
+      assignPartitionIds(batch);
+    }
+    sorter.addBatch(batch, getPartitionBytes());
+    if (sorter.hasSpilled() && hashedRowCount > 0) {
+      releasePartitions();
+    }
+  }
+
+  @Override
+  public void finishSlice(boolean mustFlush) {
+    if (sorter.hasSpilled()) {
+      try (var rows = new SpilledRows(context, types, order)) {
+        rows.writeRows(sorter.finishInput());
+        sorter.reset();
+        emitResults(rows);
+      }
+    } else {
+      sortInMemory();
+      emitResults(inMemoryRows);
+      inMemoryRows.releaseRows();
+      sorter.reset();
+    }
+  }
+
+  @Override
+  public void close() {
+    evaluators.forEach(WindowEvaluator::close);
+    sorter.close();
+  }
+
+  private long getPartitionBytes() {
+    return partitions.getRetainedBytes() + (long) Integer.BYTES * partitionIds.length;
+  }
+
+  private void assignPartitionIds(Batch batch) {
+    int rowCount = batch.rowCount();
+    if (batchPartitionIds.length < rowCount) {
+      batchPartitionIds = new int[Batch.getScratchLength(rowCount)];
+    }
+    if (partitionIds.length < hashedRowCount + rowCount) {
+      partitionIds = Arrays.copyOf(partitionIds, 2 * hashedRowCount + rowCount);
+    }
+    partitions.addKeys(batch.selectColumns(keyIndexes).columns(), rowCount, batchPartitionIds);
+    System.arraycopy(batchPartitionIds, 0, partitionIds, hashedRowCount, rowCount);
+    hashedRowCount += rowCount;
+  }
+
+  private void releasePartitions() {
+    partitions = new KeyTable(keyTypes);
+    partitionIds = new int[0];
+    hashedRowCount = 0;
+  }
+
+  private void sortInMemory() {
+    Batch rows = sorter.getBufferedRows();
+    RowSorter rowSorter = sorter.getRowSorter();
+    if (keyIndexes.length == 0) {
+      rowSorter.startSort(rows.rowCount());
+    } else {
+      rowSorter.startGroupedSort(partitionIds, partitions.getKeyCount(), rows.rowCount());
+    }
+    if (getPartitionBytes() > MAX_REUSED_BYTES) {
+      releasePartitions();
+    } else {
+      partitions.reset();
+      hashedRowCount = 0;
+    }
+    inMemoryRows.sortPartitions(rows, rowSorter, order, readsPeerGroups);
+  }
+
+  private void emitResults(SortedRows rows) {
+    for (int blockIndex = 0; blockIndex < rows.getBlockCount(); blockIndex++) {
+      context.checkCanceled();
+      block.moveToBlock(rows, blockIndex);
+      var columns = new Vector[types.size() + evaluators.size()];
+      for (int index = 0; index < columns.length; index++) {
+        columns[index] =
+            index < types.size()
+                ? block.getColumn(index)
+                : evaluators.get(index - types.size()).evaluateBlock(block);
+      }
+      output.addBatch(new Batch(block.getRowCount(), columns));
+    }
+  }
+}

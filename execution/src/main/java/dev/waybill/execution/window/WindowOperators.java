@@ -1,0 +1,65 @@
+package dev.waybill.execution.window;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.BatchSink;
+import dev.waybill.execution.Operator;
+import dev.waybill.execution.TaskContext;
+import dev.waybill.function.aggregate.AggregateFunction;
+import dev.waybill.function.aggregate.AggregateFunctions;
+import dev.waybill.function.window.WindowFunctionKind;
+import dev.waybill.function.window.WindowFunctions;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.Window;
+import dev.waybill.plan.node.WindowCall;
+import java.util.List;
+import java.util.function.Function;
+
+/** Creates window operators, and selects the algorithm for each call. */
+public final class WindowOperators {
+  private WindowOperators() {}
+
+  public static Operator create(Window node, TaskContext context, BatchSink output) {
+    return new WindowOperator(
+        node,
+        node.calls().stream().map(call -> createEvaluator(node, call, context)).toList(),
+        context,
+        output);
+  }
+
+  private static WindowEvaluator createEvaluator(
+      Window node, WindowCall call, TaskContext context) {
+    List<Type> argumentTypes = call.arguments().stream().map(Expression::type).toList();
+    WindowFunctionKind kind = WindowFunctions.resolve(call.name(), argumentTypes).kind();
+    if (kind == null) {
+      return createAggregateEvaluator(
+          node, call, AggregateFunctions.resolve(call.name(), argumentTypes), context);
+    }
+    return switch (kind) {
+      case ROW_NUMBER, RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> new RankingEvaluator(kind);
+      case NTILE ->
+          new NtileEvaluator(new Operand(call.arguments().getFirst(), node.input().outputs()));
+      case LAG -> new OffsetValueEvaluator(node, call, -1);
+      case LEAD -> new OffsetValueEvaluator(node, call, 1);
+      case FIRST_VALUE, LAST_VALUE, NTH_VALUE ->
+          new FrameValueEvaluator(
+              node, call, call.ignoresNulls(), kind == WindowFunctionKind.LAST_VALUE);
+    };
+  }
+
+  private static WindowEvaluator createAggregateEvaluator(
+      Window node, WindowCall call, AggregateFunction function, TaskContext context) {
+    if (function.name().equals("any_value")) {
+      return new FrameValueEvaluator(
+          node, call, /* ignoresNulls= */ true, /* countsFromEnd= */ false);
+    }
+    var frames = new Frames(node, call.frame());
+    if (function.isDecomposable() && (!call.isDistinct() || function.ignoresDuplicates())) {
+      return new TreeAggregateEvaluator(node, call, function, frames);
+    }
+    Function<ValueCodes, FrameSummary> summaryFactory =
+        IncrementalAggregateEvaluator.findSummaryFactory(call, function);
+    return summaryFactory == null || frames.coversPartition()
+        ? new GroupedAggregateEvaluator(node, call, function, frames, context)
+        : new IncrementalAggregateEvaluator(node, call, summaryFactory, frames, context);
+  }
+}

@@ -1,0 +1,28 @@
+package dev.waybill.execution.window;
+
+import dev.waybill.execution.sort.OrderKey;
+import dev.waybill.execution.sort.RowOrder;
+import dev.waybill.plan.node.Window;
+import java.util.List;
+
+/**
+ * The orders whose ties are partitions, peer groups and interchangeable rows. Each order extends
+ * the previous one.
+ */
+record WindowOrder(RowOrder partitionOrder, RowOrder peerOrder, RowOrder totalOrder) {
+  static WindowOrder of(Window node) {
+    RowOrder partitionOrder = RowOrder.ofAscending(node.input().outputs(), node.partitionBy());
+    RowOrder peerOrder = partitionOrder.appendKeys(node.orderBy());
+    return new WindowOrder(
+        partitionOrder, peerOrder, peerOrder.appendAscending(node.tieBreakers()).appendRawBits());
+  }
+
+  /** Returns the keys that divide a partition into peer groups. */
+  List<OrderKey> getPeerKeys() {
+    return peerOrder.keys().subList(partitionOrder.keys().size(), peerOrder.keys().size());
+  }
+
+  List<OrderKey> getTieBreakerKeys() {
+    return totalOrder.keys().subList(peerOrder.keys().size(), totalOrder.keys().size());
+  }
+}
