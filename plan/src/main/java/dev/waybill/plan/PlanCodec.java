@@ -125,7 +125,7 @@ public final class PlanCodec {
     long header = readVarint(input);
     if (type == boolean.class) {
       return header != 0;
-    } else if (type == int.class) {
+    } else if (type == int.class || type == Integer.class) {
       return (int) header;
     } else if (type == long.class) {
       return header;
