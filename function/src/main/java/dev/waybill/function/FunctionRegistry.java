@@ -2,6 +2,7 @@ package dev.waybill.function;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.TypeKind;
 import dev.waybill.function.cast.Casts;
 import dev.waybill.function.scalar.FunctionCatalog;
 import dev.waybill.function.scalar.ScalarFunction;
@@ -71,13 +72,17 @@ public final class FunctionRegistry {
     return FunctionCatalog.getFunction(call).propagatesNull();
   }
 
-  /** Returns whether {@code expression} or a subexpression can raise an error for some input. */
+  /**
+   * Returns whether {@code expression} or a subexpression can raise an error for some input. Dates
+   * beyond the year 294246, which no timestamp represents, are disregarded.
+   */
   public static boolean canFail(Expression expression) {
     boolean canRootFail =
         switch (expression) {
           case Call call -> FunctionCatalog.getFunction(call).canFail(call);
           case SpecialForm form ->
               form.form() == SpecialForm.Form.CAST
+                  && form.arguments().getFirst().type().kind() != TypeKind.DATE
                   && Casts.canFail(form.arguments().getFirst().type(), form.type());
           case Column _, Literal _ -> false;
         };

@@ -2,6 +2,7 @@ package dev.waybill.function.kernel;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.function.cast.ValueFormatter;
 import dev.waybill.plan.expression.Call;
@@ -10,7 +11,19 @@ import java.util.List;
 
 /** Creates errors that name a function and the argument values of the failing row. */
 final class CallErrors {
+  /** The most bytes that a function that lengthens strings may produce for one batch. */
+  private static final int MAX_STRING_BYTES = 32 << 20;
+
   private CallErrors() {}
+
+  static void checkStringBytes(long byteCount) {
+    if (byteCount > MAX_STRING_BYTES) {
+      throw new WaybillException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A string function produces at least %d bytes for one batch of at most %d rows; the limit is %d"
+              .formatted(byteCount, Batch.MAX_ROW_COUNT, MAX_STRING_BYTES));
+    }
+  }
 
   static WaybillException createOverflowError(Call call, Vector[] arguments, int row) {
     return new WaybillException(

@@ -22,8 +22,6 @@ import java.util.Arrays;
 
 /** A cursor over the arguments and the result of a call. Getters take the argument index. */
 public final class Row {
-  /** The most bytes in a string that a function creates from shorter strings. */
-  public static final int MAX_STRING_BYTES = 16 << 20;
 
   private final Call call;
   private final VectorBuilder result;
@@ -86,6 +84,11 @@ public final class Row {
     return ((StringVector) arguments[index]).getString(rowIndex);
   }
 
+  /** Returns an empty string if the call has no such argument. */
+  public String getOptionalString(int index) {
+    return index < arguments.length ? getString(index) : "";
+  }
+
   /** Returns an argument of any type, cast to VARCHAR. */
   public String formatArgument(int index) {
     return ValueFormatter.formatValue(getType(index), arguments[index], rowIndex);
@@ -104,6 +107,10 @@ public final class Row {
     return ((StringVector) arguments[index]).getEnd(rowIndex);
   }
 
+  public int getLength(int index) {
+    return ((StringVector) arguments[index]).getLength(rowIndex);
+  }
+
   public byte[] getBytes(int index) {
     return Arrays.copyOfRange(getData(index), getStart(index), getEnd(index));
   }
@@ -112,6 +119,12 @@ public final class Row {
   public int compareArguments(int leftIndex, int rightIndex) {
     return ComparisonPredicate.compareValues(
         getType(leftIndex), arguments[leftIndex], arguments[rightIndex], rowIndex);
+  }
+
+  /** Fails if a string result of {@code length} bytes would exceed the limit of the batch. */
+  public void checkResultLength(long length) {
+    CallErrors.checkStringBytes(
+        Math.max(length, length + ((BytesVectorBuilder) result).build().offsets()[rowIndex]));
   }
 
   public void setNull() {

@@ -42,7 +42,7 @@ final class ArithmeticOperators {
             "- subtract", "Subtraction or negation. The difference of two dates counts days.");
     ScalarFunction multiply = functions.define("* multiply", "Multiplication.");
     for (ScalarFunction operator : List.of(add, subtract, multiply)) {
-      operator.failOnlyIf(call -> !call.type().isFloatingPoint());
+      operator.failOnlyIf(call -> canOverflow(call.type()));
       for (Type type : Signature.INTEGER_TYPES) {
         operator.addKernel(Signature.of(type, type), type, ExactArithmeticKernel::new);
       }
@@ -73,6 +73,14 @@ final class ArithmeticOperators {
     addTemporalDifferences(subtract);
     defineNegation(functions, add, subtract);
     defineDivision(functions);
+  }
+
+  /** A DECIMAL result holds every value unless {@link #createResultType} limited its precision. */
+  private static boolean canOverflow(Type resultType) {
+    return resultType.isDecimal()
+        ? resultType.precision() == MAX_LONG_DECIMAL_PRECISION
+            || resultType.precision() == MAX_DECIMAL_PRECISION
+        : !resultType.isFloatingPoint();
   }
 
   private static void addFloatingPointOverloads(ScalarFunction operator) {
@@ -147,9 +155,7 @@ final class ArithmeticOperators {
   private static void defineNegation(
       FunctionSet functions, ScalarFunction add, ScalarFunction subtract) {
     ScalarFunction negate =
-        functions
-            .define("negate", "`-x`.")
-            .failOnlyIf(call -> !call.type().isFloatingPoint() && !call.type().isDecimal());
+        functions.define("negate", "`-x`.").failOnlyIf(call -> !call.type().isFloatingPoint());
     for (Type type : Signature.INTEGER_TYPES) {
       negate.addRows(
           Signature.of(type), type, row -> row.setCheckedLong(Math.negateExact(row.getLong(0))));

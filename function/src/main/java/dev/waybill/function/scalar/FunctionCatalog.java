@@ -12,8 +12,12 @@ public enum FunctionCatalog {
   CONDITIONAL("Comparison and conditional"),
   ARITHMETIC("Arithmetic operators"),
   STRING("Strings"),
-  DATE_TIME("Dates and times"),
-  MATHEMATICAL("Mathematics");
+  DATE_FIELD("Date and time fields"),
+  ROUNDING("Rounding and sign"),
+  ENCODING("Hashing, encoding and formatting"),
+  MATHEMATICAL("Mathematics"),
+  DATE_TIME("Date and time conversion"),
+  REGEX("Regular expressions");
 
   @SuppressWarnings("ImmutableEnumChecker") // Racing threads compute equivalent values.
   private volatile @Nullable FunctionSet functions;
@@ -66,6 +70,10 @@ public enum FunctionCatalog {
         case CONDITIONAL -> ConditionalFunctions.defineFunctions(result);
         case ARITHMETIC -> ArithmeticOperators.defineFunctions(result);
         case STRING -> StringFunctions.defineFunctions(result);
+        case DATE_FIELD -> DateFieldFunctions.defineFunctions(result);
+        case ROUNDING -> RoundingFunctions.defineFunctions(result);
+        case ENCODING -> EncodingFunctions.defineFunctions(result);
+        case REGEX -> RegexFunctions.defineFunctions(result);
         case DATE_TIME -> DateTimeFunctions.defineFunctions(result);
         case MATHEMATICAL -> MathFunctions.defineFunctions(result);
       }

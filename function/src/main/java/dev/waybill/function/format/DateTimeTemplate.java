@@ -1,0 +1,185 @@
+package dev.waybill.function.format;
+
+import static java.time.temporal.ChronoField.AMPM_OF_DAY;
+import static java.time.temporal.ChronoField.CLOCK_HOUR_OF_AMPM;
+import static java.time.temporal.ChronoField.DAY_OF_MONTH;
+import static java.time.temporal.ChronoField.DAY_OF_WEEK;
+import static java.time.temporal.ChronoField.DAY_OF_YEAR;
+import static java.time.temporal.ChronoField.HOUR_OF_DAY;
+import static java.time.temporal.ChronoField.MICRO_OF_SECOND;
+import static java.time.temporal.ChronoField.MINUTE_OF_HOUR;
+import static java.time.temporal.ChronoField.MONTH_OF_YEAR;
+import static java.time.temporal.ChronoField.OFFSET_SECONDS;
+import static java.time.temporal.ChronoField.SECOND_OF_MINUTE;
+import static java.time.temporal.ChronoField.YEAR;
+
+import dev.waybill.function.time.Timestamps;
+import java.text.ParsePosition;
+import java.time.DateTimeException;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.SignStyle;
+import java.time.format.TextStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.IsoFields;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalField;
+import java.time.temporal.TemporalQueries;
+import java.time.temporal.WeekFields;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** A {@code strftime} or {@code strptime} format, translated to a {@link DateTimeFormatter}. */
+public final class DateTimeTemplate {
+  /** Two-digit years are from this year to 99 years later. */
+  private static final int BASE_YEAR = 1969;
+
+  private final DateTimeFormatterBuilder builder =
+      new DateTimeFormatterBuilder().parseCaseInsensitive();
+  private final boolean isParser;
+  private final DateTimeFormatter formatter;
+
+  private DateTimeTemplate(String format, boolean isParser) {
+    this.isParser = isParser;
+    appendFormat(format);
+    formatter = builder.toFormatter(Locale.US);
+  }
+
+  public static DateTimeTemplate createFormatter(String format) {
+    return new DateTimeTemplate(format, false);
+  }
+
+  public static DateTimeTemplate createParser(String format) {
+    return new DateTimeTemplate(collapseSpaces(format), true);
+  }
+
+  public String formatTimestamp(long timestamp) {
+    return formatter.format(Timestamps.toDateTime(timestamp));
+  }
+
+  /** Returns the UTC timestamp, or nothing if {@code input} does not match the format. */
+  public OptionalLong parseTimestamp(String input) {
+    String text = collapseSpaces(input);
+    var position = new ParsePosition(0);
+    try {
+      TemporalAccessor fields = formatter.parseUnresolved(text, position);
+      return fields == null || position.getIndex() < text.length()
+          ? OptionalLong.empty()
+          : OptionalLong.of(resolveFields(fields));
+    } catch (DateTimeException | ArithmeticException _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  private static String collapseSpaces(String text) {
+    return (text.contains("  ") ? text.replaceAll(" +", " ") : text).trim();
+  }
+
+  private static long resolveFields(TemporalAccessor fields) {
+    int year = getField(fields, YEAR, 1900);
+    LocalDate date =
+        fields.isSupported(DAY_OF_YEAR)
+            ? LocalDate.ofYearDay(year, getField(fields, DAY_OF_YEAR, 1))
+            : LocalDate.of(
+                year, getField(fields, MONTH_OF_YEAR, 1), getField(fields, DAY_OF_MONTH, 1));
+    int hour = getField(fields, HOUR_OF_DAY, getField(fields, CLOCK_HOUR_OF_AMPM, 0));
+    if (fields.isSupported(AMPM_OF_DAY)) {
+      hour = hour % 12 + 12 * getField(fields, AMPM_OF_DAY, 0);
+    }
+    int secondOfDay =
+        LocalTime.of(
+                hour, getField(fields, MINUTE_OF_HOUR, 0), getField(fields, SECOND_OF_MINUTE, 0))
+            .toSecondOfDay();
+    long local =
+        Timestamps.combine(
+            date.toEpochDay(),
+            secondOfDay * Timestamps.MICROS_PER_SECOND + getField(fields, MICRO_OF_SECOND, 0));
+    ZoneId zone = fields.query(TemporalQueries.zoneId());
+    return Timestamps.convertToInstant(
+        local,
+        zone != null ? zone : ZoneOffset.ofTotalSeconds(getField(fields, OFFSET_SECONDS, 0)));
+  }
+
+  private static int getField(TemporalAccessor fields, ChronoField field, int defaultValue) {
+    return fields.isSupported(field)
+        ? field.checkValidIntValue(fields.getLong(field))
+        : defaultValue;
+  }
+
+  private void appendFormat(String format) {
+    int position = 0;
+    while (position < format.length()) {
+      char character = format.charAt(position++);
+      if (character != '%') {
+        builder.appendLiteral(character);
+        continue;
+      }
+      boolean isPadded = !format.startsWith("-", position);
+      position += isPadded ? 0 : 1;
+      if (position == format.length()) {
+        throw new IllegalArgumentException("the format ends with %");
+      }
+      appendSpecifier(format.charAt(position++), isPadded && !isParser);
+    }
+  }
+
+  private void appendSpecifier(char specifier, boolean isPadded) {
+    if (isParser && "GVUW".indexOf(specifier) >= 0) {
+      throw new IllegalArgumentException(
+          "parsing of the week specifier %" + specifier + " is not supported");
+    }
+    switch (specifier) {
+      case 'a' -> builder.appendText(DAY_OF_WEEK, TextStyle.SHORT);
+      case 'A' -> builder.appendText(DAY_OF_WEEK, TextStyle.FULL);
+      case 'w' ->
+          builder.appendText(
+              DAY_OF_WEEK, Map.of(7L, "0", 1L, "1", 2L, "2", 3L, "3", 4L, "4", 5L, "5", 6L, "6"));
+      case 'u' -> appendNumber(DAY_OF_WEEK, 2, false);
+      case 'd' -> appendNumber(DAY_OF_MONTH, 2, isPadded);
+      case 'j' -> appendNumber(DAY_OF_YEAR, 3, isPadded);
+      case 'b', 'h' -> builder.appendText(MONTH_OF_YEAR, TextStyle.SHORT);
+      case 'B' -> builder.appendText(MONTH_OF_YEAR, TextStyle.FULL);
+      case 'm' -> appendNumber(MONTH_OF_YEAR, 2, isPadded);
+      case 'y' -> builder.appendValueReduced(YEAR, 2, 2, BASE_YEAR);
+      case 'Y' -> builder.appendValue(YEAR, isPadded ? 4 : 1, isParser ? 4 : 10, SignStyle.NORMAL);
+      case 'G' -> builder.appendValue(IsoFields.WEEK_BASED_YEAR, 4, 10, SignStyle.NORMAL);
+      case 'V' -> appendNumber(IsoFields.WEEK_OF_WEEK_BASED_YEAR, 2, isPadded);
+      case 'U' -> appendNumber(WeekFields.of(DayOfWeek.SUNDAY, 7).weekOfYear(), 2, isPadded);
+      case 'W' -> appendNumber(WeekFields.of(DayOfWeek.MONDAY, 7).weekOfYear(), 2, isPadded);
+      case 'H' -> appendNumber(HOUR_OF_DAY, 2, isPadded);
+      case 'I' -> appendNumber(CLOCK_HOUR_OF_AMPM, 2, isPadded);
+      case 'p' -> builder.appendText(AMPM_OF_DAY, Map.of(0L, "AM", 1L, "PM"));
+      case 'M' -> appendNumber(MINUTE_OF_HOUR, 2, isPadded);
+      case 'S' -> appendNumber(SECOND_OF_MINUTE, 2, isPadded);
+      case 'g' -> builder.appendFraction(MICRO_OF_SECOND, isParser ? 1 : 3, 3, false);
+      case 'f' -> builder.appendFraction(MICRO_OF_SECOND, isParser ? 1 : 6, 6, false);
+      case 'n' -> builder.appendFraction(MICRO_OF_SECOND, isParser ? 1 : 9, 9, false);
+      case 'z', 'Z' -> appendZone(specifier == 'z');
+      case 'c' -> appendFormat("%x %X");
+      case 'x', 'F' -> appendFormat("%Y-%m-%d");
+      case 'X', 'T' -> appendFormat("%H:%M:%S");
+      case '%' -> builder.appendLiteral('%');
+      default -> throw new IllegalArgumentException("unknown format specifier %" + specifier);
+    }
+  }
+
+  private void appendNumber(TemporalField field, int width, boolean isPadded) {
+    builder.appendValue(field, isPadded ? width : 1, width, SignStyle.NOT_NEGATIVE);
+  }
+
+  private void appendZone(boolean isOffset) {
+    if (!isParser) {
+      builder.appendLiteral(isOffset ? "+00" : "UTC");
+    } else if (isOffset) {
+      builder.parseLenient().appendOffset("+HH", "Z").parseStrict();
+    } else {
+      builder.appendZoneRegionId();
+    }
+  }
+}

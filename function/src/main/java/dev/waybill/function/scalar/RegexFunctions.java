@@ -1,0 +1,203 @@
+package dev.waybill.function.scalar;
+
+import static dev.waybill.common.type.Type.BIGINT;
+import static dev.waybill.common.type.Type.BOOLEAN;
+import static dev.waybill.common.type.Type.VARCHAR;
+import static dev.waybill.function.FunctionRegistry.resolveCall;
+import static dev.waybill.function.scalar.StringFunctions.THREE_STRINGS;
+import static dev.waybill.function.scalar.StringFunctions.TWO_STRINGS;
+
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import dev.waybill.common.type.Type;
+import dev.waybill.function.kernel.Row;
+import dev.waybill.plan.expression.Literal;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+
+/** Regular expressions in RE2 syntax, which match in time linear in the input. */
+final class RegexFunctions {
+  private RegexFunctions() {}
+
+  static void defineFunctions(FunctionSet functions) {
+    ScalarFunction search =
+        functions.define(
+            "regexp_matches regexp_like",
+            "`regexp_matches(text, pattern[, options])`: whether any part matches.");
+    ScalarFunction fullMatch =
+        functions.define(
+            "regexp_full_match",
+            "`regexp_full_match(text, pattern[, options])`: whether the whole text matches.");
+    for (Signature signature : List.of(TWO_STRINGS, THREE_STRINGS)) {
+      search.addKernel(
+          signature, BOOLEAN, createFactory(2, (row, matcher) -> row.setBoolean(matcher.find())));
+      fullMatch.addKernel(
+          signature,
+          BOOLEAN,
+          createFactory(2, (row, matcher) -> row.setBoolean(matcher.matches())));
+    }
+    defineOperators(functions, fullMatch);
+    functions
+        .define(
+            "regexp_replace",
+            "`regexp_replace(text, pattern, replacement[, options])` replaces the first match, or all with option `g`. `\\1` inserts a group.")
+        .addKernel(THREE_STRINGS, VARCHAR, createFactory(3, RegexFunctions::replaceMatches))
+        .addKernel(
+            Signature.of(VARCHAR, VARCHAR, VARCHAR, VARCHAR),
+            VARCHAR,
+            createFactory(3, RegexFunctions::replaceMatches));
+    ScalarFunction extract =
+        functions.define(
+            "regexp_extract",
+            "`regexp_extract(text, pattern[, group[, options]])`: the first match, or an empty string.");
+    for (Signature signature :
+        List.of(
+            TWO_STRINGS,
+            Signature.of(VARCHAR, VARCHAR, BIGINT),
+            Signature.of(VARCHAR, VARCHAR, BIGINT, VARCHAR))) {
+      extract.addKernel(signature, VARCHAR, createFactory(3, RegexFunctions::extractGroup));
+    }
+    functions
+        .define("regexp_substr", "The first match, or NULL.")
+        .addKernel(
+            TWO_STRINGS,
+            VARCHAR,
+            createFactory(
+                2,
+                (row, matcher) -> {
+                  if (matcher.find()) {
+                    row.setString(matcher.group());
+                  } else {
+                    row.setNull();
+                  }
+                }));
+    functions
+        .define("regexp_count", "The number of matches.")
+        .addKernel(TWO_STRINGS, BIGINT, createFactory(2, RegexFunctions::countMatches));
+    StringFunctions.defineMapping(
+        functions.define("regexp_escape", "A pattern that matches the text literally."),
+        text -> text.replaceAll("[\\p{ASCII}&&\\W]", "\\\\$0"));
+  }
+
+  private static void defineOperators(FunctionSet functions, ScalarFunction fullMatch) {
+    functions
+        .define("similar_to", "`text SIMILAR TO pattern` is `regexp_full_match`.")
+        .addMacro(TWO_STRINGS, fullMatch::resolveCall);
+    ScalarFunction tilde =
+        functions
+            .define("~", "`text ~ pattern` is `regexp_full_match`. `~integer` inverts the bits.")
+            .addMacro(TWO_STRINGS, fullMatch::resolveCall);
+    for (Type type : Signature.INTEGER_TYPES) {
+      tilde.addMacro(
+          Signature.of(type),
+          arguments -> resolveCall("xor", arguments.getFirst(), Literal.of(type, -1)));
+    }
+    functions
+        .define("~*", "Case-insensitive `~`.")
+        .addMacro(
+            TWO_STRINGS,
+            arguments ->
+                fullMatch.resolveCall(
+                    List.of(arguments.get(0), arguments.get(1), Literal.of(VARCHAR, "i"))));
+    for (String operator : List.of("~", "~*")) {
+      functions
+          .define("!" + operator, "The negation of `" + operator + "`.")
+          .addMacro(TWO_STRINGS, arguments -> resolveCall("not", resolveCall(operator, arguments)));
+    }
+  }
+
+  /** Argument 0 is the text, 1 the pattern, and {@code optionsIndex} the optional options. */
+  private static ScalarFunction.KernelFactory createFactory(
+      int optionsIndex, BiConsumer<Row, Matcher> function) {
+    return ArgumentCache.createFactory(
+        row -> compilePattern(row.getString(1), row.getOptionalString(optionsIndex)),
+        (row, pattern) -> function.accept(row, pattern.matcher(row.getString(0))),
+        1,
+        optionsIndex);
+  }
+
+  private static Pattern compilePattern(String pattern, String options) {
+    int flags = 0;
+    for (int index = 0; index < options.length(); index++) {
+      switch (options.charAt(index)) {
+        case 'i' -> flags |= Pattern.CASE_INSENSITIVE;
+        case 'c' -> flags &= ~Pattern.CASE_INSENSITIVE;
+        case 's' -> flags |= Pattern.DOTALL;
+        case 'm', 'n', 'p' -> flags &= ~Pattern.DOTALL;
+        case 'g', 'l', ' ' -> {}
+        default ->
+            throw new IllegalArgumentException("options must be among c, g, i, l, m, n, p and s");
+      }
+    }
+    try {
+      return Pattern.compile(options.contains("l") ? Pattern.quote(pattern) : pattern, flags);
+    } catch (PatternSyntaxException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  private static void extractGroup(Row row, Matcher matcher) {
+    long group = row.getArgumentCount() > 2 ? row.getLong(2) : 0;
+    if (group < 0) {
+      throw new IllegalArgumentException("the group index is negative");
+    }
+    row.setString(
+        group <= matcher.groupCount() && matcher.find() ? getGroup(matcher, (int) group) : "");
+  }
+
+  private static void countMatches(Row row, Matcher matcher) {
+    long count = 0;
+    while (matcher.find()) {
+      count++;
+    }
+    row.setLong(count);
+  }
+
+  private static void replaceMatches(Row row, Matcher matcher) {
+    String text = row.getString(0);
+    String replacement = row.getString(2);
+    boolean replacesAll = row.getOptionalString(3).contains("g");
+    var result = new StringBuilder();
+    int previousEnd = -1;
+    int searchStart = 0;
+    while ((replacesAll || previousEnd < 0) && matcher.find(searchStart)) {
+      if (matcher.end() != previousEnd) {
+        result.append(text, Math.max(previousEnd, 0), matcher.start());
+        appendReplacement(result, replacement, matcher);
+        row.checkResultLength(result.length());
+        previousEnd = matcher.end();
+        searchStart = previousEnd;
+      } else if (searchStart < text.length()) {
+        // An empty match directly after another match is skipped.
+        searchStart = text.offsetByCodePoints(searchStart, 1);
+      } else {
+        break;
+      }
+    }
+    row.setString(result.append(text, Math.max(previousEnd, 0), text.length()).toString());
+  }
+
+  private static void appendReplacement(StringBuilder result, String replacement, Matcher matcher) {
+    boolean isEscaped = false;
+    for (int index = 0; index < replacement.length(); index++) {
+      char character = replacement.charAt(index);
+      if (isEscaped && character != '\\') {
+        int group = character - '0';
+        if (group < 0 || group > Math.min(9, matcher.groupCount())) {
+          throw new IllegalArgumentException(
+              "\\" + character + " in the replacement is not a group of the pattern");
+        }
+        result.append(getGroup(matcher, group));
+      } else if (isEscaped || character != '\\') {
+        result.append(character);
+      }
+      isEscaped = !isEscaped && character == '\\';
+    }
+  }
+
+  private static String getGroup(Matcher matcher, int group) {
+    return Objects.requireNonNullElse(matcher.group(group), "");
+  }
+}

@@ -1,0 +1,175 @@
+package dev.waybill.function.scalar;
+
+import static dev.waybill.common.type.Type.BIGINT;
+import static dev.waybill.common.type.Type.BOOLEAN;
+import static dev.waybill.common.type.Type.VARCHAR;
+import static dev.waybill.function.scalar.StringFunctions.THREE_STRINGS;
+import static dev.waybill.function.scalar.StringFunctions.TWO_STRINGS;
+
+import dev.waybill.function.ConstantFolder;
+import dev.waybill.function.FunctionRegistry;
+import dev.waybill.function.kernel.Kernel;
+import dev.waybill.function.kernel.LikePattern;
+import dev.waybill.function.kernel.LikePredicate;
+import dev.waybill.function.kernel.Row;
+import dev.waybill.function.kernel.RowKernel;
+import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** LIKE, substring search and edit distance. */
+final class StringSearchFunctions {
+  private StringSearchFunctions() {}
+
+  static void defineFunctions(FunctionSet functions) {
+    ScalarFunction like =
+        functions
+            .define(
+                "like like_escape",
+                "`text LIKE pattern [ESCAPE character]`. There is no default escape character.")
+            .failOnlyIf(call -> call.arguments().size() > 2 && findConstantPattern(call) == null);
+    ScalarFunction caseInsensitiveLike =
+        functions.define("ilike ilike_escape", "Case-insensitive `LIKE`.");
+    for (Signature signature : List.of(TWO_STRINGS, THREE_STRINGS)) {
+      like.addKernel(signature, BOOLEAN, StringSearchFunctions::createLikeKernel);
+      caseInsensitiveLike.addMacro(
+          signature,
+          arguments ->
+              like.resolveCall(
+                  arguments.stream()
+                      .map(argument ->
+                          ConstantFolder.foldConstants(
+                              FunctionRegistry.resolveCall("lower", argument)))
+                      .toList()));
+    }
+    defineContainment(
+        functions.define("contains", "Whether the second string occurs in the first."),
+        "%",
+        "%",
+        String::contains);
+    defineContainment(
+        functions.define(
+            "starts_with prefix ^@", "Whether the first string starts with the second."),
+        "",
+        "%",
+        String::startsWith);
+    defineContainment(
+        functions.define("ends_with suffix", "Whether the first string ends with the second."),
+        "%",
+        "",
+        String::endsWith);
+    functions
+        .define(
+            "strpos instr position",
+            "`strpos(text, part)` or `POSITION(part IN text)`: the first position, or 0.")
+        .markInfallible()
+        .addRows(
+            TWO_STRINGS,
+            BIGINT,
+            row -> {
+              String text = row.getString(0);
+              int index = text.indexOf(row.getString(1));
+              row.setLong(index < 0 ? 0 : text.codePointCount(0, index) + 1L);
+            });
+    functions
+        .define(
+            "split_part",
+            "`split_part(text, separator, n)`: the nth field, counted from the end if n is negative.")
+        .markInfallible()
+        .addRows(
+            Signature.of(VARCHAR, VARCHAR, BIGINT), VARCHAR, StringSearchFunctions::selectField);
+    functions
+        .define("levenshtein editdist3", "The number of single-byte edits between two strings.")
+        .markInfallible()
+        .addRows(
+            TWO_STRINGS,
+            BIGINT,
+            row -> row.setLong(computeEditDistance(row.getBytes(0), row.getBytes(1))));
+  }
+
+  /** A constant search string becomes a LIKE pattern between two optional wildcards. */
+  private static void defineContainment(
+      ScalarFunction function, String before, String after, BiPredicate<String, String> test) {
+    function
+        .markInfallible()
+        .addKernel(
+            TWO_STRINGS,
+            BOOLEAN,
+            call ->
+                call.arguments().get(1) instanceof Literal part
+                        && LikePattern.parse(
+                                before + part.text().replaceAll("[%_!]", "!$0") + after, "!")
+                            instanceof LikePattern pattern
+                    ? new LikePredicate(pattern)
+                    : new RowKernel(
+                        call,
+                        true,
+                        row -> row.setBoolean(test.test(row.getString(0), row.getString(1)))));
+  }
+
+  private static @Nullable LikePattern findConstantPattern(Call call) {
+    List<Expression> arguments = call.arguments();
+    return arguments.get(1) instanceof Literal pattern
+            && arguments.getLast() instanceof Literal last
+        ? LikePattern.parse(pattern.text(), arguments.size() > 2 ? last.text() : "")
+        : null;
+  }
+
+  private static Kernel createLikeKernel(Call call) {
+    if (findConstantPattern(call) instanceof LikePattern pattern) {
+      return new LikePredicate(pattern);
+    }
+    var patterns = new ArgumentCache<>(call, StringSearchFunctions::parseLikePattern, 1, 2);
+    return new RowKernel(
+        call,
+        true,
+        row ->
+            row.setBoolean(
+                patterns.getValue(row).matches(row.getData(0), row.getStart(0), row.getEnd(0))));
+  }
+
+  private static LikePattern parseLikePattern(Row row) {
+    LikePattern pattern = LikePattern.parse(row.getString(1), row.getOptionalString(2));
+    if (pattern == null) {
+      throw new IllegalArgumentException(
+          "the escape must be one ASCII character, and the pattern must not end with it");
+    }
+    return pattern;
+  }
+
+  private static void selectField(Row row) {
+    String text = row.getString(0);
+    String separator = row.getString(1);
+    List<String> fields = new ArrayList<>();
+    if (separator.isEmpty()) {
+      text.codePoints().forEach(codePoint -> fields.add(Character.toString(codePoint)));
+    } else {
+      int start = 0;
+      for (int end = text.indexOf(separator); end >= 0; end = text.indexOf(separator, start)) {
+        fields.add(text.substring(start, end));
+        start = end + separator.length();
+      }
+      fields.add(text.substring(start));
+    }
+    long index = row.getLong(2) < 0 ? fields.size() + row.getLong(2) : row.getLong(2) - 1;
+    row.setString(index >= 0 && index < fields.size() ? fields.get((int) index) : "");
+  }
+
+  private static int computeEditDistance(byte[] left, byte[] right) {
+    int[] distances = IntStream.rangeClosed(0, right.length).toArray();
+    for (byte leftByte : left) {
+      int diagonal = distances[0]++;
+      for (int index = 0; index < right.length; index++) {
+        int substitution = diagonal + (leftByte == right[index] ? 0 : 1);
+        diagonal = distances[index + 1];
+        distances[index + 1] = Math.min(substitution, Math.min(distances[index], diagonal) + 1);
+      }
+    }
+    return distances[right.length];
+  }
+}
