@@ -2,15 +2,16 @@ package dev.waybill.sql.frontend.algebra;
 
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The references from the expressions of a subquery to the columns of one outer plan. References to
@@ -27,9 +28,7 @@ public final class Correlation {
 
   /** Returns the columns that {@code plan} references but does not produce. */
   public static Set<Column> findFreeColumns(PlanNode plan) {
-    Set<Column> freeColumns = new LinkedHashSet<>();
-    getExpressions(plan)
-        .forEach(expression -> freeColumns.addAll(Expressions.findColumns(expression)));
+    Set<Column> freeColumns = Expressions.findColumns(getExpressions(plan));
     for (PlanNode input : plan.inputs()) {
       input.outputs().forEach(freeColumns::remove);
       freeColumns.addAll(findFreeColumns(input));
@@ -68,10 +67,8 @@ public final class Correlation {
       case Filter filter -> List.of(filter.condition());
       case Project project -> project.expressions();
       case Join join ->
-          Stream.concat(
-                  Stream.ofNullable(join.residual()),
-                  Stream.ofNullable(join.mark() == null ? null : join.mark().condition()))
-              .toList();
+          Lists.union(
+              Joins.getConditions(join), Expressions.splitConjuncts(Joins.getMarkCondition(join)));
       default -> List.of();
     };
   }

@@ -19,6 +19,9 @@ import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.Window;
+import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.List;
 
 /**
@@ -47,7 +50,7 @@ public final class Decorrelator {
     boolean returnsOnlyMatches =
         type == JoinType.INNER || (type == JoinType.LEFT && conjuncts.isEmpty());
     if (isCorrelated() && returnsOnlyMatches && hasExactlyOneRow(subquery)) {
-      return LogicalPlans.createFilter(joinSingleRow(subquery), conjuncts);
+      return PlanNodes.createFilter(joinSingleRow(subquery), conjuncts);
     }
     JoinInput input = removeCorrelation(subquery);
     return LogicalPlans.createJoin(
@@ -58,17 +61,10 @@ public final class Decorrelator {
   public PlanNode joinMark(Join.Mark mark) {
     PlanNode rows = mark.condition() == null ? simplifyExistenceTest(subquery) : subquery;
     if (mark.condition() == null && Correlation.findFreeColumns(rows).isEmpty()) {
-      rows = new Limit(LogicalPlans.selectColumns(rows, List.of()), 0, 1);
+      rows = new Limit(PlanNodes.selectColumns(rows, List.of()), 0, 1);
     }
     JoinInput input = removeCorrelation(rows);
-    return new Join(
-        JoinType.MARK,
-        outer,
-        input.plan(),
-        List.of(),
-        LogicalPlans.createResidual(input.conjuncts()),
-        mark,
-        concatenate(outer.outputs(), List.of(mark.output())));
+    return Joins.createJoin(JoinType.MARK, outer, input.plan(), input.conjuncts(), mark);
   }
 
   /**
@@ -84,7 +80,8 @@ public final class Decorrelator {
     Column rowCount = columnFactory.createColumn(Type.BIGINT);
     List<AggregateCall> calls =
         List.of(
-            createCall("min", List.of(value), anyValue), createCall("count", List.of(), rowCount));
+            Aggregates.createCall("min", List.of(value), null, anyValue),
+            Aggregates.createCall("count", List.of(), null, rowCount));
     PlanNode joined =
         joinSingleRow(new Aggregate(subquery, Aggregate.Step.SINGLE, List.of(), calls));
     // The check follows the join, so a group that no outer row evaluates cannot fail the query.
@@ -177,10 +174,5 @@ public final class Decorrelator {
       case Limit limit -> limit.count() <= 1;
       default -> hasExactlyOneRow(node);
     };
-  }
-
-  private static AggregateCall createCall(String name, List<Column> arguments, Column output) {
-    return new AggregateCall(
-        name, Column.getTypes(arguments), arguments, false, null, List.of(), List.of(output));
   }
 }

@@ -5,6 +5,7 @@ import static dev.waybill.sql.frontend.algebra.LogicalPlans.createNullSafeEquali
 
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Expand;
@@ -18,9 +19,12 @@ import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.SortKey;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Window;
+import dev.waybill.sql.rewrite.ColumnRenamer;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -62,7 +66,7 @@ final class DomainPushDown {
           Expressions.splitConjuncts(filter.condition()).stream()
               .filter(conjunct -> source.outputs().containsAll(Expressions.findColumns(conjunct)))
               .toList();
-      return LogicalPlans.createFilter(source, conjuncts);
+      return PlanNodes.createFilter(source, conjuncts);
     }
     boolean preservesFirstInput =
         switch (node) {
@@ -152,7 +156,7 @@ final class DomainPushDown {
     for (PlanNode input : union.inputs()) {
       Rewritten rewritten = pushDomain(input);
       inputs.add(
-          LogicalPlans.selectColumns(
+          PlanNodes.selectColumns(
               rewritten.plan(), concatenate(input.outputs(), rewritten.keys())));
     }
     List<Column> keys = columnFactory.createColumns(correlation.getOuterColumns());
@@ -172,7 +176,7 @@ final class DomainPushDown {
     List<Column> keys = usesRightKeys ? right.keys() : left.keys();
 
     List<Expression> conjuncts = new ArrayList<>();
-    LogicalPlans.getConjuncts(join)
+    Joins.getConditions(join)
         .forEach(conjunct -> conjuncts.add(replaceOuterColumns(conjunct, keys)));
     if (pushesLeft && pushesRight) {
       conjuncts.addAll(createNullSafeEqualities(left.keys(), right.keys()));
@@ -189,7 +193,7 @@ final class DomainPushDown {
             left.plan(),
             right.plan(),
             List.of(),
-            LogicalPlans.createResidual(conjuncts),
+            Joins.createResidual(conjuncts),
             mark,
             outputs);
     return type == JoinType.FULL
@@ -211,7 +215,7 @@ final class DomainPushDown {
   }
 
   private Expression replaceOuterColumns(Expression expression, List<Column> keys) {
-    return Expressions.replaceColumns(
+    return Expressions.mapColumns(
         expression,
         column -> {
           int index = correlation.getOuterColumns().indexOf(column);
@@ -220,6 +224,10 @@ final class DomainPushDown {
   }
 
   private PlanNode copyDomain() {
-    return new PlanCopier(columnFactory, Map.of()).copyPlan(domain);
+    Set<Column> freeColumns = Correlation.findFreeColumns(domain);
+    return ColumnRenamer.renameColumns(
+        domain,
+        column ->
+            freeColumns.contains(column) ? column : columnFactory.createColumn(column.type()));
   }
 }

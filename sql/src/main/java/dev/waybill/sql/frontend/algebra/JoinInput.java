@@ -3,6 +3,7 @@ package dev.waybill.sql.frontend.algebra;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.PlanNode;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,7 +45,7 @@ record JoinInput(PlanNode plan, List<Expression> conjuncts) {
       }
       Column key = projection.addColumn(operands.getLast());
       keys.add(key);
-      keyConjuncts.add(LogicalPlans.createComparison(call.name(), operands.getFirst(), key));
+      keyConjuncts.add(Expressions.createComparison(call.name(), operands.getFirst(), key));
     }
     return Optional.of(new Grouped(projection.build(), List.copyOf(keys), keyConjuncts));
   }

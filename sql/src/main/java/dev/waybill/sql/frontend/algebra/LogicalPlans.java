@@ -1,8 +1,8 @@
 package dev.waybill.sql.frontend.algebra;
 
+import static dev.waybill.plan.expression.Expressions.createComparison;
+
 import dev.waybill.common.type.Type;
-import dev.waybill.function.aggregate.AggregateFunctions;
-import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
@@ -11,22 +11,22 @@ import dev.waybill.plan.expression.SpecialForm.Form;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.ConstantRows;
-import dev.waybill.plan.node.Filter;
-import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.SortKey;
 import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
 import dev.waybill.plan.node.WindowFrame;
+import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Creates the operators of logical plans. */
 public final class LogicalPlans {
@@ -39,23 +39,10 @@ public final class LogicalPlans {
     return Stream.<T>concat(first.stream(), second.stream()).toList();
   }
 
-  public static PlanNode createFilter(PlanNode input, List<Expression> conjuncts) {
-    return conjuncts.isEmpty() ? input : new Filter(input, Expressions.combineConjuncts(conjuncts));
-  }
-
   /** Passes all columns of {@code input} through and computes {@code outputs}. */
   public static PlanNode appendColumns(
       PlanNode input, List<? extends Expression> expressions, List<Column> outputs) {
-    return outputs.isEmpty()
-        ? input
-        : new Project(
-            input,
-            concatenate(input.outputs(), expressions),
-            concatenate(input.outputs(), outputs));
-  }
-
-  public static PlanNode selectColumns(PlanNode input, List<Column> columns) {
-    return new Project(input, List.copyOf(columns), columns);
+    return PlanNodes.appendColumns(input, Lists.zipToMap(outputs, expressions));
   }
 
   public static PlanNode createDistinct(PlanNode input, List<Column> keys) {
@@ -65,18 +52,7 @@ public final class LogicalPlans {
   /** Returns a join, other than a mark join, with every column that {@code type} provides. */
   public static PlanNode createJoin(
       JoinType type, PlanNode left, PlanNode right, List<Expression> conjuncts) {
-    boolean isLeftOnly = type == JoinType.LEFT_SEMI || type == JoinType.LEFT_ANTI;
-    List<Column> outputs =
-        isLeftOnly ? left.outputs() : concatenate(left.outputs(), right.outputs());
-    return new Join(type, left, right, List.of(), createResidual(conjuncts), null, outputs);
-  }
-
-  static @Nullable Expression createResidual(List<Expression> conjuncts) {
-    return conjuncts.isEmpty() ? null : Expressions.combineConjuncts(conjuncts);
-  }
-
-  static List<Expression> getConjuncts(Join join) {
-    return join.residual() == null ? List.of() : Expressions.splitConjuncts(join.residual());
+    return Joins.createJoin(type, left, right, conjuncts, null);
   }
 
   /** Returns the conditions that corresponding columns are equal or both NULL. */
@@ -110,7 +86,7 @@ public final class LogicalPlans {
     if (count < Limit.UNLIMITED - offset) {
       conjuncts.add(createComparison("<=", rowNumber, Literal.of(Type.BIGINT, offset + count)));
     }
-    return createFilter(appendRowNumber(input, keys, orderBy, rowNumber), conjuncts);
+    return PlanNodes.createFilter(appendRowNumber(input, keys, orderBy, rowNumber), conjuncts);
   }
 
   /**
@@ -136,20 +112,13 @@ public final class LogicalPlans {
               call.orderBy(),
               List.of(result)));
       results.add(
-          AggregateFunctions.resolve(call.name(), call.argumentTypes()).isZeroOnEmptyInput()
+          Aggregates.getFunction(call).isZeroOnEmptyInput()
               ? new SpecialForm(
                   Form.COALESCE,
                   List.of(result, new Literal(result.type(), false, 0, 0, "")),
                   result.type())
               : result);
     }
-    return appendColumns(
-        outerJoinFactory.apply(copies),
-        results,
-        calls.stream().map(call -> call.outputs().getFirst()).toList());
-  }
-
-  static Expression createComparison(String operator, Expression left, Expression right) {
-    return new Call(operator, List.of(left, right), Type.BOOLEAN);
+    return appendColumns(outerJoinFactory.apply(copies), results, Aggregates.getOutputs(calls));
   }
 }

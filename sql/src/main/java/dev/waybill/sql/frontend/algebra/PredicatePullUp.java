@@ -4,6 +4,7 @@ import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.Join;
@@ -14,11 +15,13 @@ import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.SortKey;
 import dev.waybill.plan.node.Window;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Decorrelates a subquery by moving its correlated predicates to its root, where they become the
@@ -54,7 +57,7 @@ final class PredicatePullUp {
                   new Aggregate(
                       input.plan(),
                       aggregate.step(),
-                      mergeColumns(aggregate.keys(), input.keys()),
+                      Lists.union(aggregate.keys(), input.keys()),
                       aggregate.calls()));
       case Window window ->
           applyToGroups(
@@ -62,7 +65,7 @@ final class PredicatePullUp {
               input ->
                   new Window(
                       input.plan(),
-                      mergeColumns(window.partitionBy(), input.keys()),
+                      Lists.union(window.partitionBy(), input.keys()),
                       window.orderBy(),
                       window.tieBreakers(),
                       window.calls()));
@@ -90,11 +93,11 @@ final class PredicatePullUp {
     for (Expression conjunct : conjuncts) {
       (correlation.isCorrelated(conjunct) ? pulledConjuncts : localConjuncts).add(conjunct);
     }
-    return new JoinInput(LogicalPlans.createFilter(input.plan(), localConjuncts), pulledConjuncts);
+    return new JoinInput(PlanNodes.createFilter(input.plan(), localConjuncts), pulledConjuncts);
   }
 
   private static JoinInput pullThroughProject(Project project, JoinInput input) {
-    List<Column> outputs = mergeColumns(project.outputs(), findConjunctColumns(input));
+    List<Column> outputs = Lists.union(project.outputs(), findConjunctColumns(input));
     List<Expression> expressions =
         concatenate(
             project.expressions(), outputs.subList(project.outputs().size(), outputs.size()));
@@ -111,7 +114,7 @@ final class PredicatePullUp {
         LogicalPlans.createJoin(JoinType.INNER, left.get().plan(), right.get().plan(), List.of());
     var input =
         new JoinInput(product, concatenate(left.get().conjuncts(), right.get().conjuncts()));
-    return Optional.of(addConjuncts(input, LogicalPlans.getConjuncts(join)));
+    return Optional.of(addConjuncts(input, Joins.getConditions(join)));
   }
 
   private boolean isCorrelatedOnlyInPreservedInput(Join join) {
@@ -122,7 +125,7 @@ final class PredicatePullUp {
   }
 
   private static JoinInput pullThroughLeftInput(Join join, JoinInput left) {
-    List<Column> outputs = mergeColumns(join.outputs(), findConjunctColumns(left));
+    List<Column> outputs = Lists.union(join.outputs(), findConjunctColumns(left));
     return new JoinInput(
         new Join(
             join.type(),
@@ -143,13 +146,7 @@ final class PredicatePullUp {
   }
 
   private static List<Column> findConjunctColumns(JoinInput input) {
-    return input.conjuncts().stream()
-        .flatMap(conjunct -> Expressions.findColumns(conjunct).stream())
-        .filter(input.plan().outputs()::contains)
-        .toList();
-  }
-
-  private static List<Column> mergeColumns(List<Column> first, List<Column> second) {
-    return Stream.concat(first.stream(), second.stream()).distinct().toList();
+    return Lists.filter(
+        Expressions.findColumns(input.conjuncts()), input.plan().outputs()::contains);
   }
 }

@@ -19,13 +19,11 @@ import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.algebra.LogicalPlans;
 import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.GroupingValue;
+import dev.waybill.sql.rewrite.Aggregates;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Adds the aggregation of a query block to its plan. */
@@ -104,12 +102,7 @@ final class AggregationPlanner {
   /** {@code groupKeys} has one column for each of {@code inputKeys}, then the index of the set. */
   private Aggregate expandAndAggregate(
       List<Column> inputKeys, List<Column> groupKeys, List<AggregateCall> calls) {
-    Set<Column> callInputs = new LinkedHashSet<>();
-    for (AggregateCall call : calls) {
-      callInputs.addAll(call.inputs());
-      Optional.ofNullable(call.filter()).ifPresent(callInputs::add);
-      call.orderBy().forEach(key -> callInputs.add(key.column()));
-    }
+    List<Column> callInputs = Aggregates.findArgumentColumns(calls);
     List<List<Expression>> projections = new ArrayList<>();
     for (List<Expression> groupingSet : groupingSets) {
       List<Expression> projection = new ArrayList<>();
@@ -124,8 +117,7 @@ final class AggregationPlanner {
       projection.addAll(callInputs);
       projections.add(List.copyOf(projection));
     }
-    var expand =
-        new Expand(builder.getPlan(), projections, concatenate(groupKeys, List.copyOf(callInputs)));
+    var expand = new Expand(builder.getPlan(), projections, concatenate(groupKeys, callInputs));
     return new Aggregate(expand, Aggregate.Step.SINGLE, groupKeys, calls);
   }
 

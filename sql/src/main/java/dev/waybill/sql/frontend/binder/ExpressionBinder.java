@@ -219,6 +219,10 @@ final class ExpressionBinder {
   }
 
   private SqlException createUnknownColumnError(NameContext name, List<String> parts) {
+    for (int length = 1; length < parts.size(); length++) {
+      // A field of a nested column fails with the reason why that column is unreadable.
+      scope.findColumn(parts.subList(0, length), isShadowed).ifPresent(NamedColumn::getValue);
+    }
     Stream<String> candidates =
         scope
             .streamVisibleColumns()

@@ -15,8 +15,8 @@ import dev.waybill.function.window.WindowFunction;
 import dev.waybill.function.window.WindowFunctions;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
-import dev.waybill.sql.frontend.algebra.Expressions;
 import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.GroupingValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.WindowValue;
@@ -30,12 +30,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates one call of a scalar, aggregate or window function. */
 final class FunctionBinder {
+  private static final Pattern NESTED_TYPE_FUNCTION =
+      Pattern.compile("(\\w+_)?(array|list|struct|map|jsonb?)(_\\w+)?|unnest|explode|string_split");
+
   private final ExpressionBinder binder;
   private final FunctionCallContext call;
   private final String name;
@@ -67,8 +71,10 @@ final class FunctionBinder {
         Constants.findCurrentTime(name, binder.getState().getContext().submissionTime())
             .filter(_ -> call.expressions() == null);
     if (!isGrouping && currentTime.isEmpty() && !FunctionRegistry.isFunction(name)) {
-      throw createInvalid(
-          call, Suggestions.describeUnknownName("Function", name, streamFunctionNames()));
+      throw NESTED_TYPE_FUNCTION.matcher(name).matches()
+          ? createUnsupported(call, "The list, struct, map or JSON function " + name)
+          : createInvalid(
+              call, Suggestions.describeUnknownName("Function", name, streamFunctionNames()));
     }
     if (Stream.of(
             call.DISTINCT(), getOrderBy(), call.filterClause(), call.nullTreatment(0), call.over())

@@ -3,7 +3,7 @@ package dev.waybill.sql.frontend.binder;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.sql.frontend.algebra.Expressions;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.GroupingValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.WindowValue;

@@ -10,12 +10,12 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.frontend.algebra.Correlation;
 import dev.waybill.sql.frontend.algebra.Decorrelator;
-import dev.waybill.sql.frontend.algebra.Expressions;
 import dev.waybill.sql.frontend.algebra.LogicalPlans;
 import dev.waybill.sql.frontend.binder.DeferredValue.MarkSubquery;
 import dev.waybill.sql.frontend.binder.DeferredValue.ScalarSubquery;
@@ -102,7 +102,7 @@ final class JoinBinder {
     var leftBuilder = new PlanBuilder(state, scope, left.plan());
     var rightBuilder = new PlanBuilder(state, scope, right.plan());
     Expression resolvedCondition =
-        Expressions.replaceColumns(
+        Expressions.mapColumns(
             condition,
             column -> {
               boolean readsRight = readsInput(scope, column, right.plan());

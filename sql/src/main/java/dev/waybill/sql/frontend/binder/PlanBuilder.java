@@ -2,24 +2,26 @@ package dev.waybill.sql.frontend.binder;
 
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
 import dev.waybill.sql.frontend.algebra.Correlation;
 import dev.waybill.sql.frontend.algebra.Decorrelator;
-import dev.waybill.sql.frontend.algebra.Expressions;
-import dev.waybill.sql.frontend.algebra.LogicalPlans;
-import dev.waybill.sql.frontend.algebra.PlanCopier;
 import dev.waybill.sql.frontend.algebra.ProjectionBuilder;
 import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.GroupingValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.MarkSubquery;
 import dev.waybill.sql.frontend.binder.DeferredValue.ScalarSubquery;
 import dev.waybill.sql.frontend.binder.DeferredValue.WindowValue;
+import dev.waybill.sql.rewrite.ColumnRenamer;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the operators of one query block to its input, in SQL's order of evaluation. */
@@ -78,7 +80,7 @@ final class PlanBuilder {
 
   private void addConjuncts(List<Expression> conjuncts) {
     List<Expression> resolvedConjuncts = resolveExpressions(conjuncts);
-    setPlan(LogicalPlans.createFilter(getPlan(), resolvedConjuncts));
+    setPlan(PlanNodes.createFilter(getPlan(), resolvedConjuncts));
   }
 
   private boolean containsSubquery(Expression expression) {
@@ -150,32 +152,42 @@ final class PlanBuilder {
   }
 
   private Column joinScalarSubquery(Column placeholder, PlanNode plan) {
-    PlanNode subquery = createCopier(plan).copyPlan(plan);
+    PlanNode subquery = copySubquery(plan);
     Column output = defineOutput(placeholder);
     setPlan(createDecorrelator(subquery).joinScalar(subquery.outputs().getFirst(), output));
     return output;
   }
 
   private Column joinMarkSubquery(Column placeholder, MarkSubquery value) {
-    Expression condition = value.condition() == null ? null : resolveExpression(value.condition());
-    PlanCopier copier = createCopier(value.plan());
-    PlanNode subquery = copier.copyPlan(value.plan());
+    PlanNode subquery = copySubquery(value.plan());
+    Expression condition =
+        value.condition() == null
+            ? null
+            : Expressions.substitute(
+                resolveExpression(value.condition()),
+                Lists.zipToMap(value.plan().outputs(), subquery.outputs()));
     Column output = defineOutput(placeholder);
-    setPlan(
-        createDecorrelator(subquery)
-            .joinMark(
-                new Join.Mark(
-                    output, condition == null ? null : copier.copyExpression(condition))));
+    setPlan(createDecorrelator(subquery).joinMark(new Join.Mark(output, condition)));
     return output;
   }
 
-  /** A subquery is copied because one alias can evaluate it both before and after aggregation. */
-  private PlanCopier createCopier(PlanNode subquery) {
-    Map<Column, Expression> outerValues = new HashMap<>();
-    for (Column column : Correlation.findFreeColumns(subquery)) {
-      outerValues.put(column, resolveExpression(column));
-    }
-    return new PlanCopier(state.getColumnFactory(), outerValues);
+  /**
+   * Points the outer references of {@code subquery} at the current plan. Its own columns are
+   * renamed, because an alias can evaluate it both before and after aggregation.
+   */
+  private PlanNode copySubquery(PlanNode subquery) {
+    Set<Column> outerColumns = Correlation.findFreeColumns(subquery);
+    return ColumnRenamer.renameColumns(
+        subquery,
+        column ->
+            outerColumns.contains(column)
+                ? resolveOuterReference(column)
+                : state.getColumnFactory().createColumn(column.type()));
+  }
+
+  private Column resolveOuterReference(Column reference) {
+    Expression value = resolveExpression(reference);
+    return value instanceof Column column ? column : projection.addColumn(value);
   }
 
   private Decorrelator createDecorrelator(PlanNode subquery) {

@@ -24,9 +24,9 @@ import dev.waybill.sql.frontend.parser.SqlParser.QuantifiedContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TruthTestContext;
 import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.rewrite.Comparison;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 /** Translates comparisons and other predicates. */
 final class PredicateBinder {
   private static final String NULL_SAFE_EQUALITY = "is_not_distinct_from";
-  private static final Map<String, String> NEGATED_OPERATORS =
-      Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
 
   private final ExpressionBinder binder;
 
@@ -202,7 +200,7 @@ final class PredicateBinder {
   }
 
   private static String negateOperator(String operator) {
-    return Objects.requireNonNull(NEGATED_OPERATORS.get(operator));
+    return Objects.requireNonNull(Comparison.negateOperator(operator));
   }
 
   private static Expression negateCondition(Expression condition) {

@@ -6,7 +6,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.sql.frontend.algebra.Expressions;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.sql.frontend.algebra.LogicalPlans;
 import dev.waybill.sql.frontend.parser.Syntax;
 import java.util.HashMap;

@@ -6,10 +6,10 @@ import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.SortKey;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
-import dev.waybill.sql.frontend.algebra.Expressions;
 import dev.waybill.sql.frontend.algebra.LogicalPlans;
 import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
 import dev.waybill.sql.frontend.parser.SqlParser.OrderByContext;
@@ -83,10 +83,7 @@ final class SelectBinder {
     if (!isAggregated()) {
       return clause.apply(binder);
     }
-    Set<Column> keyInputs =
-        groupKeys.stream()
-            .flatMap(key -> Expressions.findColumns(key).stream())
-            .collect(Collectors.toSet());
+    Set<Column> keyInputs = Expressions.findColumns(groupKeys);
     Expression result =
         clause.apply(
             binder.withShadowedColumns(

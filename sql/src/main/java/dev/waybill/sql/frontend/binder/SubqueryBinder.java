@@ -13,13 +13,13 @@ import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.algebra.Correlation;
-import dev.waybill.sql.frontend.algebra.LogicalPlans;
 import dev.waybill.sql.frontend.algebra.ProjectionBuilder;
 import dev.waybill.sql.frontend.binder.DeferredValue.MarkSubquery;
 import dev.waybill.sql.frontend.binder.DeferredValue.ScalarSubquery;
 import dev.waybill.sql.frontend.parser.SqlParser.ExistsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -80,7 +80,7 @@ final class SubqueryBinder {
     var call =
         new AggregateCall(
             functionName, List.of(value.type()), List.of(value), false, null, List.of(), outputs);
-    return LogicalPlans.selectColumns(
+    return PlanNodes.selectColumns(
         new Aggregate(projection.build(), Aggregate.Step.SINGLE, List.of(isNull), List.of(call)),
         outputs);
   }

@@ -41,6 +41,7 @@ final class SyntaxErrors {
           new Feature(
               "$1",
               "¦(COLLATE|PIVOT|UNPIVOT|TABLESAMPLE|USING SAMPLE|WITH ROLLUP|WITH CUBE|WITH ORDINALITY|FOR UPDATE)\\b"),
+          new Feature("A file path instead of a table name", "(FROM|JOIN) ¦'.*'"),
           new Feature("SELECT INTO", "¦INTO\\b"),
           new Feature("LATERAL VIEW", "LATERAL ¦?VIEW"),
           new Feature("An array or list (square brackets)", "¦\\["),
@@ -66,7 +67,10 @@ final class SyntaxErrors {
         switch (offendingToken.getType()) {
           case SqlLexer.UNTERMINATED_QUOTE -> "the string or quoted name has no closing quote";
           case SqlLexer.UNTERMINATED_COMMENT -> "the comment has no closing */";
-          case Token.EOF -> "unexpected end of the text" + describeExpectedTokens(failure);
+          case Token.EOF ->
+              tokens.size() == 1
+                  ? "the text contains no statement"
+                  : "unexpected end of the text" + describeExpectedTokens(failure);
           default ->
               "unexpected \"" + offendingToken.getText() + "\"" + describeExpectedTokens(failure);
         };
