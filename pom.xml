@@ -23,6 +23,7 @@
     <module>execution</module>
     <module>shuffle</module>
     <module>coordinator</module>
+    <module>server</module>
     <module>worker</module>
     <module>cli</module>
     <module>benchmark</module>
@@ -88,6 +89,11 @@
       <dependency>
         <groupId>dev.waybill</groupId>
         <artifactId>waybill-coordinator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.waybill</groupId>
+        <artifactId>waybill-server</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

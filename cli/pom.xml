@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.waybill</groupId>
-      <artifactId>waybill-coordinator</artifactId>
+      <artifactId>waybill-server</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.waybill</groupId>
@@ -22,11 +22,6 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>
-    </dependency>
-    <dependency>
-      <groupId>com.google.code.gson</groupId>
-      <artifactId>gson</artifactId>
-      <version>2.14.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

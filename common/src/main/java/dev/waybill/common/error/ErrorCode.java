@@ -20,6 +20,7 @@ public enum ErrorCode {
   LIMIT_EXCEEDED(false),
   OUT_OF_MEMORY(false),
   UNAUTHENTICATED(false),
+  PERMISSION_DENIED(false),
   CANCELED(false),
   DEPENDENCY_FAILED(false),
   TASK_CRASHED_WORKERS(false),

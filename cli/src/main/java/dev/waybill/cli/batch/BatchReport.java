@@ -1,0 +1,18 @@
+package dev.waybill.cli.batch;
+
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.waybill.coordinator.query.QueryError;
+import dev.waybill.coordinator.query.QueryState;
+import dev.waybill.coordinator.query.StageInfo;
+
+/** The content of the {@code --report} file. */
+public record BatchReport(Duration makespanSeconds, List<Query> queries) {
+  /** The outcome of one SQL file. {@code queryId} is null if the file was never submitted. */
+  public record Query(String name, @Nullable String queryId, QueryState state, @Nullable QueryError error, @Nullable Long rowCount, Duration elapsedSeconds, List<StageInfo> stages) {}
+
+  public long countSucceededQueries() { return queries.stream().filter(query -> query.state() == QueryState.SUCCEEDED).count(); }
+
+  public boolean isSuccessful() { return countSucceededQueries() == queries.size(); }
+}

@@ -1,0 +1,134 @@
+package dev.waybill.cli.client;
+
+import dev.waybill.server.api.ApiJson;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
+import java.util.EnumSet;
+import dev.waybill.common.error.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import dev.waybill.coordinator.query.QueryError;
+import java.util.Set;
+import dev.waybill.server.TlsFiles;
+import java.net.URI;
+import dev.waybill.common.error.WaybillException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.gson.JsonParseException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.security.cert.CertificateException;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+
+/** Sends idempotent HTTP requests to whichever coordinator is the leader. Thread-safe. */
+public final class LeaderConnection {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Set<ErrorCode> TRANSIENT_ERRORS = EnumSet.of(ErrorCode.NOT_LEADER, ErrorCode.COORDINATOR_UNAVAILABLE, ErrorCode.STORE_UNAVAILABLE, ErrorCode.QUEUE_FULL);
+
+  private final List<URI> urls;
+  private final String secret;
+  private final @Nullable SSLSocketFactory socketFactory;
+  private final Duration retryTimeout;
+  private final AtomicInteger leaderIndex = new AtomicInteger();
+  private volatile boolean hasReceivedResponse;
+
+  /** Consumes a response body. It runs again from the start if the request is retried. */
+  interface BodyReader<T> {
+    T readBody(InputStream body) throws IOException;
+  }
+
+  /** A request. A coordinator that sends nothing for {@code readTimeout} counts as unavailable. */
+  record Request(String method, String path, @Nullable Object body, Duration readTimeout) {}
+
+  /**
+   * Creates a connection.
+   *
+   * @param trustFile PEM certificates to trust instead of the system's
+   * @param retryTimeout how long a request is retried while no leader answers
+   */
+  public LeaderConnection(List<URI> urls, String secret, @Nullable Path trustFile, Duration retryTimeout) {
+    this.urls = List.copyOf(urls);
+    this.secret = secret;
+    this.socketFactory = trustFile == null ? null : TlsFiles.createClientContext(trustFile).getSocketFactory();
+    this.retryTimeout = retryTimeout;
+  }
+
+  <T> T sendRequest(Request request, BodyReader<T> reader) {
+    long firstFailureNanos = 0;
+    for (int attemptCount = 1; ; attemptCount++) {
+      int urlIndex = leaderIndex.get();
+      WaybillException failure;
+      try {
+        return sendOnce(urls.get(urlIndex), request, reader);
+      } catch (IOException e) {
+        failure = e.getCause() instanceof CertificateException
+            ? new WaybillException(ErrorCode.UNAUTHENTICATED, "The certificate of %s is not trusted (see --tls-trust): %s".formatted(urls.get(urlIndex), e.getMessage()), e)
+            : new WaybillException(ErrorCode.COORDINATOR_UNAVAILABLE, "No leader answers at %s: %s".formatted(urls, e.getMessage()), e);
+      } catch (WaybillException e) {
+        failure = e;
+      }
+      firstFailureNanos = attemptCount == 1 ? System.nanoTime() : firstFailureNanos;
+      long timeoutNanos = hasReceivedResponse ? retryTimeout.toNanos() : Math.min(retryTimeout.toNanos(), FIRST_CONTACT_TIMEOUT.toNanos());
+      boolean isExpired = attemptCount >= urls.size() && System.nanoTime() - firstFailureNanos >= timeoutNanos;
+      if (isExpired || !TRANSIENT_ERRORS.contains(failure.getCode()) || Thread.currentThread().isInterrupted()) {
+        throw failure;
+      }
+      leaderIndex.compareAndSet(urlIndex, (urlIndex + 1) % urls.size());
+      if (attemptCount % urls.size() == 0) {
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      }
+    }
+  }
+
+  // HttpURLConnection starts much faster than HttpClient, which initializes TLS even for http URLs.
+  private <T> T sendOnce(URI url, Request request, BodyReader<T> reader) throws IOException {
+    var connection = (HttpURLConnection) url.resolve(request.path()).toURL().openConnection(Proxy.NO_PROXY);
+    if (socketFactory != null && connection instanceof HttpsURLConnection httpsConnection) {
+      httpsConnection.setSSLSocketFactory(socketFactory);
+    }
+    connection.setRequestMethod(request.method());
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
+    connection.setReadTimeout((int) request.readTimeout().toMillis());
+    connection.setRequestProperty("Authorization", "Bearer " + secret);
+    if (request.body() != null) {
+      connection.setDoOutput(true);
+      connection.setRequestProperty("Content-Type", "application/json");
+      try (OutputStream output = connection.getOutputStream()) {
+        output.write(ApiJson.GSON.toJson(request.body()).getBytes(UTF_8));
+      }
+    }
+    int status = connection.getResponseCode();
+    hasReceivedResponse = true;
+    if (status != HttpURLConnection.HTTP_OK) {
+      throw readError(connection).orElseThrow(() -> new IOException("HTTP status " + status));
+    }
+    try (InputStream body = connection.getInputStream()) {
+      return reader.readBody(body);
+    }
+  }
+
+  private static Optional<WaybillException> readError(HttpURLConnection connection) throws IOException {
+    try (InputStream body = connection.getErrorStream()) {
+      return Optional.ofNullable(body == null ? null : parseJson(body, QueryError.class))
+          .filter(error -> error.code() != null).map(error -> new WaybillException(error.code(), error.message()));
+    }
+  }
+
+  static <T> T parseJson(InputStream body, Class<T> bodyClass) throws IOException {
+    try {
+      return Optional.ofNullable(ApiJson.GSON.fromJson(new String(body.readAllBytes(), UTF_8), bodyClass))
+          .orElseThrow(() -> new IOException("The response is empty"));
+    } catch (JsonParseException e) {
+      throw new IOException("The response is not the expected JSON", e);
+    }
+  }
+}

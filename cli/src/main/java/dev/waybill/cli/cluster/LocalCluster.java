@@ -1,0 +1,212 @@
+package dev.waybill.cli.cluster;
+
+import dev.waybill.server.api.ApiJson;
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import dev.waybill.coordinator.cluster.ClusterStatus;
+import java.util.Comparator;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import dev.waybill.common.error.ErrorCode;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import dev.waybill.cli.client.LeaderConnection;
+import java.util.List;
+import dev.waybill.cli.support.LocalFiles;
+import java.util.Map;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import dev.waybill.server.TableAccessPolicy;
+import java.net.URI;
+import dev.waybill.cli.support.UsageException;
+import dev.waybill.cli.client.WaybillClient;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.cluster.WorkerInfo;
+import com.google.gson.JsonParseException;
+import dev.waybill.cli.cluster.ClusterConfig.CoordinatorPorts;
+import java.util.concurrent.locks.LockSupport;
+
+/** A cluster of separate processes on this host, whose files are in one directory. */
+public final class LocalCluster {
+  private static final String CONFIG_FILE = "cluster.json";
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+
+  private final Path directory;
+  private final ClusterConfig config;
+  private final boolean isTemporary;
+
+  /** Holds the pipes whose closing ends the processes of a temporary cluster. */
+  private final Map<ManagedProcess, Process> startedProcesses = new ConcurrentHashMap<>();
+
+  private LocalCluster(Path directory, ClusterConfig config, boolean isTemporary) {
+    try {
+      this.directory = directory.toRealPath();
+    } catch (IOException e) {
+      throw LocalFiles.createError("open", directory, e);
+    }
+    this.config = config;
+    this.isTemporary = isTemporary;
+  }
+
+  static boolean exists(Path directory) { return Files.exists(directory.resolve(CONFIG_FILE)); }
+
+  /** Writes the configuration, and the secrets unless they exist. */
+  static LocalCluster create(Path directory, ClusterConfig config, boolean isTemporary) {
+    var cluster = new LocalCluster(directory, config, isTemporary);
+    LocalFiles.createSecret(cluster.getClientSecretFile());
+    LocalFiles.createSecret(cluster.getWorkerSecretFile());
+    LocalFiles.writeTextAtomically(directory.resolve(CONFIG_FILE), ApiJson.formatIndented(config) + "\n");
+    return cluster;
+  }
+
+  public static LocalCluster open(Path directory) {
+    if (!exists(directory)) {
+      throw new UsageException("%s is not a cluster directory; create one with 'waybill cluster start'".formatted(directory));
+    }
+    Path file = directory.resolve(CONFIG_FILE);
+    try {
+      ClusterConfig config = ApiJson.GSON.fromJson(LocalFiles.readText(file), ClusterConfig.class);
+      if (config == null || config.formatVersion() != ClusterConfig.FORMAT_VERSION) {
+        throw new JsonParseException("expected format_version " + ClusterConfig.FORMAT_VERSION);
+      }
+      return new LocalCluster(directory, config, false);
+    } catch (JsonParseException e) {
+      throw new WaybillException(ErrorCode.CORRUPT_FILE, "Cannot read %s: %s".formatted(file, e.getMessage()), e);
+    }
+  }
+
+  public ClusterConfig getConfig() { return config; }
+
+  public WaybillClient createClient(Duration retryTimeout) { return createClient(config.coordinatorPorts(), retryTimeout); }
+
+  /** Starts the processes that are not running. */
+  void startMissingProcesses() {
+    for (ManagedProcess process : listProcesses()) {
+      Process child = startedProcesses.get(process);
+      if (child == null ? process.findProcess().isEmpty() : !child.isAlive()) {
+        startedProcesses.put(process, process.startProcess(isTemporary));
+      }
+    }
+  }
+
+  /** Waits until a leader exists and every process is ready, or fails if a started process exits. */
+  void waitUntilReady() {
+    waitUntil("ready", START_TIMEOUT, () -> {
+      startedProcesses.forEach((process, child) -> {
+        if (!child.isAlive()) {
+          throw process.createExitError(child.exitValue());
+        }
+      });
+      // A process that was killed just before the start may have appeared to be running.
+      startMissingProcesses();
+      return getStatus().isReady();
+    });
+  }
+
+  /** Kills all processes, which is safe because the store survives crashes, and deletes worker data. */
+  public void stopProcesses() {
+    List<ManagedProcess> processes = listProcesses();
+    processes.forEach(process -> process.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+    waitUntil("stopped", STOP_TIMEOUT, () -> processes.stream().allMatch(process -> process.findProcess().isEmpty()));
+    IntStream.range(0, config.workerPorts().size()).mapToObj(this::getWorkerDataDirectory).forEach(LocalFiles::deleteRecursively);
+  }
+
+  /** Lets the processes of a temporary cluster exit normally. */
+  void closeProcessInputs() {
+    startedProcesses.values().forEach(child -> LocalFiles.runAction("stop", directory, _ -> child.getOutputStream().close()));
+    waitUntil("stopped", START_TIMEOUT, () -> startedProcesses.values().stream().noneMatch(Process::isAlive));
+  }
+
+  public LocalClusterStatus getStatus() {
+    List<LocalClusterStatus.Coordinator> coordinators = new ArrayList<>();
+    Map<Long, WorkerInfo> workersByProcessId = new HashMap<>();
+    for (int index = 0; index < config.coordinatorPorts().size(); index++) {
+      CoordinatorPorts ports = config.coordinatorPorts().get(index);
+      Optional<Long> processId = getCoordinator(index).findProcess().map(ProcessHandle::pid);
+      Optional<ClusterStatus> status = processId.flatMap(_ -> requestStatus(ports));
+      status.stream().flatMap(view -> view.workers().stream()).sorted(Comparator.comparingInt(WorkerInfo::workerId))
+          .forEach(worker -> workersByProcessId.put(worker.processId(), worker));
+      coordinators.add(new LocalClusterStatus.Coordinator(processId.orElse(null), status.filter(ClusterStatus::isLeader).isPresent(),
+          status.isPresent(), getUrl(ports).toString(), ports.controlPort(), ports.flightPort()));
+    }
+    List<LocalClusterStatus.Worker> workers = new ArrayList<>();
+    for (int index = 0; index < config.workerPorts().size(); index++) {
+      Optional<Long> processId = getWorker(index).findProcess().map(ProcessHandle::pid);
+      Optional<WorkerInfo> worker = processId.map(workersByProcessId::get);
+      workers.add(new LocalClusterStatus.Worker(processId.orElse(null), worker.map(WorkerInfo::workerId).orElse(null),
+          worker.map(WorkerInfo::incarnation).orElse(null), worker.map(WorkerInfo::status).orElse(null),
+          config.workerPorts().get(index), getWorkerDataDirectory(index).toString()));
+    }
+    return new LocalClusterStatus(coordinators, workers, getClientSecretFile().toString());
+  }
+
+  private Optional<ClusterStatus> requestStatus(CoordinatorPorts ports) {
+    try {
+      return Optional.of(createClient(List.of(ports), Duration.ZERO).getClusterInfo().status());
+    } catch (WaybillException _) {
+      return Optional.empty();
+    }
+  }
+
+  private WaybillClient createClient(List<CoordinatorPorts> coordinators, Duration retryTimeout) {
+    return new WaybillClient(new LeaderConnection(coordinators.stream().map(LocalCluster::getUrl).toList(), LocalFiles.readSecret(getClientSecretFile()), null, retryTimeout));
+  }
+
+  private void waitUntil(String state, Duration timeout, BooleanSupplier condition) {
+    long startNanos = System.nanoTime();
+    Duration pollInterval = Duration.ofMillis(15L + config.workerPorts().size());
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        throw new WaybillException(ErrorCode.IO_ERROR, "The cluster is not %s after %d s; see the logs in %s".formatted(state, timeout.toSeconds(), directory));
+      }
+      LockSupport.parkNanos(pollInterval.toNanos());
+    }
+  }
+
+  private List<ManagedProcess> listProcesses() {
+    return Stream.concat(IntStream.range(0, config.coordinatorPorts().size()).mapToObj(this::getCoordinator),
+        IntStream.range(0, config.workerPorts().size()).mapToObj(this::getWorker)).toList();
+  }
+
+  private ManagedProcess getCoordinator(int index) {
+    CoordinatorPorts ports = config.coordinatorPorts().get(index);
+    List<String> arguments = createArguments("coordinator");
+    arguments.addAll(List.of("--client-secret-file=" + getClientSecretFile(), "--http-port=" + ports.httpPort(), "--control-port=" + ports.controlPort(),
+        isTemporary ? "--no-flight" : "--flight-port=" + ports.flightPort(), "--table-root=" + TableAccessPolicy.ANY_LOCATION));
+    config.dataRoots().forEach(root -> arguments.add("--data=" + root));
+    return new ManagedProcess(directory.resolve("coordinator-" + index), JvmOptions.forCoordinator(JvmOptions.DEFAULT_COORDINATOR_BYTES), arguments);
+  }
+
+  private ManagedProcess getWorker(int index) {
+    WorkerShape shape = config.workerShape();
+    List<String> arguments = createArguments("worker");
+    arguments.addAll(List.of("--port=" + config.workerPorts().get(index), "--directory=" + getWorkerDataDirectory(index),
+        "--threads=" + shape.threadCount(), "--memory=" + shape.memoryBytes()));
+    config.coordinatorPorts().forEach(ports -> arguments.add("--coordinator=127.0.0.1:" + ports.controlPort()));
+    return new ManagedProcess(directory.resolve("worker-" + index), JvmOptions.forWorker(shape), arguments);
+  }
+
+  private List<String> createArguments(String role) {
+    List<String> arguments = new ArrayList<>(List.of(role, "--store=" + config.storeUri(), "--worker-secret-file=" + getWorkerSecretFile()));
+    Path optionsFile = directory.resolve(role + ".properties");
+    if (Files.exists(optionsFile)) {
+      arguments.add("--config=" + optionsFile);
+    }
+    if (isTemporary) {
+      arguments.add("--temporary-cluster=" + directory);
+    }
+    return arguments;
+  }
+
+  private static URI getUrl(CoordinatorPorts ports) { return URI.create("http://127.0.0.1:" + ports.httpPort()); }
+
+  private Path getWorkerDataDirectory(int index) { return directory.resolve("worker-" + index, "data"); }
+
+  private Path getClientSecretFile() { return directory.resolve("client.secret"); }
+
+  private Path getWorkerSecretFile() { return directory.resolve("worker.secret"); }
+}

@@ -1,0 +1,64 @@
+package dev.waybill.cli.cluster;
+
+import java.util.ArrayList;
+import dev.waybill.common.error.ErrorCode;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import dev.waybill.cli.support.LocalFiles;
+import java.util.Optional;
+import java.nio.file.Path;
+import dev.waybill.common.error.WaybillException;
+import java.io.File;
+
+/** A process of a local cluster, with its process id file and log in {@code directory}. */
+record ManagedProcess(Path directory, List<String> jvmOptions, List<String> arguments) {
+  private static final String MAIN_CLASS = "dev.waybill.cli.Main";
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+  private static final int REPORTED_LOG_LINES = 3;
+
+  /** Returns the running process. A process that merely reuses the recorded id is not returned. */
+  Optional<ProcessHandle> findProcess() {
+    return Optional.of(getProcessIdFile()).filter(Files::exists).map(file -> LocalFiles.readText(file).strip())
+        .filter(text -> text.matches("\\d+")).flatMap(text -> ProcessHandle.of(Long.parseLong(text)))
+        .filter(process -> process.info().commandLine().orElse("").contains(getIdentityOption() + " "));
+  }
+
+  /** Starts the process. If {@code isAttached}, its standard input is a pipe from this process. */
+  Process startProcess(boolean isAttached) {
+    List<String> command = new ArrayList<>();
+    if (Files.isExecutable(SETSID)) {
+      // In its own session, the process does not receive the terminal's SIGINT and SIGHUP.
+      command.add(SETSID.toString());
+    }
+    command.addAll(List.of(JvmOptions.getJavaExecutable(), getIdentityOption()));
+    command.addAll(jvmOptions);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS));
+    command.addAll(arguments);
+    var builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    if (!isAttached) {
+      builder.redirectInput(new File("/dev/null"));
+    }
+    try {
+      Files.createDirectories(directory);
+      Process process = builder.start();
+      Files.writeString(getProcessIdFile(), process.pid() + "\n");
+      return process;
+    } catch (IOException e) {
+      throw LocalFiles.createError("start a process in", directory, e);
+    }
+  }
+
+  WaybillException createExitError(int exitStatus) {
+    List<String> lines = LocalFiles.readText(getLogFile()).lines().filter(line -> !line.startsWith("\t")).toList();
+    return new WaybillException(ErrorCode.IO_ERROR, "%s exited with status %d. %s ends with: %s".formatted(directory.getFileName(), exitStatus,
+        getLogFile(), String.join(" | ", lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINES), lines.size()))));
+  }
+
+  private Path getLogFile() { return directory.resolve("server.log"); }
+
+  private Path getProcessIdFile() { return directory.resolve("pid"); }
+
+  private String getIdentityOption() { return "-Dwaybill.process=" + directory; }
+}

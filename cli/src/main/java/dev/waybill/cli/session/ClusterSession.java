@@ -1,0 +1,15 @@
+package dev.waybill.cli.session;
+
+import org.jspecify.annotations.Nullable;
+import dev.waybill.cli.cluster.TemporaryCluster;
+import dev.waybill.cli.client.WaybillClient;
+
+/** A client, and the cluster that was started for it, if any. Closing it stops that cluster. */
+public record ClusterSession(WaybillClient client, @Nullable TemporaryCluster temporaryCluster) implements AutoCloseable {
+  @Override
+  public void close() {
+    if (temporaryCluster != null) {
+      temporaryCluster.close();
+    }
+  }
+}

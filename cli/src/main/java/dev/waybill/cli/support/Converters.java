@@ -1,0 +1,60 @@
+package dev.waybill.cli.support;
+
+import java.time.Duration;
+import java.net.InetSocketAddress;
+import dev.waybill.server.Locations;
+import dev.waybill.common.setting.SettingParsers;
+import java.util.function.Supplier;
+import dev.waybill.common.error.WaybillException;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Converters for the values of options. */
+public final class Converters {
+  private Converters() {}
+
+  /** A count of at least 1. */
+  public static final class PositiveInteger implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) { return convertValue(() -> SettingParsers.parseInteger(text, 1, 100_000)); }
+  }
+
+  /** A size such as {@code 512m}. */
+  public static final class ByteSize implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) { return convertValue(() -> SettingParsers.parseByteSize(text)); }
+  }
+
+  /** A duration such as {@code 30s}. */
+  public static final class TimeSpan implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) { return convertValue(() -> SettingParsers.parseDuration(text)); }
+  }
+
+  /** A path or store URI, made absolute. */
+  public static final class Location implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) { return convertValue(() -> Locations.toAbsolute(text)); }
+  }
+
+  /** {@code HOST:PORT}. */
+  public static final class HostAndPort implements ITypeConverter<InetSocketAddress> {
+    @Override
+    public InetSocketAddress convert(String text) {
+      int separatorIndex = text.lastIndexOf(':');
+      if (separatorIndex <= 0 || text.contains("/")) {
+        throw new TypeConversionException("expected HOST:PORT, but found '" + text + "'");
+      }
+      return InetSocketAddress.createUnresolved(text.substring(0, separatorIndex),
+          convertValue(() -> SettingParsers.parseInteger(text.substring(separatorIndex + 1), 1, 65_535)));
+    }
+  }
+
+  private static <T> T convertValue(Supplier<T> parser) {
+    try {
+      return parser.get();
+    } catch (IllegalArgumentException | WaybillException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
+}

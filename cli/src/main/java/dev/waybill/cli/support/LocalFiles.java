@@ -1,0 +1,135 @@
+package dev.waybill.cli.support;
+
+import dev.waybill.common.error.ErrorCode;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.HexFormat;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
+import java.util.UUID;
+import dev.waybill.common.error.WaybillException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.LinkOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+
+/** Local file operations that throw WaybillException with the path and the cause. */
+public final class LocalFiles {
+  /** The prefix of files and directories that are still being written. */
+  public static final String TEMPORARY_PREFIX = ".waybill-partial-";
+
+  private static final int SECRET_BYTES = 32;
+
+  /** An operation on one path. */
+  public interface FileAction {
+    void apply(Path path) throws IOException;
+  }
+
+  private LocalFiles() {}
+
+  /** Runs {@code action}, and reports a failure as "Cannot {@code verb} {@code path}". */
+  public static void runAction(String verb, Path path, FileAction action) {
+    try {
+      action.apply(path);
+    } catch (IOException e) {
+      throw createError(verb, path, e);
+    }
+  }
+
+  public static WaybillException createError(String verb, Path path, IOException cause) {
+    String reason = switch (cause) {
+      case NoSuchFileException _ -> "no such file or directory";
+      case AccessDeniedException _ -> "permission denied";
+      case FileAlreadyExistsException _ -> "a file with that name exists";
+      case CharacterCodingException _ -> "the file is not UTF-8 text";
+      default -> cause.getMessage();
+    };
+    return new WaybillException(ErrorCode.IO_ERROR, "Cannot %s %s: %s".formatted(verb, path, reason), cause);
+  }
+
+  public static String readText(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw createError("read", file, e);
+    }
+  }
+
+  /** Creates a directory that only this user can access, in TMPDIR if that is set. */
+  public static Path createTemporaryDirectory() {
+    Path parent = Path.of(System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir")));
+    try {
+      return Files.createTempDirectory(parent, "waybill-");
+    } catch (IOException e) {
+      throw createError("create a directory in", parent, e);
+    }
+  }
+
+  /** Returns the sorted entries of {@code directory}, or none if it does not exist. */
+  public static List<Path> listEntries(Path directory) {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.sorted().toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    } catch (IOException e) {
+      throw createError("list", directory, e);
+    }
+  }
+
+  /** Lets {@code writer} create a temporary file or directory, then durably renames it to {@code target}. */
+  public static void writeAtomically(Path target, FileAction writer) {
+    Path temporaryPath = target.toAbsolutePath().resolveSibling(TEMPORARY_PREFIX + UUID.randomUUID());
+    try {
+      writer.apply(temporaryPath);
+      syncPath(temporaryPath);
+      Files.move(temporaryPath, target, StandardCopyOption.ATOMIC_MOVE);
+      syncPath(Objects.requireNonNull(temporaryPath.getParent()));
+    } catch (IOException e) {
+      throw createError("write", target, e);
+    } finally {
+      deleteRecursively(temporaryPath);
+    }
+  }
+
+  public static void writeTextAtomically(Path file, String text) { writeAtomically(file, temporaryFile -> Files.writeString(temporaryFile, text)); }
+
+  public static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  /** Deletes {@code path} if it exists, without following symbolic links. */
+  public static void deleteRecursively(Path path) {
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      listEntries(path).forEach(LocalFiles::deleteRecursively);
+    }
+    runAction("delete", path, Files::deleteIfExists);
+  }
+
+  /** Writes a random secret with mode 0600, unless {@code file} exists. */
+  public static void createSecret(Path file) {
+    if (!Files.exists(file)) {
+      byte[] secret = new byte[SECRET_BYTES];
+      new SecureRandom().nextBytes(secret);
+      writeAtomically(file, temporaryFile -> Files.writeString(
+          Files.createFile(temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))),
+          HexFormat.of().formatHex(secret) + "\n"));
+    }
+  }
+
+  public static String readSecret(Path file) {
+    String secret = readText(file).replace("\uFEFF", "").strip();
+    if (!secret.matches("\\p{Graph}{16,}")) {
+      throw new UsageException("The secret in %s must be one line of at least 16 visible ASCII characters".formatted(file));
+    }
+    return secret;
+  }
+}

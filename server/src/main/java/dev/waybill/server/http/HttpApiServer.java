@@ -1,0 +1,139 @@
+package dev.waybill.server.http;
+
+import java.util.ArrayList;
+import dev.waybill.server.ClientSecret;
+import dev.waybill.common.error.ErrorCode;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.waybill.server.ListenerConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.regex.Matcher;
+import dev.waybill.coordinator.query.QueryError;
+import dev.waybill.coordinator.QueryService;
+import dev.waybill.server.TableAccessPolicy;
+import dev.waybill.server.TlsFiles;
+import dev.waybill.common.error.WaybillException;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+
+/** Authenticates and routes the HTTP requests of a coordinator, and maps errors to responses. */
+public final class HttpApiServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpApiServer.class);
+  private static final int MAX_CONNECTIONS = 4096;
+
+  static {
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+    System.setProperty("sun.net.httpserver.maxReqTime", "120");
+    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
+  }
+
+  private final HttpServer server;
+  private final ClientSecret secret;
+  private final List<Route> routes = new ArrayList<>();
+  private final ExecutorService executor = Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 0).daemon().factory());
+
+  private HttpApiServer(ListenerConfig config) throws IOException {
+    secret = config.secret();
+    TlsFiles tls = config.tls();
+    if (tls == null) {
+      server = HttpServer.create(config.address(), MAX_CONNECTIONS);
+    } else {
+      var httpsServer = HttpsServer.create(config.address(), MAX_CONNECTIONS);
+      httpsServer.setHttpsConfigurator(new HttpsConfigurator(tls.createServerContext()));
+      server = httpsServer;
+    }
+  }
+
+  public static HttpApiServer start(ListenerConfig config, QueryService service, List<String> dataRoots, TableAccessPolicy tablePolicy) {
+    HttpApiServer api;
+    try {
+      api = new HttpApiServer(config);
+    } catch (IOException e) {
+      throw new WaybillException(ErrorCode.IO_ERROR, "Cannot listen on %s: %s".formatted(config.address(), e.getMessage()), e);
+    }
+    api.routes.addAll(new QueryRoutes(service, tablePolicy).listRoutes());
+    api.routes.addAll(new MonitoringRoutes(service, dataRoots).listRoutes());
+    api.server.createContext("/", api::handleExchange);
+    api.server.setExecutor(api.executor);
+    api.server.start();
+    return api;
+  }
+
+  public int getPort() { return server.getAddress().getPort(); }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    executor.shutdownNow();
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+    exchange.getResponseHeaders().set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+    exchange.getResponseHeaders().set("Cache-Control", "no-store");
+    try {
+      routeRequest(exchange);
+    } catch (RuntimeException e) {
+      WaybillException error = e instanceof IllegalArgumentException
+          ? new WaybillException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()), e) : WaybillException.from(e);
+      boolean hasStartedResponse = exchange.getResponseCode() != -1;
+      if (hasStartedResponse || error.getCode() == ErrorCode.INTERNAL_ERROR) {
+        LOGGER.warn("Request {} failed", exchange.getRequestURI(), e);
+      }
+      if (hasStartedResponse) {
+        // Closing the exchange would end the chunked body as if it were complete.
+        throw new IOException(error.getMessage(), e);
+      }
+      sendError(exchange, getStatus(error.getCode()), error.getCode(), error.getMessage());
+    }
+    exchange.close();
+  }
+
+  private void routeRequest(HttpExchange exchange) throws IOException {
+    String path = exchange.getRequestURI().getPath();
+    for (Route route : routes) {
+      Matcher matcher = route.path().matcher(path);
+      if (route.method().equals(exchange.getRequestMethod()) && matcher.matches()) {
+        if (route.requiresSecret()) {
+          authenticateRequest(exchange);
+        }
+        route.handler().handleCall(new HttpCall(exchange, IntStream.rangeClosed(1, matcher.groupCount()).mapToObj(matcher::group).toList()));
+        return;
+      }
+    }
+    authenticateRequest(exchange);
+    sendError(exchange, 404, ErrorCode.INVALID_ARGUMENT, "No endpoint matches %s %s".formatted(exchange.getRequestMethod(), path));
+  }
+
+  private void authenticateRequest(HttpExchange exchange) {
+    String header = exchange.getRequestHeaders().getFirst("Authorization");
+    // Browsers also send Basic credentials with cross-site requests, so those permit only reading.
+    boolean isRead = exchange.getRequestMethod().equals("GET");
+    if (!secret.matchesBearerToken(header) && !(isRead && secret.matchesBasicPassword(header))) {
+      exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Waybill\"");
+      throw new WaybillException(ErrorCode.UNAUTHENTICATED, "The client secret is missing or wrong");
+    }
+  }
+
+  private static void sendError(HttpExchange exchange, int status, ErrorCode code, String message) throws IOException {
+    new HttpCall(exchange, List.of()).sendJson(status, new QueryError(code, message));
+  }
+
+  private static int getStatus(ErrorCode code) {
+    return switch (code) {
+      case UNAUTHENTICATED -> 401;
+      case PERMISSION_DENIED -> 403;
+      case QUERY_NOT_FOUND -> 404;
+      case LIMIT_EXCEEDED -> 413;
+      case QUEUE_FULL -> 429;
+      case INTERNAL_ERROR -> 500;
+      default -> code.isRetryable() ? 503 : 400;
+    };
+  }
+}

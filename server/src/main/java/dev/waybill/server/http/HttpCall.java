@@ -1,0 +1,56 @@
+package dev.waybill.server.http;
+
+import dev.waybill.server.api.ApiJson;
+import java.util.function.Consumer;
+import dev.waybill.common.error.ErrorCode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.io.OutputStream;
+import java.util.regex.Pattern;
+import dev.waybill.common.error.WaybillException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.gson.JsonParseException;
+import com.sun.net.httpserver.HttpExchange;
+import java.io.BufferedOutputStream;
+
+/** One request whose path matched a route, and its response. */
+record HttpCall(HttpExchange exchange, List<String> pathParameters) {
+  static final int MAX_REQUEST_BYTES = 16 << 20;
+  private static final int STREAM_BUFFER_BYTES = 256 << 10;
+
+  Optional<String> findQueryParameter(String name) {
+    return Pattern.compile("&").splitAsStream(Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), ""))
+        .filter(pair -> pair.startsWith(name + "=")).map(pair -> pair.substring(name.length() + 1)).findFirst();
+  }
+
+  <T> T readJson(Class<T> bodyClass) throws IOException {
+    byte[] body = exchange.getRequestBody().readNBytes(MAX_REQUEST_BYTES + 1);
+    if (body.length > MAX_REQUEST_BYTES) {
+      throw new WaybillException(ErrorCode.LIMIT_EXCEEDED, "The request body exceeds the limit of " + MAX_REQUEST_BYTES + " bytes");
+    }
+    try {
+      return Optional.ofNullable(ApiJson.GSON.fromJson(new String(body, UTF_8), bodyClass)).orElseThrow(() -> new JsonParseException("The body is empty"));
+    } catch (JsonParseException e) {
+      throw new WaybillException(ErrorCode.INVALID_ARGUMENT, "Invalid JSON request: " + e.getMessage(), e);
+    }
+  }
+
+  void sendJson(int status, Object body) throws IOException { sendBytes(status, "application/json", ApiJson.GSON.toJson(body).getBytes(UTF_8)); }
+
+  void sendBytes(int status, String contentType, byte[] body) throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", contentType);
+    exchange.sendResponseHeaders(status, body.length);
+    exchange.getResponseBody().write(body);
+  }
+
+  /** Sends a chunked response. If {@code writer} fails, the client sees a truncated body. */
+  void sendStream(String contentType, Consumer<OutputStream> writer) throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", contentType);
+    exchange.sendResponseHeaders(200, 0);
+    var output = new BufferedOutputStream(exchange.getResponseBody(), STREAM_BUFFER_BYTES);
+    writer.accept(output);
+    output.flush();
+  }
+}
