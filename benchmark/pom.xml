@@ -69,7 +69,7 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
-              <includeGroupIds>org.duckdb,io.trino.tpch,io.trino.tpcds</includeGroupIds>
+              <includeGroupIds>org.duckdb,io.trino.tpch,io.trino.tpcds,com.google.guava,io.airlift</includeGroupIds>
               <stripVersion>true</stripVersion>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>

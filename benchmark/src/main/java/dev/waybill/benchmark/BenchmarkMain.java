@@ -9,7 +9,7 @@ import picocli.CommandLine.ScopeType;
     name = "benchmark",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = {GenerateCommand.class, VerifyCommand.class})
+    subcommands = {GenerateCommand.class, RunBenchmarkCommand.class, VerifyCommand.class})
 public final class BenchmarkMain {
   private BenchmarkMain() {}
 

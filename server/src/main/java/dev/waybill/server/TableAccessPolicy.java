@@ -1,9 +1,9 @@
 package dev.waybill.server;
 
 import dev.waybill.common.error.ErrorCode;
-import java.util.List;
-import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.query.QueryRequest;
+import java.util.List;
 
 /** Restricts the locations at which a client may add tables to those below {@code allowedRoots}. */
 public record TableAccessPolicy(List<String> allowedRoots) {
@@ -11,11 +11,16 @@ public record TableAccessPolicy(List<String> allowedRoots) {
   public static final String ANY_LOCATION = "*";
 
   public void checkRequest(QueryRequest request) {
-    request.extraTables().forEach((name, uri) -> {
-      if (allowedRoots.stream().noneMatch(root -> root.equals(ANY_LOCATION) || Locations.contains(root, uri))) {
-        throw new WaybillException(ErrorCode.PERMISSION_DENIED,
-            "Table %s at %s is outside the coordinator's --data and --table-root locations".formatted(name, uri));
-      }
-    });
+    request
+        .extraTables()
+        .forEach((name, uri) -> {
+          if (allowedRoots.stream()
+              .noneMatch(root -> root.equals(ANY_LOCATION) || Locations.contains(root, uri))) {
+            throw new WaybillException(
+                ErrorCode.PERMISSION_DENIED,
+                "Table %s at %s is outside the coordinator's --data and --table-root locations"
+                    .formatted(name, uri));
+          }
+        });
   }
 }

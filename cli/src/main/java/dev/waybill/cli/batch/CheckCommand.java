@@ -1,24 +1,26 @@
 package dev.waybill.cli.batch;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
+import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.session.ClusterSession;
 import dev.waybill.cli.session.ConnectionOptions;
-import dev.waybill.common.error.ErrorCode;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.cli.session.StatementOptions;
 import dev.waybill.cli.support.Terminals;
-import dev.waybill.cli.client.WaybillClient;
+import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.query.QueryError;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code waybill check}. */
-@Command(name = "check", description = "Plans every query without running it, and lists all errors.")
+@Command(
+    name = "check",
+    description = "Plans every query without running it, and lists all errors.")
 public final class CheckCommand implements Callable<Integer> {
   @Mixin ConnectionOptions connectionOptions = new ConnectionOptions();
   @Mixin StatementOptions statementOptions = new StatementOptions();
@@ -34,11 +36,14 @@ public final class CheckCommand implements Callable<Integer> {
     try (ClusterSession session = connectionOptions.openSession(null)) {
       List<String> definitions = new ArrayList<>();
       for (SqlFile file : files) {
-        QueryError error = file.error() != null ? file.error() : checkFile(session.client(), file, definitions);
+        QueryError error =
+            file.error() != null ? file.error() : checkFile(session.client(), file, definitions);
         if (error == null) {
           validCount++;
         } else {
-          System.out.println(Terminals.escapeControlCharacters("%s: %s: %s".formatted(file.path(), error.code(), error.message())));
+          System.out.println(
+              Terminals.escapeControlCharacters(
+                  "%s: %s: %s".formatted(file.path(), error.code(), error.message())));
         }
         if (file.isDefinition()) {
           definitions.add(file.sql());
@@ -49,12 +54,14 @@ public final class CheckCommand implements Callable<Integer> {
     return validCount == files.size() ? 0 : 1;
   }
 
-  private @Nullable QueryError checkFile(WaybillClient client, SqlFile file, List<String> definitions) {
+  private @Nullable QueryError checkFile(
+      WaybillClient client, SqlFile file, List<String> definitions) {
     try {
       client.checkQuery(statementOptions.createRequest(file.name(), file.sql(), ""), definitions);
       return null;
     } catch (WaybillException e) {
-      if (e.getCode() == ErrorCode.COORDINATOR_UNAVAILABLE || e.getCode() == ErrorCode.UNAUTHENTICATED) {
+      if (e.getCode() == ErrorCode.COORDINATOR_UNAVAILABLE
+          || e.getCode() == ErrorCode.UNAUTHENTICATED) {
         throw e;
       }
       return new QueryError(e.getCode(), e.getMessage());

@@ -1,21 +1,21 @@
 package dev.waybill.cli.batch;
 
-import dev.waybill.server.api.ApiJson;
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
 import dev.waybill.cli.session.ClusterSession;
 import dev.waybill.cli.session.ConnectionOptions;
-import dev.waybill.cli.support.Converters;
-import java.util.concurrent.CountDownLatch;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.List;
-import dev.waybill.cli.support.LocalFiles;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.cli.session.StatementOptions;
+import dev.waybill.cli.support.Converters;
+import dev.waybill.cli.support.LocalFiles;
+import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.server.api.ApiJson;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,13 +29,24 @@ public final class RunCommand implements Callable<Integer> {
   @Mixin ConnectionOptions connectionOptions = new ConnectionOptions();
   @Mixin StatementOptions statementOptions = new StatementOptions();
 
-  @Option(names = "--output", required = true, paramLabel = "OUTPUT", description = "Directory for the results")
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "OUTPUT",
+      description = "Directory for the results")
   Path outputPath = Path.of("");
 
-  @Option(names = "--concurrency", paramLabel = "N", converter = Converters.PositiveInteger.class, description = "Queries in flight (default: ${DEFAULT-VALUE})")
+  @Option(
+      names = "--concurrency",
+      paramLabel = "N",
+      converter = Converters.PositiveInteger.class,
+      description = "Queries in flight (default: ${DEFAULT-VALUE})")
   int concurrency = 16;
 
-  @Option(names = "--run-id", paramLabel = "ID", description = "Reuses the running and saved queries of an earlier run with this id")
+  @Option(
+      names = "--run-id",
+      paramLabel = "ID",
+      description = "Reuses the running and saved queries of an earlier run with this id")
   String runId = "";
 
   @Option(names = "--report", paramLabel = "FILE", description = "Writes a JSON report")
@@ -52,9 +63,15 @@ public final class RunCommand implements Callable<Integer> {
     OutputDirectory.checkNoOverlap(outputPath, connectionOptions.getConfiguredDataRoots());
     var finished = new CountDownLatch(1);
     try (var output = new OutputDirectory(outputPath);
-        ClusterSession session = connectionOptions.openSession(connectionOptions.isTemporary() && !runId.isEmpty() ? output.prepareStore(runId) : null)) {
+        ClusterSession session =
+            connectionOptions.openSession(
+                connectionOptions.isTemporary() && !runId.isEmpty()
+                    ? output.prepareStore(runId)
+                    : null)) {
       OutputDirectory.checkNoOverlap(outputPath, session.client().getClusterInfo().dataRoots());
-      var runner = new BatchRunner(session.client(), this::createRequest, output, connectionOptions.isTemporary());
+      var runner =
+          new BatchRunner(
+              session.client(), this::createRequest, output, connectionOptions.isTemporary());
       Runtime.getRuntime().addShutdownHook(new Thread(() -> cancelAndWait(runner, finished)));
       BatchReport report = runner.runBatch(graph, concurrency);
       writeReport(report);
@@ -69,15 +86,19 @@ public final class RunCommand implements Callable<Integer> {
   }
 
   private QueryRequest createRequest(SqlFile file) {
-    return statementOptions.createRequest(file.name(), file.sql(), runId.isEmpty() ? "" : runId + "/" + file.name());
+    return statementOptions.createRequest(
+        file.name(), file.sql(), runId.isEmpty() ? "" : runId + "/" + file.name());
   }
 
   private void writeReport(BatchReport report) {
     if (reportFile != null) {
-      LocalFiles.runAction("write", reportFile, file -> {
-        Files.createDirectories(file.toAbsolutePath().getParent());
-        Files.writeString(file, ApiJson.formatIndented(report) + "\n");
-      });
+      LocalFiles.runAction(
+          "write",
+          reportFile,
+          file -> {
+            Files.createDirectories(file.toAbsolutePath().getParent());
+            Files.writeString(file, ApiJson.formatIndented(report) + "\n");
+          });
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.waybill.cli.batch;
 
+import dev.waybill.cli.support.UsageException;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import dev.waybill.cli.support.UsageException;
+import java.util.stream.Collectors;
 
 /** Orders the statements of a batch by the tables and views that they create, read and drop. */
 final class StatementGraph {
@@ -24,16 +24,21 @@ final class StatementGraph {
       String name = file.names().createdName();
       SqlFile other = name == null ? null : creators.put(name, file);
       if (other != null) {
-        throw new UsageException("%s and %s both create %s".formatted(other.path(), file.path(), name));
+        throw new UsageException(
+            "%s and %s both create %s".formatted(other.path(), file.path(), name));
       }
     }
     files.forEach(file -> visitFile(file, new ArrayList<>()));
   }
 
   /** Returns the files, each after its prerequisites and otherwise in the given order. */
-  List<SqlFile> getOrderedFiles() { return List.copyOf(prerequisites.keySet()); }
+  List<SqlFile> getOrderedFiles() {
+    return List.copyOf(prerequisites.keySet());
+  }
 
-  List<SqlFile> getPrerequisites(SqlFile file) { return prerequisites.getOrDefault(file, List.of()); }
+  List<SqlFile> getPrerequisites(SqlFile file) {
+    return prerequisites.getOrDefault(file, List.of());
+  }
 
   private void visitFile(SqlFile file, List<SqlFile> path) {
     if (prerequisites.containsKey(file)) {
@@ -42,8 +47,11 @@ final class StatementGraph {
     int cycleStart = path.indexOf(file);
     path.add(file);
     if (cycleStart >= 0) {
-      throw new UsageException("The statements depend on each other in a cycle: "
-          + path.subList(cycleStart, path.size()).stream().map(SqlFile::name).collect(Collectors.joining(" -> ")));
+      throw new UsageException(
+          "The statements depend on each other in a cycle: "
+              + path.subList(cycleStart, path.size()).stream()
+                  .map(SqlFile::name)
+                  .collect(Collectors.joining(" -> ")));
     }
     List<SqlFile> required = findPrerequisites(file);
     required.forEach(prerequisite -> visitFile(prerequisite, path));
@@ -53,10 +61,16 @@ final class StatementGraph {
 
   private List<SqlFile> findPrerequisites(SqlFile file) {
     Set<SqlFile> required = new LinkedHashSet<>();
-    file.names().readNames().stream().map(creators::get).filter(Objects::nonNull).forEach(required::add);
+    file.names().readNames().stream()
+        .map(creators::get)
+        .filter(Objects::nonNull)
+        .forEach(required::add);
     String createdName = file.names().createdName();
     if (createdName != null) {
-      files.stream().filter(other -> createdName.equals(other.names().droppedName()) && precedesCreator(other)).forEach(required::add);
+      files.stream()
+          .filter(
+              other -> createdName.equals(other.names().droppedName()) && precedesCreator(other))
+          .forEach(required::add);
     }
     String droppedName = file.names().droppedName();
     if (droppedName != null && !precedesCreator(file)) {
@@ -67,7 +81,9 @@ final class StatementGraph {
     return List.copyOf(required);
   }
 
-  /** A DROP listed before the CREATE of its name runs before it. Any other runs after all readers. */
+  /**
+   * A DROP listed before the CREATE of its name runs before it. Any other runs after all readers.
+   */
   private boolean precedesCreator(SqlFile drop) {
     SqlFile creator = creators.get(drop.names().droppedName());
     return creator != null && files.indexOf(drop) < files.indexOf(creator);

@@ -1,37 +1,43 @@
 package dev.waybill.cli.client;
 
-import dev.waybill.server.api.ApiJson;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
-import java.util.EnumSet;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.JsonParseException;
 import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.query.QueryError;
+import dev.waybill.server.TlsFiles;
+import dev.waybill.server.api.ApiJson;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import java.io.OutputStream;
-import java.nio.file.Path;
-import dev.waybill.coordinator.query.QueryError;
-import java.util.Set;
-import dev.waybill.server.TlsFiles;
-import java.net.URI;
-import dev.waybill.common.error.WaybillException;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.gson.JsonParseException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Sends idempotent HTTP requests to whichever coordinator is the leader. Thread-safe. */
 public final class LeaderConnection {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final Set<ErrorCode> TRANSIENT_ERRORS = EnumSet.of(ErrorCode.NOT_LEADER, ErrorCode.COORDINATOR_UNAVAILABLE, ErrorCode.STORE_UNAVAILABLE, ErrorCode.QUEUE_FULL);
+  private static final Set<ErrorCode> TRANSIENT_ERRORS =
+      EnumSet.of(
+          ErrorCode.NOT_LEADER,
+          ErrorCode.COORDINATOR_UNAVAILABLE,
+          ErrorCode.STORE_UNAVAILABLE,
+          ErrorCode.QUEUE_FULL);
 
   private final List<URI> urls;
   private final String secret;
@@ -54,10 +60,12 @@ public final class LeaderConnection {
    * @param trustFile PEM certificates to trust instead of the system's
    * @param retryTimeout how long a request is retried while no leader answers
    */
-  public LeaderConnection(List<URI> urls, String secret, @Nullable Path trustFile, Duration retryTimeout) {
+  public LeaderConnection(
+      List<URI> urls, String secret, @Nullable Path trustFile, Duration retryTimeout) {
     this.urls = List.copyOf(urls);
     this.secret = secret;
-    this.socketFactory = trustFile == null ? null : TlsFiles.createClientContext(trustFile).getSocketFactory();
+    this.socketFactory =
+        trustFile == null ? null : TlsFiles.createClientContext(trustFile).getSocketFactory();
     this.retryTimeout = retryTimeout;
   }
 
@@ -69,16 +77,30 @@ public final class LeaderConnection {
       try {
         return sendOnce(urls.get(urlIndex), request, reader);
       } catch (IOException e) {
-        failure = e.getCause() instanceof CertificateException
-            ? new WaybillException(ErrorCode.UNAUTHENTICATED, "The certificate of %s is not trusted (see --tls-trust): %s".formatted(urls.get(urlIndex), e.getMessage()), e)
-            : new WaybillException(ErrorCode.COORDINATOR_UNAVAILABLE, "No leader answers at %s: %s".formatted(urls, e.getMessage()), e);
+        failure =
+            e.getCause() instanceof CertificateException
+                ? new WaybillException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "The certificate of %s is not trusted (see --tls-trust): %s"
+                        .formatted(urls.get(urlIndex), e.getMessage()),
+                    e)
+                : new WaybillException(
+                    ErrorCode.COORDINATOR_UNAVAILABLE,
+                    "No leader answers at %s: %s".formatted(urls, e.getMessage()),
+                    e);
       } catch (WaybillException e) {
         failure = e;
       }
       firstFailureNanos = attemptCount == 1 ? System.nanoTime() : firstFailureNanos;
-      long timeoutNanos = hasReceivedResponse ? retryTimeout.toNanos() : Math.min(retryTimeout.toNanos(), FIRST_CONTACT_TIMEOUT.toNanos());
-      boolean isExpired = attemptCount >= urls.size() && System.nanoTime() - firstFailureNanos >= timeoutNanos;
-      if (isExpired || !TRANSIENT_ERRORS.contains(failure.getCode()) || Thread.currentThread().isInterrupted()) {
+      long timeoutNanos =
+          hasReceivedResponse
+              ? retryTimeout.toNanos()
+              : Math.min(retryTimeout.toNanos(), FIRST_CONTACT_TIMEOUT.toNanos());
+      boolean isExpired =
+          attemptCount >= urls.size() && System.nanoTime() - firstFailureNanos >= timeoutNanos;
+      if (isExpired
+          || !TRANSIENT_ERRORS.contains(failure.getCode())
+          || Thread.currentThread().isInterrupted()) {
         throw failure;
       }
       leaderIndex.compareAndSet(urlIndex, (urlIndex + 1) % urls.size());
@@ -90,7 +112,8 @@ public final class LeaderConnection {
 
   // HttpURLConnection starts much faster than HttpClient, which initializes TLS even for http URLs.
   private <T> T sendOnce(URI url, Request request, BodyReader<T> reader) throws IOException {
-    var connection = (HttpURLConnection) url.resolve(request.path()).toURL().openConnection(Proxy.NO_PROXY);
+    var connection =
+        (HttpURLConnection) url.resolve(request.path()).toURL().openConnection(Proxy.NO_PROXY);
     if (socketFactory != null && connection instanceof HttpsURLConnection httpsConnection) {
       httpsConnection.setSSLSocketFactory(socketFactory);
     }
@@ -116,16 +139,19 @@ public final class LeaderConnection {
     }
   }
 
-  private static Optional<WaybillException> readError(HttpURLConnection connection) throws IOException {
+  private static Optional<WaybillException> readError(HttpURLConnection connection)
+      throws IOException {
     try (InputStream body = connection.getErrorStream()) {
       return Optional.ofNullable(body == null ? null : parseJson(body, QueryError.class))
-          .filter(error -> error.code() != null).map(error -> new WaybillException(error.code(), error.message()));
+          .filter(error -> error.code() != null)
+          .map(error -> new WaybillException(error.code(), error.message()));
     }
   }
 
   static <T> T parseJson(InputStream body, Class<T> bodyClass) throws IOException {
     try {
-      return Optional.ofNullable(ApiJson.GSON.fromJson(new String(body.readAllBytes(), UTF_8), bodyClass))
+      return Optional.ofNullable(
+              ApiJson.GSON.fromJson(new String(body.readAllBytes(), UTF_8), bodyClass))
           .orElseThrow(() -> new IOException("The response is empty"));
     } catch (JsonParseException e) {
       throw new IOException("The response is not the expected JSON", e);

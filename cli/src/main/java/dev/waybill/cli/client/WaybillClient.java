@@ -1,28 +1,28 @@
 package dev.waybill.cli.client;
 
-import dev.waybill.server.api.ClusterInfo;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.EnumMap;
-import dev.waybill.common.type.Field;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waybill.cli.client.LeaderConnection.Request;
 import dev.waybill.cli.support.LocalFiles;
-import java.util.Map;
+import dev.waybill.common.type.Field;
 import dev.waybill.coordinator.cluster.Metric;
-import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
-import java.nio.file.Path;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryRequest;
-import dev.waybill.server.api.Submission;
 import dev.waybill.coordinator.query.TableInfo;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.waybill.cli.client.LeaderConnection.Request;
+import dev.waybill.server.api.ClusterInfo;
+import dev.waybill.server.api.Submission;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URLEncoder;
-import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The client of the HTTP API. Methods block, are thread-safe and throw WaybillException. */
 public final class WaybillClient {
@@ -34,7 +34,9 @@ public final class WaybillClient {
 
   private final LeaderConnection connection;
 
-  public WaybillClient(LeaderConnection connection) { this.connection = connection; }
+  public WaybillClient(LeaderConnection connection) {
+    this.connection = connection;
+  }
 
   public QueryInfo submitQuery(QueryRequest request) {
     return exchangeJson("POST", "/v1/queries", Submission.of(request, List.of()), QueryInfo.class);
@@ -45,46 +47,75 @@ public final class WaybillClient {
     QueryInfo query = submitQuery(request);
     observer.accept(query);
     while (!query.state().isTerminal()) {
-      query = exchangeJson("GET", getQueryPath(query.queryId()) + WAIT_PARAMETER, null, QueryInfo.class);
+      query =
+          exchangeJson(
+              "GET", getQueryPath(query.queryId()) + WAIT_PARAMETER, null, QueryInfo.class);
       observer.accept(query);
     }
     return query;
   }
 
-  public QueryInfo getQuery(String queryId) { return exchangeJson("GET", getQueryPath(queryId), null, QueryInfo.class); }
-
-  public List<QueryInfo> listQueries() { return List.of(exchangeJson("GET", "/v1/queries", null, QueryInfo[].class)); }
-
-  public QueryInfo cancelQuery(String queryId) { return exchangeJson("POST", getQueryPath(queryId) + "/cancel", Map.of(), QueryInfo.class); }
-
-  public void deleteQuery(String queryId) { exchangeJson("DELETE", getQueryPath(queryId), null, Object.class); }
-
-  public List<Field> checkQuery(QueryRequest request, List<String> precedingStatements) {
-    var check = new Request("POST", "/v1/check", Submission.of(request, precedingStatements), PLANNING_READ_TIMEOUT);
-    return connection.sendRequest(check, body -> List.of(LeaderConnection.parseJson(body, Field[].class)));
+  public QueryInfo getQuery(String queryId) {
+    return exchangeJson("GET", getQueryPath(queryId), null, QueryInfo.class);
   }
 
-  public List<TableInfo> listTables() { return List.of(exchangeJson("GET", "/v1/tables", null, TableInfo[].class)); }
+  public List<QueryInfo> listQueries() {
+    return List.of(exchangeJson("GET", "/v1/queries", null, QueryInfo[].class));
+  }
+
+  public QueryInfo cancelQuery(String queryId) {
+    return exchangeJson("POST", getQueryPath(queryId) + "/cancel", Map.of(), QueryInfo.class);
+  }
+
+  public void deleteQuery(String queryId) {
+    exchangeJson("DELETE", getQueryPath(queryId), null, Object.class);
+  }
+
+  public List<Field> checkQuery(QueryRequest request, List<String> precedingStatements) {
+    var check =
+        new Request(
+            "POST",
+            "/v1/check",
+            Submission.of(request, precedingStatements),
+            PLANNING_READ_TIMEOUT);
+    return connection.sendRequest(
+        check, body -> List.of(LeaderConnection.parseJson(body, Field[].class)));
+  }
+
+  public List<TableInfo> listTables() {
+    return List.of(exchangeJson("GET", "/v1/tables", null, TableInfo[].class));
+  }
 
   /** Returns the view of the first coordinator that answers, which may be a standby. */
-  public ClusterInfo getClusterInfo() { return exchangeJson("GET", "/v1/cluster", null, ClusterInfo.class); }
+  public ClusterInfo getClusterInfo() {
+    return exchangeJson("GET", "/v1/cluster", null, ClusterInfo.class);
+  }
 
   public Map<Metric, Long> getMetrics() {
     Map<?, ?> values = exchangeJson("GET", "/v1/metrics", null, Map.class);
     Map<Metric, Long> metrics = new EnumMap<>(Metric.class);
-    values.forEach((name, value) -> metrics.put(Metric.valueOf(name.toString()), ((Number) value).longValue()));
+    values.forEach((name, value) ->
+        metrics.put(Metric.valueOf(name.toString()), ((Number) value).longValue()));
     return metrics;
   }
 
   /** Writes the whole result to {@code file}, atomically and durably. */
-  public void downloadResult(String queryId, Path file) { downloadParquet(getQueryPath(queryId) + "/result", file); }
+  public void downloadResult(String queryId, Path file) {
+    downloadParquet(getQueryPath(queryId) + "/result", file);
+  }
 
   /** Writes one file of the result to {@code file}, atomically and durably. */
-  public void downloadResultFile(String queryId, int fileIndex, Path file) { downloadParquet(getQueryPath(queryId) + "/result?file=" + fileIndex, file); }
+  public void downloadResultFile(String queryId, int fileIndex, Path file) {
+    downloadParquet(getQueryPath(queryId) + "/result?file=" + fileIndex, file);
+  }
 
   private void downloadParquet(String path, Path file) {
-    LocalFiles.writeAtomically(file, temporaryFile ->
-        connection.sendRequest(new Request("GET", path, null, DOWNLOAD_READ_TIMEOUT), body -> copyBody(body, temporaryFile)));
+    LocalFiles.writeAtomically(
+        file,
+        temporaryFile ->
+            connection.sendRequest(
+                new Request("GET", path, null, DOWNLOAD_READ_TIMEOUT),
+                body -> copyBody(body, temporaryFile)));
   }
 
   /** Throws IOException only if reading fails, because retrying does not repair a local disk. */
@@ -108,9 +139,14 @@ public final class WaybillClient {
     return byteCount;
   }
 
-  private <T> T exchangeJson(String method, String path, @Nullable Object requestBody, Class<T> responseClass) {
-    return connection.sendRequest(new Request(method, path, requestBody, READ_TIMEOUT), body -> LeaderConnection.parseJson(body, responseClass));
+  private <T> T exchangeJson(
+      String method, String path, @Nullable Object requestBody, Class<T> responseClass) {
+    return connection.sendRequest(
+        new Request(method, path, requestBody, READ_TIMEOUT),
+        body -> LeaderConnection.parseJson(body, responseClass));
   }
 
-  private static String getQueryPath(String queryId) { return "/v1/queries/" + URLEncoder.encode(queryId, UTF_8); }
+  private static String getQueryPath(String queryId) {
+    return "/v1/queries/" + URLEncoder.encode(queryId, UTF_8);
+  }
 }

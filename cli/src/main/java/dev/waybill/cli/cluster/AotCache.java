@@ -1,8 +1,8 @@
 package dev.waybill.cli.cluster;
 
 import java.nio.file.Files;
-import java.util.List;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * The JVM's ahead-of-time caches of loaded classes and method profiles, one per process role. The
@@ -11,7 +11,9 @@ import java.nio.file.Path;
 final class AotCache {
   private AotCache() {}
 
-  static boolean isTraining() { return Boolean.getBoolean("waybill.training"); }
+  static boolean isTraining() {
+    return Boolean.getBoolean("waybill.training");
+  }
 
   static List<String> getJvmOptions(String role) {
     String directory = System.getProperty("waybill.cache");
@@ -23,6 +25,9 @@ final class AotCache {
       return List.of("-XX:AOTCacheOutput=" + file);
     }
     // Without relocation, the processes of one host share the cache's read-only pages.
-    return Files.exists(file) ? List.of("-XX:AOTCache=" + file, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0") : List.of();
+    return Files.exists(file)
+        ? List.of(
+            "-XX:AOTCache=" + file, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0")
+        : List.of();
   }
 }

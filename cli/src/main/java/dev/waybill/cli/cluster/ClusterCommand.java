@@ -1,29 +1,34 @@
 package dev.waybill.cli.cluster;
 
-import dev.waybill.server.api.ApiJson;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import dev.waybill.cli.support.Converters;
 import dev.waybill.cli.support.DirectoryLock;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
 import dev.waybill.cli.support.TextTable;
 import dev.waybill.cli.support.UsageException;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.server.api.ApiJson;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code waybill cluster}. */
-@Command(name = "cluster", description = "Manages a cluster on this host.", subcommands = ClusterCommand.Start.class)
+@Command(
+    name = "cluster",
+    description = "Manages a cluster on this host.",
+    subcommands = ClusterCommand.Start.class)
 public final class ClusterCommand {
   private static final String LOCK_HOLDER = "another 'cluster start' or 'cluster stop'";
 
   @Command(name = "status", description = "Lists the processes.")
-  void printStatus(@Parameters(paramLabel = "DIRECTORY") Path directory, @Option(names = "--json", description = "Prints JSON") boolean isJson) {
+  void printStatus(
+      @Parameters(paramLabel = "DIRECTORY") Path directory,
+      @Option(names = "--json", description = "Prints JSON") boolean isJson) {
     LocalClusterStatus status = LocalCluster.open(directory).getStatus();
     if (isJson) {
       System.out.println(ApiJson.formatIndented(status));
@@ -31,16 +36,24 @@ public final class ClusterCommand {
     }
     List<List<String>> rows = new ArrayList<>();
     for (LocalClusterStatus.Coordinator coordinator : status.coordinators()) {
-      String state = coordinator.isLeader() ? "LEADER" : coordinator.isReady() ? "STANDBY" : "UNRESPONSIVE";
+      String state =
+          coordinator.isLeader() ? "LEADER" : coordinator.isReady() ? "STANDBY" : "UNRESPONSIVE";
       rows.add(describeProcess("coordinator", coordinator.pid(), state, coordinator.url()));
     }
     for (LocalClusterStatus.Worker worker : status.workers()) {
-      rows.add(describeProcess("worker " + Objects.toString(worker.workerId(), ""), worker.pid(), Objects.toString(worker.status(), "UNREGISTERED"), "127.0.0.1:" + worker.shufflePort()));
+      rows.add(
+          describeProcess(
+              "worker " + Objects.toString(worker.workerId(), ""),
+              worker.pid(),
+              Objects.toString(worker.status(), "UNREGISTERED"),
+              "127.0.0.1:" + worker.shufflePort()));
     }
     TextTable.printTable(List.of("process", "pid", "state", "address"), rows);
   }
 
-  @Command(name = "stop", description = "Stops all processes. Saved results and created tables remain.")
+  @Command(
+      name = "stop",
+      description = "Stops all processes. Saved results and created tables remain.")
   void stopCluster(@Parameters(paramLabel = "DIRECTORY") Path directory) {
     LocalCluster cluster = LocalCluster.open(directory);
     try (var _ = DirectoryLock.acquire(directory, LOCK_HOLDER)) {
@@ -48,22 +61,40 @@ public final class ClusterCommand {
     }
   }
 
-  private static List<String> describeProcess(String role, @Nullable Long processId, String state, String address) {
-    return List.of(role, Objects.toString(processId, ""), processId == null ? "STOPPED" : state, address);
+  private static List<String> describeProcess(
+      String role, @Nullable Long processId, String state, String address) {
+    return List.of(
+        role, Objects.toString(processId, ""), processId == null ? "STOPPED" : state, address);
   }
 
-  @Command(name = "start", description = "Creates a cluster, or starts the missing processes of an existing one.")
+  @Command(
+      name = "start",
+      description = "Creates a cluster, or starts the missing processes of an existing one.")
   static final class Start implements Runnable {
-    @Parameters(paramLabel = "DIRECTORY", description = "Holds configuration, logs, worker data and the default store")
+    @Parameters(
+        paramLabel = "DIRECTORY",
+        description = "Holds configuration, logs, worker data and the default store")
     Path directory = Path.of("");
 
-    @Option(names = "--data", paramLabel = "DATA", converter = Converters.Location.class, description = "Path or s3:// URI of the tables")
+    @Option(
+        names = "--data",
+        paramLabel = "DATA",
+        converter = Converters.Location.class,
+        description = "Path or s3:// URI of the tables")
     List<String> dataRoots = new ArrayList<>();
 
-    @Option(names = "--store", paramLabel = "URI", converter = Converters.Location.class, description = "Location of the log and results (default: DIRECTORY/store)")
+    @Option(
+        names = "--store",
+        paramLabel = "URI",
+        converter = Converters.Location.class,
+        description = "Location of the log and results (default: DIRECTORY/store)")
     @Nullable String storeUri;
 
-    @Option(names = "--coordinators", paramLabel = "N", converter = Converters.PositiveInteger.class, description = "One leader and N - 1 standbys (default: 1)")
+    @Option(
+        names = "--coordinators",
+        paramLabel = "N",
+        converter = Converters.PositiveInteger.class,
+        description = "One leader and N - 1 standbys (default: 1)")
     @Nullable Integer coordinatorCount;
 
     @Mixin WorkerShapeOptions shapeOptions = new WorkerShapeOptions();
@@ -73,7 +104,8 @@ public final class ClusterCommand {
       ClusterConfig.checkDataRoots(dataRoots);
       try (var _ = DirectoryLock.acquire(directory, LOCK_HOLDER)) {
         boolean isNew = !LocalCluster.exists(directory);
-        ClusterConfig config = isNew ? createConfig() : updateConfig(LocalCluster.open(directory).getConfig());
+        ClusterConfig config =
+            isNew ? createConfig() : updateConfig(LocalCluster.open(directory).getConfig());
         LocalCluster cluster = LocalCluster.create(directory, config, false);
         try {
           cluster.startMissingProcesses();
@@ -85,9 +117,14 @@ public final class ClusterCommand {
           throw e;
         }
         WorkerShape shape = config.workerShape();
-        System.out.printf("Cluster ready at %s: %d workers with %d threads and %d MiB each%n",
-            cluster.getStatus().coordinators().stream().map(LocalClusterStatus.Coordinator::url).collect(Collectors.joining(",")),
-            shape.workerCount(), shape.threadCount(), shape.memoryBytes() >> 20);
+        System.out.printf(
+            "Cluster ready at %s: %d workers with %d threads and %d MiB each%n",
+            cluster.getStatus().coordinators().stream()
+                .map(LocalClusterStatus.Coordinator::url)
+                .collect(Collectors.joining(",")),
+            shape.workerCount(),
+            shape.threadCount(),
+            shape.memoryBytes() >> 20);
       }
     }
 
@@ -96,16 +133,32 @@ public final class ClusterCommand {
         throw new UsageException("A new cluster requires --data");
       }
       int coordinators = Objects.requireNonNullElse(coordinatorCount, 1);
-      return ClusterConfig.create(dataRoots, Objects.requireNonNullElse(storeUri, directory.toAbsolutePath().resolve("store").toString()), coordinators, shapeOptions.resolveShape(coordinators));
+      return ClusterConfig.create(
+          dataRoots,
+          Objects.requireNonNullElse(
+              storeUri, directory.toAbsolutePath().resolve("store").toString()),
+          coordinators,
+          shapeOptions.resolveShape(coordinators));
     }
 
     private ClusterConfig updateConfig(ClusterConfig current) {
-      int coordinators = Objects.requireNonNullElse(coordinatorCount, current.coordinatorPorts().size());
+      int coordinators =
+          Objects.requireNonNullElse(coordinatorCount, current.coordinatorPorts().size());
       WorkerShape shape = shapeOptions.updateShape(current.workerShape(), coordinators);
-      boolean changesLocations = (!dataRoots.isEmpty() && !dataRoots.equals(current.dataRoots())) || (storeUri != null && !storeUri.equals(current.storeUri()));
-      if (changesLocations || coordinators < current.coordinatorPorts().size() || shape.workerCount() < current.workerPorts().size()) {
-        throw new UsageException("The cluster in %s has data %s, store %s, %d coordinators and %d workers. Its locations cannot change, and its process counts can only grow"
-            .formatted(directory, current.dataRoots(), current.storeUri(), current.coordinatorPorts().size(), current.workerPorts().size()));
+      boolean changesLocations =
+          (!dataRoots.isEmpty() && !dataRoots.equals(current.dataRoots()))
+              || (storeUri != null && !storeUri.equals(current.storeUri()));
+      if (changesLocations
+          || coordinators < current.coordinatorPorts().size()
+          || shape.workerCount() < current.workerPorts().size()) {
+        throw new UsageException(
+            "The cluster in %s has data %s, store %s, %d coordinators and %d workers. Its locations cannot change, and its process counts can only grow"
+                .formatted(
+                    directory,
+                    current.dataRoots(),
+                    current.storeUri(),
+                    current.coordinatorPorts().size(),
+                    current.workerPorts().size()));
       }
       return current.addProcesses(coordinators, shape);
     }

@@ -1,21 +1,27 @@
 package dev.waybill.cli.cluster;
 
-import java.util.ArrayList;
-import dev.waybill.common.error.ErrorCode;
-import java.nio.file.Files;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.Set;
 import dev.waybill.cli.support.UsageException;
+import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The content of a local cluster's {@code cluster.json}. */
-public record ClusterConfig(int formatVersion, List<String> dataRoots, String storeUri, WorkerShape workerShape, List<CoordinatorPorts> coordinatorPorts, List<Integer> workerPorts) {
+public record ClusterConfig(
+    int formatVersion,
+    List<String> dataRoots,
+    String storeUri,
+    WorkerShape workerShape,
+    List<CoordinatorPorts> coordinatorPorts,
+    List<Integer> workerPorts) {
   static final int FORMAT_VERSION = 1;
 
   // Below the ephemeral range, so that no outgoing connection takes the port of a stopped process.
@@ -25,8 +31,10 @@ public record ClusterConfig(int formatVersion, List<String> dataRoots, String st
   /** The ports of one coordinator. */
   public record CoordinatorPorts(int httpPort, int controlPort, int flightPort) {}
 
-  static ClusterConfig create(List<String> dataRoots, String storeUri, int coordinatorCount, WorkerShape workerShape) {
-    return new ClusterConfig(FORMAT_VERSION, dataRoots, storeUri, workerShape, List.of(), List.of()).addProcesses(coordinatorCount, workerShape);
+  static ClusterConfig create(
+      List<String> dataRoots, String storeUri, int coordinatorCount, WorkerShape workerShape) {
+    return new ClusterConfig(FORMAT_VERSION, dataRoots, storeUri, workerShape, List.of(), List.of())
+        .addProcesses(coordinatorCount, workerShape);
   }
 
   /** Refuses a local data root that is not a directory. */
@@ -41,10 +49,13 @@ public record ClusterConfig(int formatVersion, List<String> dataRoots, String st
   /** Returns this configuration with free ports for the processes that it does not have yet. */
   ClusterConfig addProcesses(int coordinatorCount, WorkerShape newShape) {
     Set<Integer> usedPorts = new HashSet<>(workerPorts);
-    coordinatorPorts.forEach(ports -> usedPorts.addAll(List.of(ports.httpPort(), ports.controlPort(), ports.flightPort())));
+    coordinatorPorts.forEach(ports ->
+        usedPorts.addAll(List.of(ports.httpPort(), ports.controlPort(), ports.flightPort())));
     List<CoordinatorPorts> coordinators = new ArrayList<>(coordinatorPorts);
     while (coordinators.size() < coordinatorCount) {
-      coordinators.add(new CoordinatorPorts(allocatePort(usedPorts), allocatePort(usedPorts), allocatePort(usedPorts)));
+      coordinators.add(
+          new CoordinatorPorts(
+              allocatePort(usedPorts), allocatePort(usedPorts), allocatePort(usedPorts)));
     }
     List<Integer> workers = new ArrayList<>(workerPorts);
     while (workers.size() < newShape.workerCount()) {
@@ -55,8 +66,14 @@ public record ClusterConfig(int formatVersion, List<String> dataRoots, String st
 
   /** Returns a free loopback port that is not in {@code usedPorts}, and adds it there. */
   public static int allocatePort(Set<Integer> usedPorts) {
-    return ThreadLocalRandom.current().ints(MAX_PORT, MIN_PORT, MAX_PORT).filter(port -> usedPorts.add(port) && isPortFree(port)).findFirst()
-        .orElseThrow(() -> new WaybillException(ErrorCode.IO_ERROR, "No loopback port from %d to %d is free".formatted(MIN_PORT, MAX_PORT)));
+    return ThreadLocalRandom.current()
+        .ints(MAX_PORT, MIN_PORT, MAX_PORT)
+        .filter(port -> usedPorts.add(port) && isPortFree(port))
+        .findFirst()
+        .orElseThrow(() ->
+            new WaybillException(
+                ErrorCode.IO_ERROR,
+                "No loopback port from %d to %d is free".formatted(MIN_PORT, MAX_PORT)));
   }
 
   private static boolean isPortFree(int port) {

@@ -6,6 +6,9 @@ import java.lang.management.ManagementFactory;
 /** The processors and memory that this host or container provides. */
 public record HostResources(int processorCount, long memoryBytes) {
   public static HostResources detect() {
-    return new HostResources(Runtime.getRuntime().availableProcessors(), ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize());
+    return new HostResources(
+        Runtime.getRuntime().availableProcessors(),
+        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getTotalMemorySize());
   }
 }

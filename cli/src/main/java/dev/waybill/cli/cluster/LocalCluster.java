@@ -1,33 +1,33 @@
 package dev.waybill.cli.cluster;
 
-import dev.waybill.server.api.ApiJson;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import dev.waybill.coordinator.cluster.ClusterStatus;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import dev.waybill.common.error.ErrorCode;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.stream.IntStream;
+import com.google.gson.JsonParseException;
 import dev.waybill.cli.client.LeaderConnection;
-import java.util.List;
+import dev.waybill.cli.client.WaybillClient;
+import dev.waybill.cli.cluster.ClusterConfig.CoordinatorPorts;
 import dev.waybill.cli.support.LocalFiles;
+import dev.waybill.cli.support.UsageException;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.cluster.ClusterStatus;
+import dev.waybill.coordinator.cluster.WorkerInfo;
+import dev.waybill.server.TableAccessPolicy;
+import dev.waybill.server.api.ApiJson;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import dev.waybill.server.TableAccessPolicy;
-import java.net.URI;
-import dev.waybill.cli.support.UsageException;
-import dev.waybill.cli.client.WaybillClient;
-import dev.waybill.common.error.WaybillException;
-import dev.waybill.coordinator.cluster.WorkerInfo;
-import com.google.gson.JsonParseException;
-import dev.waybill.cli.cluster.ClusterConfig.CoordinatorPorts;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A cluster of separate processes on this host, whose files are in one directory. */
 public final class LocalCluster {
@@ -52,20 +52,25 @@ public final class LocalCluster {
     this.isTemporary = isTemporary;
   }
 
-  static boolean exists(Path directory) { return Files.exists(directory.resolve(CONFIG_FILE)); }
+  static boolean exists(Path directory) {
+    return Files.exists(directory.resolve(CONFIG_FILE));
+  }
 
   /** Writes the configuration, and the secrets unless they exist. */
   static LocalCluster create(Path directory, ClusterConfig config, boolean isTemporary) {
     var cluster = new LocalCluster(directory, config, isTemporary);
     LocalFiles.createSecret(cluster.getClientSecretFile());
     LocalFiles.createSecret(cluster.getWorkerSecretFile());
-    LocalFiles.writeTextAtomically(directory.resolve(CONFIG_FILE), ApiJson.formatIndented(config) + "\n");
+    LocalFiles.writeTextAtomically(
+        directory.resolve(CONFIG_FILE), ApiJson.formatIndented(config) + "\n");
     return cluster;
   }
 
   public static LocalCluster open(Path directory) {
     if (!exists(directory)) {
-      throw new UsageException("%s is not a cluster directory; create one with 'waybill cluster start'".formatted(directory));
+      throw new UsageException(
+          "%s is not a cluster directory; create one with 'waybill cluster start'"
+              .formatted(directory));
     }
     Path file = directory.resolve(CONFIG_FILE);
     try {
@@ -75,13 +80,18 @@ public final class LocalCluster {
       }
       return new LocalCluster(directory, config, false);
     } catch (JsonParseException e) {
-      throw new WaybillException(ErrorCode.CORRUPT_FILE, "Cannot read %s: %s".formatted(file, e.getMessage()), e);
+      throw new WaybillException(
+          ErrorCode.CORRUPT_FILE, "Cannot read %s: %s".formatted(file, e.getMessage()), e);
     }
   }
 
-  public ClusterConfig getConfig() { return config; }
+  public ClusterConfig getConfig() {
+    return config;
+  }
 
-  public WaybillClient createClient(Duration retryTimeout) { return createClient(config.coordinatorPorts(), retryTimeout); }
+  public WaybillClient createClient(Duration retryTimeout) {
+    return createClient(config.coordinatorPorts(), retryTimeout);
+  }
 
   /** Starts the processes that are not running. */
   void startMissingProcesses() {
@@ -93,32 +103,50 @@ public final class LocalCluster {
     }
   }
 
-  /** Waits until a leader exists and every process is ready, or fails if a started process exits. */
+  /**
+   * Waits until a leader exists and every process is ready, or fails if a started process exits.
+   */
   void waitUntilReady() {
-    waitUntil("ready", START_TIMEOUT, () -> {
-      startedProcesses.forEach((process, child) -> {
-        if (!child.isAlive()) {
-          throw process.createExitError(child.exitValue());
-        }
-      });
-      // A process that was killed just before the start may have appeared to be running.
-      startMissingProcesses();
-      return getStatus().isReady();
-    });
+    waitUntil(
+        "ready",
+        START_TIMEOUT,
+        () -> {
+          startedProcesses.forEach((process, child) -> {
+            if (!child.isAlive()) {
+              throw process.createExitError(child.exitValue());
+            }
+          });
+          // A process that was killed just before the start may have appeared to be running.
+          startMissingProcesses();
+          return getStatus().isReady();
+        });
   }
 
-  /** Kills all processes, which is safe because the store survives crashes, and deletes worker data. */
+  /**
+   * Kills all processes, which is safe because the store survives crashes, and deletes worker data.
+   */
   public void stopProcesses() {
     List<ManagedProcess> processes = listProcesses();
     processes.forEach(process -> process.findProcess().ifPresent(ProcessHandle::destroyForcibly));
-    waitUntil("stopped", STOP_TIMEOUT, () -> processes.stream().allMatch(process -> process.findProcess().isEmpty()));
-    IntStream.range(0, config.workerPorts().size()).mapToObj(this::getWorkerDataDirectory).forEach(LocalFiles::deleteRecursively);
+    waitUntil(
+        "stopped",
+        STOP_TIMEOUT,
+        () -> processes.stream().allMatch(process -> process.findProcess().isEmpty()));
+    IntStream.range(0, config.workerPorts().size())
+        .mapToObj(this::getWorkerDataDirectory)
+        .forEach(LocalFiles::deleteRecursively);
   }
 
   /** Lets the processes of a temporary cluster exit normally. */
   void closeProcessInputs() {
-    startedProcesses.values().forEach(child -> LocalFiles.runAction("stop", directory, _ -> child.getOutputStream().close()));
-    waitUntil("stopped", START_TIMEOUT, () -> startedProcesses.values().stream().noneMatch(Process::isAlive));
+    startedProcesses
+        .values()
+        .forEach(
+            child -> LocalFiles.runAction("stop", directory, _ -> child.getOutputStream().close()));
+    waitUntil(
+        "stopped",
+        START_TIMEOUT,
+        () -> startedProcesses.values().stream().noneMatch(Process::isAlive));
   }
 
   public LocalClusterStatus getStatus() {
@@ -128,18 +156,31 @@ public final class LocalCluster {
       CoordinatorPorts ports = config.coordinatorPorts().get(index);
       Optional<Long> processId = getCoordinator(index).findProcess().map(ProcessHandle::pid);
       Optional<ClusterStatus> status = processId.flatMap(_ -> requestStatus(ports));
-      status.stream().flatMap(view -> view.workers().stream()).sorted(Comparator.comparingInt(WorkerInfo::workerId))
+      status.stream()
+          .flatMap(view -> view.workers().stream())
+          .sorted(Comparator.comparingInt(WorkerInfo::workerId))
           .forEach(worker -> workersByProcessId.put(worker.processId(), worker));
-      coordinators.add(new LocalClusterStatus.Coordinator(processId.orElse(null), status.filter(ClusterStatus::isLeader).isPresent(),
-          status.isPresent(), getUrl(ports).toString(), ports.controlPort(), ports.flightPort()));
+      coordinators.add(
+          new LocalClusterStatus.Coordinator(
+              processId.orElse(null),
+              status.filter(ClusterStatus::isLeader).isPresent(),
+              status.isPresent(),
+              getUrl(ports).toString(),
+              ports.controlPort(),
+              ports.flightPort()));
     }
     List<LocalClusterStatus.Worker> workers = new ArrayList<>();
     for (int index = 0; index < config.workerPorts().size(); index++) {
       Optional<Long> processId = getWorker(index).findProcess().map(ProcessHandle::pid);
       Optional<WorkerInfo> worker = processId.map(workersByProcessId::get);
-      workers.add(new LocalClusterStatus.Worker(processId.orElse(null), worker.map(WorkerInfo::workerId).orElse(null),
-          worker.map(WorkerInfo::incarnation).orElse(null), worker.map(WorkerInfo::status).orElse(null),
-          config.workerPorts().get(index), getWorkerDataDirectory(index).toString()));
+      workers.add(
+          new LocalClusterStatus.Worker(
+              processId.orElse(null),
+              worker.map(WorkerInfo::workerId).orElse(null),
+              worker.map(WorkerInfo::incarnation).orElse(null),
+              worker.map(WorkerInfo::status).orElse(null),
+              config.workerPorts().get(index),
+              getWorkerDataDirectory(index).toString()));
     }
     return new LocalClusterStatus(coordinators, workers, getClientSecretFile().toString());
   }
@@ -153,7 +194,12 @@ public final class LocalCluster {
   }
 
   private WaybillClient createClient(List<CoordinatorPorts> coordinators, Duration retryTimeout) {
-    return new WaybillClient(new LeaderConnection(coordinators.stream().map(LocalCluster::getUrl).toList(), LocalFiles.readSecret(getClientSecretFile()), null, retryTimeout));
+    return new WaybillClient(
+        new LeaderConnection(
+            coordinators.stream().map(LocalCluster::getUrl).toList(),
+            LocalFiles.readSecret(getClientSecretFile()),
+            null,
+            retryTimeout));
   }
 
   private void waitUntil(String state, Duration timeout, BooleanSupplier condition) {
@@ -161,37 +207,61 @@ public final class LocalCluster {
     Duration pollInterval = Duration.ofMillis(15L + config.workerPorts().size());
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - startNanos > timeout.toNanos()) {
-        throw new WaybillException(ErrorCode.IO_ERROR, "The cluster is not %s after %d s; see the logs in %s".formatted(state, timeout.toSeconds(), directory));
+        throw new WaybillException(
+            ErrorCode.IO_ERROR,
+            "The cluster is not %s after %d s; see the logs in %s"
+                .formatted(state, timeout.toSeconds(), directory));
       }
       LockSupport.parkNanos(pollInterval.toNanos());
     }
   }
 
   private List<ManagedProcess> listProcesses() {
-    return Stream.concat(IntStream.range(0, config.coordinatorPorts().size()).mapToObj(this::getCoordinator),
-        IntStream.range(0, config.workerPorts().size()).mapToObj(this::getWorker)).toList();
+    return Stream.concat(
+            IntStream.range(0, config.coordinatorPorts().size()).mapToObj(this::getCoordinator),
+            IntStream.range(0, config.workerPorts().size()).mapToObj(this::getWorker))
+        .toList();
   }
 
   private ManagedProcess getCoordinator(int index) {
     CoordinatorPorts ports = config.coordinatorPorts().get(index);
     List<String> arguments = createArguments("coordinator");
-    arguments.addAll(List.of("--client-secret-file=" + getClientSecretFile(), "--http-port=" + ports.httpPort(), "--control-port=" + ports.controlPort(),
-        isTemporary ? "--no-flight" : "--flight-port=" + ports.flightPort(), "--table-root=" + TableAccessPolicy.ANY_LOCATION));
+    arguments.addAll(
+        List.of(
+            "--client-secret-file=" + getClientSecretFile(),
+            "--http-port=" + ports.httpPort(),
+            "--control-port=" + ports.controlPort(),
+            "--table-root=" + TableAccessPolicy.ANY_LOCATION));
     config.dataRoots().forEach(root -> arguments.add("--data=" + root));
-    return new ManagedProcess(directory.resolve("coordinator-" + index), JvmOptions.forCoordinator(JvmOptions.DEFAULT_COORDINATOR_BYTES), arguments);
+    return new ManagedProcess(
+        directory.resolve("coordinator-" + index),
+        JvmOptions.forCoordinator(JvmOptions.DEFAULT_COORDINATOR_BYTES),
+        arguments);
   }
 
   private ManagedProcess getWorker(int index) {
     WorkerShape shape = config.workerShape();
     List<String> arguments = createArguments("worker");
-    arguments.addAll(List.of("--port=" + config.workerPorts().get(index), "--directory=" + getWorkerDataDirectory(index),
-        "--threads=" + shape.threadCount(), "--memory=" + shape.memoryBytes()));
-    config.coordinatorPorts().forEach(ports -> arguments.add("--coordinator=127.0.0.1:" + ports.controlPort()));
-    return new ManagedProcess(directory.resolve("worker-" + index), JvmOptions.forWorker(shape), arguments);
+    arguments.addAll(
+        List.of(
+            "--port=" + config.workerPorts().get(index),
+            "--directory=" + getWorkerDataDirectory(index),
+            "--threads=" + shape.threadCount(),
+            "--memory=" + shape.memoryBytes()));
+    config
+        .coordinatorPorts()
+        .forEach(ports -> arguments.add("--coordinator=127.0.0.1:" + ports.controlPort()));
+    return new ManagedProcess(
+        directory.resolve("worker-" + index), JvmOptions.forWorker(shape), arguments);
   }
 
   private List<String> createArguments(String role) {
-    List<String> arguments = new ArrayList<>(List.of(role, "--store=" + config.storeUri(), "--worker-secret-file=" + getWorkerSecretFile()));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                role,
+                "--store=" + config.storeUri(),
+                "--worker-secret-file=" + getWorkerSecretFile()));
     Path optionsFile = directory.resolve(role + ".properties");
     if (Files.exists(optionsFile)) {
       arguments.add("--config=" + optionsFile);
@@ -202,11 +272,19 @@ public final class LocalCluster {
     return arguments;
   }
 
-  private static URI getUrl(CoordinatorPorts ports) { return URI.create("http://127.0.0.1:" + ports.httpPort()); }
+  private static URI getUrl(CoordinatorPorts ports) {
+    return URI.create("http://127.0.0.1:" + ports.httpPort());
+  }
 
-  private Path getWorkerDataDirectory(int index) { return directory.resolve("worker-" + index, "data"); }
+  private Path getWorkerDataDirectory(int index) {
+    return directory.resolve("worker-" + index, "data");
+  }
 
-  private Path getClientSecretFile() { return directory.resolve("client.secret"); }
+  private Path getClientSecretFile() {
+    return directory.resolve("client.secret");
+  }
 
-  private Path getWorkerSecretFile() { return directory.resolve("worker.secret"); }
+  private Path getWorkerSecretFile() {
+    return directory.resolve("worker.secret");
+  }
 }

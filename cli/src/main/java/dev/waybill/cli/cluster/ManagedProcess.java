@@ -1,15 +1,15 @@
 package dev.waybill.cli.cluster;
 
-import java.util.ArrayList;
-import dev.waybill.common.error.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import dev.waybill.cli.support.LocalFiles;
-import java.util.Optional;
-import java.nio.file.Path;
+import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 
 /** A process of a local cluster, with its process id file and log in {@code directory}. */
 record ManagedProcess(Path directory, List<String> jvmOptions, List<String> arguments) {
@@ -19,9 +19,13 @@ record ManagedProcess(Path directory, List<String> jvmOptions, List<String> argu
 
   /** Returns the running process. A process that merely reuses the recorded id is not returned. */
   Optional<ProcessHandle> findProcess() {
-    return Optional.of(getProcessIdFile()).filter(Files::exists).map(file -> LocalFiles.readText(file).strip())
-        .filter(text -> text.matches("\\d+")).flatMap(text -> ProcessHandle.of(Long.parseLong(text)))
-        .filter(process -> process.info().commandLine().orElse("").contains(getIdentityOption() + " "));
+    return Optional.of(getProcessIdFile())
+        .filter(Files::exists)
+        .map(file -> LocalFiles.readText(file).strip())
+        .filter(text -> text.matches("\\d+"))
+        .flatMap(text -> ProcessHandle.of(Long.parseLong(text)))
+        .filter(
+            process -> process.info().commandLine().orElse("").contains(getIdentityOption() + " "));
   }
 
   /** Starts the process. If {@code isAttached}, its standard input is a pipe from this process. */
@@ -35,7 +39,10 @@ record ManagedProcess(Path directory, List<String> jvmOptions, List<String> argu
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS));
     command.addAll(arguments);
-    var builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+    var builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     if (!isAttached) {
       builder.redirectInput(new File("/dev/null"));
@@ -51,14 +58,29 @@ record ManagedProcess(Path directory, List<String> jvmOptions, List<String> argu
   }
 
   WaybillException createExitError(int exitStatus) {
-    List<String> lines = LocalFiles.readText(getLogFile()).lines().filter(line -> !line.startsWith("\t")).toList();
-    return new WaybillException(ErrorCode.IO_ERROR, "%s exited with status %d. %s ends with: %s".formatted(directory.getFileName(), exitStatus,
-        getLogFile(), String.join(" | ", lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINES), lines.size()))));
+    List<String> lines =
+        LocalFiles.readText(getLogFile()).lines().filter(line -> !line.startsWith("\t")).toList();
+    return new WaybillException(
+        ErrorCode.IO_ERROR,
+        "%s exited with status %d. %s ends with: %s"
+            .formatted(
+                directory.getFileName(),
+                exitStatus,
+                getLogFile(),
+                String.join(
+                    " | ",
+                    lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINES), lines.size()))));
   }
 
-  private Path getLogFile() { return directory.resolve("server.log"); }
+  private Path getLogFile() {
+    return directory.resolve("server.log");
+  }
 
-  private Path getProcessIdFile() { return directory.resolve("pid"); }
+  private Path getProcessIdFile() {
+    return directory.resolve("pid");
+  }
 
-  private String getIdentityOption() { return "-Dwaybill.process=" + directory; }
+  private String getIdentityOption() {
+    return "-Dwaybill.process=" + directory;
+  }
 }

@@ -1,15 +1,15 @@
 package dev.waybill.cli.cluster;
 
-import java.time.Duration;
-import java.util.concurrent.Executors;
-import java.util.List;
+import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.support.LocalFiles;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import dev.waybill.cli.client.WaybillClient;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A local cluster that lives as long as this process. Its processes exit when their standard input
@@ -18,21 +18,29 @@ import dev.waybill.cli.client.WaybillClient;
 public final class TemporaryCluster implements AutoCloseable {
   private final Path directory;
   private final LocalCluster cluster;
-  private final ScheduledExecutorService supervisor = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("supervisor").daemon().factory());
+  private final ScheduledExecutorService supervisor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("supervisor").daemon().factory());
 
   private TemporaryCluster(Path directory, ClusterConfig config) {
     this.directory = directory;
     cluster = LocalCluster.create(directory, config, true);
   }
 
-  public static TemporaryCluster start(List<String> dataRoots, @Nullable Path storeDirectory, WorkerShape shape) {
+  public static TemporaryCluster start(
+      List<String> dataRoots, @Nullable Path storeDirectory, WorkerShape shape) {
     Path directory = LocalFiles.createTemporaryDirectory();
     Path store = Objects.requireNonNullElse(storeDirectory, directory.resolve("store"));
-    var temporary = new TemporaryCluster(directory, ClusterConfig.create(dataRoots, store.toAbsolutePath().toString(), 1, shape));
+    var temporary =
+        new TemporaryCluster(
+            directory,
+            ClusterConfig.create(dataRoots, store.toAbsolutePath().toString(), 1, shape));
     try {
       temporary.cluster.startMissingProcesses();
       temporary.cluster.waitUntilReady();
-      var _ = temporary.supervisor.scheduleWithFixedDelay(temporary.cluster::startMissingProcesses, 1, 1, TimeUnit.SECONDS);
+      var _ =
+          temporary.supervisor.scheduleWithFixedDelay(
+              temporary.cluster::startMissingProcesses, 1, 1, TimeUnit.SECONDS);
       return temporary;
     } catch (RuntimeException e) {
       temporary.close();
@@ -40,7 +48,9 @@ public final class TemporaryCluster implements AutoCloseable {
     }
   }
 
-  public WaybillClient createClient(Duration retryTimeout) { return cluster.createClient(retryTimeout); }
+  public WaybillClient createClient(Duration retryTimeout) {
+    return cluster.createClient(retryTimeout);
+  }
 
   @Override
   public void close() {

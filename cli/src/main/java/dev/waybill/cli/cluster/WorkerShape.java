@@ -1,8 +1,9 @@
 package dev.waybill.cli.cluster;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.waybill.cli.support.UsageException;
+import dev.waybill.worker.WorkerMemory;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The number and size of the workers on one host. */
 public record WorkerShape(int workerCount, int threadCount, long memoryBytes) {
@@ -16,20 +17,47 @@ public record WorkerShape(int workerCount, int threadCount, long memoryBytes) {
   private static final double DEFAULT_MEMORY_SHARE = 0.5;
 
   /** Chooses the values that are null to fit {@code host}, and refuses a shape that cannot fit. */
-  public static WorkerShape resolve(HostResources host, int coordinatorCount, @Nullable Integer workerCount, @Nullable Integer threadCount, @Nullable Long memoryBytes) {
+  public static WorkerShape resolve(
+      HostResources host,
+      int coordinatorCount,
+      @Nullable Integer workerCount,
+      @Nullable Integer threadCount,
+      @Nullable Long memoryBytes) {
     int processorCount = host.processorCount();
-    int workers = workerCount != null ? workerCount
-        : threadCount != null ? Math.max(1, processorCount / threadCount)
-        : Math.max(processorCount >= 4 ? 2 : 1, Math.ceilDiv(processorCount, MAX_DEFAULT_THREADS));
-    long defaultBytes = Math.clamp((long) (host.memoryBytes() * DEFAULT_MEMORY_SHARE) / workers / MIB * MIB, PACKED_WORKER_BYTES, MAX_DEFAULT_WORKER_BYTES);
-    var shape = new WorkerShape(workers, Objects.requireNonNullElse(threadCount, Math.ceilDiv(processorCount, workers)), Objects.requireNonNullElse(memoryBytes, defaultBytes));
-    if (shape.memoryBytes < JvmOptions.MIN_WORKER_BYTES) {
-      throw new UsageException("A worker requires at least %d MiB of memory, but its budget is %d MiB".formatted(JvmOptions.MIN_WORKER_BYTES / MIB, shape.memoryBytes / MIB));
+    int workers =
+        workerCount != null
+            ? workerCount
+            : threadCount != null
+                ? Math.max(1, processorCount / threadCount)
+                : Math.max(
+                    processorCount >= 4 ? 2 : 1, Math.ceilDiv(processorCount, MAX_DEFAULT_THREADS));
+    long defaultBytes =
+        Math.clamp(
+            (long) (host.memoryBytes() * DEFAULT_MEMORY_SHARE) / workers / MIB * MIB,
+            PACKED_WORKER_BYTES,
+            MAX_DEFAULT_WORKER_BYTES);
+    var shape =
+        new WorkerShape(
+            workers,
+            Objects.requireNonNullElse(threadCount, Math.ceilDiv(processorCount, workers)),
+            Objects.requireNonNullElse(memoryBytes, defaultBytes));
+    long minimumBytes = WorkerMemory.getMinimumBudgetBytes(shape.threadCount);
+    if (shape.memoryBytes < minimumBytes) {
+      throw new UsageException(
+          "A worker with %d threads requires at least %d MiB of memory, but its budget is %d MiB"
+              .formatted(shape.threadCount, minimumBytes / MIB, shape.memoryBytes / MIB));
     }
     long requiredBytes = workers * shape.memoryBytes + coordinatorCount * COORDINATOR_BYTES;
     if (requiredBytes > host.memoryBytes()) {
-      throw new UsageException("The cluster does not fit: %d workers x %d MiB + %d coordinators x %d MiB = %d MiB, but this host has %d MiB"
-          .formatted(workers, shape.memoryBytes / MIB, coordinatorCount, COORDINATOR_BYTES / MIB, requiredBytes / MIB, host.memoryBytes() / MIB));
+      throw new UsageException(
+          "The cluster does not fit: %d workers x %d MiB + %d coordinators x %d MiB = %d MiB, but this host has %d MiB"
+              .formatted(
+                  workers,
+                  shape.memoryBytes / MIB,
+                  coordinatorCount,
+                  COORDINATOR_BYTES / MIB,
+                  requiredBytes / MIB,
+                  host.memoryBytes() / MIB));
     }
     return shape;
   }

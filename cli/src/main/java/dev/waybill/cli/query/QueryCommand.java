@@ -1,11 +1,11 @@
 package dev.waybill.cli.query;
 
-import dev.waybill.server.api.ApiJson;
-import java.util.List;
-import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.cli.session.RunningClusterOptions;
 import dev.waybill.cli.support.Terminals;
 import dev.waybill.cli.support.TextTable;
+import dev.waybill.coordinator.query.QueryInfo;
+import dev.waybill.server.api.ApiJson;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -15,28 +15,42 @@ import picocli.CommandLine.Parameters;
 @Command(name = "query", description = "Lists, shows, cancels or deletes queries.")
 public final class QueryCommand {
   @Command(name = "list", description = "Lists the unfinished and recent queries.")
-  void listQueries(@Mixin RunningClusterOptions cluster, @Option(names = "--json", description = "Prints JSON") boolean isJson) {
+  void listQueries(
+      @Mixin RunningClusterOptions cluster,
+      @Option(names = "--json", description = "Prints JSON") boolean isJson) {
     List<QueryInfo> queries = cluster.createClient().listQueries();
     if (isJson) {
       System.out.println(ApiJson.formatIndented(queries));
       return;
     }
-    TextTable.printTable(List.of("query_id", "name", "state", "submitted", "elapsed"), queries.stream()
-        .map(query -> List.of(query.queryId(), query.name(), query.state().name(), query.submissionTime().toString(), Terminals.formatDuration(query.elapsedTime()))).toList());
+    TextTable.printTable(
+        List.of("query_id", "name", "state", "submitted", "elapsed"),
+        queries.stream()
+            .map(query ->
+                List.of(
+                    query.queryId(),
+                    query.name(),
+                    query.state().name(),
+                    query.submissionTime().toString(),
+                    Terminals.formatDuration(query.elapsedTime())))
+            .toList());
   }
 
   @Command(name = "show", description = "Prints a query with its stages, error and result as JSON.")
-  void showQuery(@Mixin RunningClusterOptions cluster, @Parameters(paramLabel = "ID") String queryId) {
+  void showQuery(
+      @Mixin RunningClusterOptions cluster, @Parameters(paramLabel = "ID") String queryId) {
     System.out.println(ApiJson.formatIndented(cluster.createClient().getQuery(queryId)));
   }
 
   @Command(name = "cancel", description = "Cancels a query unless it has finished.")
-  void cancelQuery(@Mixin RunningClusterOptions cluster, @Parameters(paramLabel = "ID") String queryId) {
+  void cancelQuery(
+      @Mixin RunningClusterOptions cluster, @Parameters(paramLabel = "ID") String queryId) {
     System.out.println(queryId + " " + cluster.createClient().cancelQuery(queryId).state());
   }
 
   @Command(name = "delete", description = "Deletes a finished query and its saved result.")
-  void deleteQuery(@Mixin RunningClusterOptions cluster, @Parameters(paramLabel = "ID") String queryId) {
+  void deleteQuery(
+      @Mixin RunningClusterOptions cluster, @Parameters(paramLabel = "ID") String queryId) {
     cluster.createClient().deleteQuery(queryId);
   }
 }

@@ -1,11 +1,11 @@
 package dev.waybill.cli.query;
 
-import java.nio.file.Files;
-import dev.waybill.cli.support.LocalFiles;
-import java.util.Objects;
-import java.nio.file.Path;
 import dev.waybill.cli.session.RunningClusterOptions;
+import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.cli.support.UsageException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,7 +27,10 @@ public final class ResultCommand implements Runnable {
     if (Files.exists(outputFile) && !Files.isRegularFile(outputFile)) {
       throw new UsageException("--output must name a regular file, but found " + outputFile);
     }
-    LocalFiles.runAction("create", Objects.requireNonNull(outputFile.toAbsolutePath().getParent()), Files::createDirectories);
+    LocalFiles.runAction(
+        "create",
+        Objects.requireNonNull(outputFile.toAbsolutePath().getParent()),
+        Files::createDirectories);
     cluster.createClient().downloadResult(queryId, outputFile);
   }
 }

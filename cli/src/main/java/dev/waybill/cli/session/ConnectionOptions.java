@@ -1,33 +1,41 @@
 package dev.waybill.cli.session;
 
-import java.util.ArrayList;
 import dev.waybill.cli.cluster.ClusterConfig;
-import dev.waybill.cli.support.Converters;
-import java.util.List;
 import dev.waybill.cli.cluster.LocalCluster;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import dev.waybill.cli.cluster.TemporaryCluster;
-import dev.waybill.cli.support.UsageException;
 import dev.waybill.cli.cluster.WorkerShapeOptions;
+import dev.waybill.cli.support.Converters;
+import dev.waybill.cli.support.UsageException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that select a running cluster or describe a temporary one. */
 public final class ConnectionOptions {
-  @Option(names = "--data", paramLabel = "DATA", converter = Converters.Location.class, description = "Starts a temporary cluster over the tables at this path or s3:// URI")
+  @Option(
+      names = "--data",
+      paramLabel = "DATA",
+      converter = Converters.Location.class,
+      description = "Starts a temporary cluster over the tables at this path or s3:// URI")
   List<String> dataRoots = new ArrayList<>();
 
   @Mixin RunningClusterOptions runningCluster = new RunningClusterOptions();
   @Mixin WorkerShapeOptions shapeOptions = new WorkerShapeOptions();
 
-  public boolean isTemporary() { return !dataRoots.isEmpty(); }
+  public boolean isTemporary() {
+    return !dataRoots.isEmpty();
+  }
 
   /** Returns the data roots that are known without contacting a coordinator. */
   public List<String> getConfiguredDataRoots() {
     validateTarget();
     Path clusterDirectory = runningCluster.clusterDirectory;
-    return clusterDirectory == null ? dataRoots : LocalCluster.open(clusterDirectory).getConfig().dataRoots();
+    return clusterDirectory == null
+        ? dataRoots
+        : LocalCluster.open(clusterDirectory).getConfig().dataRoots();
   }
 
   /** Connects. A temporary cluster keeps its store in {@code storeDirectory}, if that is given. */

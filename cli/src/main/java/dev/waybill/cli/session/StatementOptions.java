@@ -1,15 +1,15 @@
 package dev.waybill.cli.session;
 
+import dev.waybill.cli.support.UsageException;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.server.Locations;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import dev.waybill.server.Locations;
 import java.util.Map;
-import dev.waybill.coordinator.query.QueryRequest;
-import dev.waybill.common.setting.QuerySettings;
 import java.util.UUID;
-import dev.waybill.cli.support.UsageException;
-import dev.waybill.common.error.WaybillException;
 import picocli.CommandLine.Option;
 
 /** The options that apply to every statement of a command. */
@@ -20,7 +20,10 @@ public final class StatementOptions {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Query setting")
   Map<String, String> settings = new LinkedHashMap<>();
 
-  @Option(names = "--table", paramLabel = "[SCHEMA.]NAME=URI", description = "Adds a table located outside DATA")
+  @Option(
+      names = "--table",
+      paramLabel = "[SCHEMA.]NAME=URI",
+      description = "Adds a table located outside DATA")
   Map<String, String> tables = new LinkedHashMap<>();
 
   /** Reports an invalid setting as a usage error, before any statement runs. */
@@ -33,13 +36,24 @@ public final class StatementOptions {
   }
 
   /** Changes a setting for the following statements. */
-  public void setSetting(String key, String value) { settings.putAll(new QuerySettings(Map.of(key, value)).overrides()); }
+  public void setSetting(String key, String value) {
+    settings.putAll(new QuerySettings(Map.of(key, value)).overrides());
+  }
 
-  public Collection<String> getTableLocations() { return tables.values(); }
+  public Collection<String> getTableLocations() {
+    return tables.values();
+  }
 
   public QueryRequest createRequest(String name, String sql, String runKey) {
     Map<String, String> absoluteTables = new HashMap<>(tables);
     absoluteTables.replaceAll((_, location) -> Locations.toAbsolute(location));
-    return new QueryRequest(UUID.randomUUID().toString(), name, sql, parameters, new QuerySettings(settings), absoluteTables, runKey);
+    return new QueryRequest(
+        UUID.randomUUID().toString(),
+        name,
+        sql,
+        parameters,
+        new QuerySettings(settings),
+        absoluteTables,
+        runKey);
   }
 }

@@ -1,11 +1,11 @@
 package dev.waybill.cli.support;
 
-import java.time.Duration;
-import java.net.InetSocketAddress;
-import dev.waybill.server.Locations;
-import dev.waybill.common.setting.SettingParsers;
-import java.util.function.Supplier;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.setting.SettingParsers;
+import dev.waybill.server.Locations;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.function.Supplier;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -16,25 +16,33 @@ public final class Converters {
   /** A count of at least 1. */
   public static final class PositiveInteger implements ITypeConverter<Integer> {
     @Override
-    public Integer convert(String text) { return convertValue(() -> SettingParsers.parseInteger(text, 1, 100_000)); }
+    public Integer convert(String text) {
+      return convertValue(() -> SettingParsers.parseInteger(text, 1, 100_000));
+    }
   }
 
   /** A size such as {@code 512m}. */
   public static final class ByteSize implements ITypeConverter<Long> {
     @Override
-    public Long convert(String text) { return convertValue(() -> SettingParsers.parseByteSize(text)); }
+    public Long convert(String text) {
+      return convertValue(() -> SettingParsers.parseByteSize(text));
+    }
   }
 
   /** A duration such as {@code 30s}. */
   public static final class TimeSpan implements ITypeConverter<Duration> {
     @Override
-    public Duration convert(String text) { return convertValue(() -> SettingParsers.parseDuration(text)); }
+    public Duration convert(String text) {
+      return convertValue(() -> SettingParsers.parseDuration(text));
+    }
   }
 
   /** A path or store URI, made absolute. */
   public static final class Location implements ITypeConverter<String> {
     @Override
-    public String convert(String text) { return convertValue(() -> Locations.toAbsolute(text)); }
+    public String convert(String text) {
+      return convertValue(() -> Locations.toAbsolute(text));
+    }
   }
 
   /** {@code HOST:PORT}. */
@@ -45,8 +53,10 @@ public final class Converters {
       if (separatorIndex <= 0 || text.contains("/")) {
         throw new TypeConversionException("expected HOST:PORT, but found '" + text + "'");
       }
-      return InetSocketAddress.createUnresolved(text.substring(0, separatorIndex),
-          convertValue(() -> SettingParsers.parseInteger(text.substring(separatorIndex + 1), 1, 65_535)));
+      return InetSocketAddress.createUnresolved(
+          text.substring(0, separatorIndex),
+          convertValue(
+              () -> SettingParsers.parseInteger(text.substring(separatorIndex + 1), 1, 65_535)));
     }
   }
 

@@ -1,11 +1,11 @@
 package dev.waybill.cli.support;
 
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.channels.OverlappingFileLockException;
 
 /** An exclusive lock on a directory, which the operating system releases if the process dies. */
 public final class DirectoryLock implements AutoCloseable {
@@ -17,7 +17,9 @@ public final class DirectoryLock implements AutoCloseable {
     channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
 
-  /** Creates and locks {@code directory}, or throws a usage error that names {@code otherHolder}. */
+  /**
+   * Creates and locks {@code directory}, or throws a usage error that names {@code otherHolder}.
+   */
   public static DirectoryLock acquire(Path directory, String otherHolder) {
     try {
       var lock = new DirectoryLock(Files.createDirectories(directory).resolve(".lock"));
@@ -27,12 +29,15 @@ public final class DirectoryLock implements AutoCloseable {
       }
       return lock;
     } catch (IOException e) {
-      throw new UsageException(LocalFiles.createError("use the directory", directory, e).getMessage());
+      throw new UsageException(
+          LocalFiles.createError("use the directory", directory, e).getMessage());
     }
   }
 
   @Override
-  public void close() { LocalFiles.runAction("unlock", lockFile, _ -> channel.close()); }
+  public void close() {
+    LocalFiles.runAction("unlock", lockFile, _ -> channel.close());
+  }
 
   private boolean tryLock() throws IOException {
     try {

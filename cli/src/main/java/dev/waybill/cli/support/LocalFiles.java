@@ -1,24 +1,24 @@
 package dev.waybill.cli.support;
 
 import dev.waybill.common.error.ErrorCode;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.util.HexFormat;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.NoSuchFileException;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.stream.Stream;
-import java.util.UUID;
 import dev.waybill.common.error.WaybillException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Local file operations that throw WaybillException with the path and the cause. */
 public final class LocalFiles {
@@ -44,19 +44,22 @@ public final class LocalFiles {
   }
 
   public static WaybillException createError(String verb, Path path, IOException cause) {
-    String reason = switch (cause) {
-      case NoSuchFileException _ -> "no such file or directory";
-      case AccessDeniedException _ -> "permission denied";
-      case FileAlreadyExistsException _ -> "a file with that name exists";
-      case CharacterCodingException _ -> "the file is not UTF-8 text";
-      default -> cause.getMessage();
-    };
-    return new WaybillException(ErrorCode.IO_ERROR, "Cannot %s %s: %s".formatted(verb, path, reason), cause);
+    String reason =
+        switch (cause) {
+          case NoSuchFileException _ -> "no such file or directory";
+          case AccessDeniedException _ -> "permission denied";
+          case FileAlreadyExistsException _ -> "a file with that name exists";
+          case CharacterCodingException _ -> "the file is not UTF-8 text";
+          default -> cause.getMessage();
+        };
+    return new WaybillException(
+        ErrorCode.IO_ERROR, "Cannot %s %s: %s".formatted(verb, path, reason), cause);
   }
 
+  /** Returns the content of a UTF-8 file without its byte order mark. */
   public static String readText(Path file) {
     try {
-      return Files.readString(file);
+      return Files.readString(file).replaceFirst("^\uFEFF", "");
     } catch (IOException e) {
       throw createError("read", file, e);
     }
@@ -64,7 +67,8 @@ public final class LocalFiles {
 
   /** Creates a directory that only this user can access, in TMPDIR if that is set. */
   public static Path createTemporaryDirectory() {
-    Path parent = Path.of(System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir")));
+    Path parent =
+        Path.of(System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir")));
     try {
       return Files.createTempDirectory(parent, "waybill-");
     } catch (IOException e) {
@@ -83,9 +87,13 @@ public final class LocalFiles {
     }
   }
 
-  /** Lets {@code writer} create a temporary file or directory, then durably renames it to {@code target}. */
+  /**
+   * Lets {@code writer} create a temporary file or directory, then durably renames it to {@code
+   * target}.
+   */
   public static void writeAtomically(Path target, FileAction writer) {
-    Path temporaryPath = target.toAbsolutePath().resolveSibling(TEMPORARY_PREFIX + UUID.randomUUID());
+    Path temporaryPath =
+        target.toAbsolutePath().resolveSibling(TEMPORARY_PREFIX + UUID.randomUUID());
     try {
       writer.apply(temporaryPath);
       syncPath(temporaryPath);
@@ -98,7 +106,9 @@ public final class LocalFiles {
     }
   }
 
-  public static void writeTextAtomically(Path file, String text) { writeAtomically(file, temporaryFile -> Files.writeString(temporaryFile, text)); }
+  public static void writeTextAtomically(Path file, String text) {
+    writeAtomically(file, temporaryFile -> Files.writeString(temporaryFile, text));
+  }
 
   public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
@@ -114,21 +124,31 @@ public final class LocalFiles {
     runAction("delete", path, Files::deleteIfExists);
   }
 
+  /** Creates an empty file with mode 0600. */
+  public static Path createPrivateFile(Path file) throws IOException {
+    return Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
   /** Writes a random secret with mode 0600, unless {@code file} exists. */
   public static void createSecret(Path file) {
     if (!Files.exists(file)) {
       byte[] secret = new byte[SECRET_BYTES];
       new SecureRandom().nextBytes(secret);
-      writeAtomically(file, temporaryFile -> Files.writeString(
-          Files.createFile(temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))),
-          HexFormat.of().formatHex(secret) + "\n"));
+      writeAtomically(
+          file,
+          temporaryFile ->
+              Files.writeString(
+                  createPrivateFile(temporaryFile), HexFormat.of().formatHex(secret) + "\n"));
     }
   }
 
   public static String readSecret(Path file) {
-    String secret = readText(file).replace("\uFEFF", "").strip();
+    String secret = readText(file).strip();
     if (!secret.matches("\\p{Graph}{16,}")) {
-      throw new UsageException("The secret in %s must be one line of at least 16 visible ASCII characters".formatted(file));
+      throw new UsageException(
+          "The secret in %s must be one line of at least 16 visible ASCII characters"
+              .formatted(file));
     }
     return secret;
   }

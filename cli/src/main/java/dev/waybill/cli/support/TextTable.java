@@ -2,9 +2,9 @@ package dev.waybill.cli.support;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 
 /** Formats rows as aligned columns, whose widths come from the header and the first rows. */
 public final class TextTable {
@@ -27,17 +27,25 @@ public final class TextTable {
     rows.forEach(row -> System.out.println(table.formatRow(row)));
   }
 
-  public String formatSeparator() { return Arrays.stream(widths).mapToObj("-"::repeat).collect(Collectors.joining("-+-")); }
+  public String formatSeparator() {
+    return Arrays.stream(widths).mapToObj("-"::repeat).collect(Collectors.joining("-+-"));
+  }
 
   public String formatRow(List<String> cells) {
     var line = new StringJoiner(" | ");
     for (int index = 0; index < widths.length; index++) {
       String text = Terminals.escapeControlCharacters(cells.get(index));
-      String padding = " ".repeat(Math.max(0, widths[index] - text.codePointCount(0, text.length())));
-      line.add(rightAlignedColumns.get(index) ? padding + text : index == widths.length - 1 ? text : text + padding);
+      String padding =
+          " ".repeat(Math.max(0, widths[index] - text.codePointCount(0, text.length())));
+      line.add(
+          rightAlignedColumns.get(index)
+              ? padding + text
+              : index == widths.length - 1 ? text : text + padding);
     }
     return line.toString();
   }
 
-  private static int getWidth(String cell) { return (int) Terminals.escapeControlCharacters(cell).codePoints().count(); }
+  private static int getWidth(String cell) {
+    return (int) Terminals.escapeControlCharacters(cell).codePoints().count();
+  }
 }

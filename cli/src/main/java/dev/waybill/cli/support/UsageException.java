@@ -7,5 +7,7 @@ import dev.waybill.common.error.WaybillException;
 public final class UsageException extends WaybillException {
   private static final long serialVersionUID = 1;
 
-  public UsageException(String message) { super(ErrorCode.INVALID_ARGUMENT, message); }
+  public UsageException(String message) {
+    super(ErrorCode.INVALID_ARGUMENT, message);
+  }
 }

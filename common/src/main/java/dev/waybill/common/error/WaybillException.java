@@ -35,6 +35,16 @@ public class WaybillException extends RuntimeException {
     return new WaybillException(code, reported.toString(), failure);
   }
 
+  /**
+   * Returns DISK_FULL or IO_ERROR, with the reason for {@code cause} appended to {@code message}.
+   */
+  public static WaybillException fromIoFailure(String message, IOException cause) {
+    String reason = cause.toString();
+    boolean isDiskFull = reason.contains("No space left") || reason.contains("quota exceeded");
+    return new WaybillException(
+        isDiskFull ? ErrorCode.DISK_FULL : ErrorCode.IO_ERROR, message + ": " + reason, cause);
+  }
+
   public ErrorCode getCode() {
     return code;
   }

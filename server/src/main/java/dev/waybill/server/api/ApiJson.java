@@ -1,8 +1,5 @@
 package dev.waybill.server.api;
 
-import java.time.Duration;
-import java.time.Instant;
-import dev.waybill.coordinator.query.QueryError;
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
@@ -10,23 +7,40 @@ import com.google.gson.JsonDeserializer;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import com.google.gson.JsonSerializer;
+import dev.waybill.coordinator.query.QueryError;
+import java.time.Duration;
+import java.time.Instant;
 
 /** The JSON encoding of the HTTP API and of reports: snake_case names and durations in seconds. */
 public final class ApiJson {
-  public static final Gson GSON = new GsonBuilder()
-      .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
-      .serializeNulls()
-      .disableHtmlEscaping()
-      .registerTypeAdapter(Instant.class, (JsonSerializer<Instant>) (value, _, _) -> new JsonPrimitive(value.toString()))
-      .registerTypeAdapter(Instant.class, (JsonDeserializer<Instant>) (json, _, _) -> Instant.parse(json.getAsString()))
-      .registerTypeAdapter(Duration.class, (JsonSerializer<Duration>) (value, _, _) -> new JsonPrimitive(value.toMillis() / 1000.0))
-      .registerTypeAdapter(Duration.class, (JsonDeserializer<Duration>) (json, _, _) -> Duration.ofMillis(Math.round(json.getAsDouble() * 1000)))
-      .registerTypeAdapter(QueryError.class, (JsonSerializer<QueryError>) (value, _, _) -> encodeError(value))
-      .create();
+  public static final Gson GSON =
+      new GsonBuilder()
+          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+          .serializeNulls()
+          .disableHtmlEscaping()
+          .registerTypeAdapter(
+              Instant.class,
+              (JsonSerializer<Instant>) (value, _, _) -> new JsonPrimitive(value.toString()))
+          .registerTypeAdapter(
+              Instant.class,
+              (JsonDeserializer<Instant>) (json, _, _) -> Instant.parse(json.getAsString()))
+          .registerTypeAdapter(
+              Duration.class,
+              (JsonSerializer<Duration>)
+                  (value, _, _) -> new JsonPrimitive(value.toMillis() / 1000.0))
+          .registerTypeAdapter(
+              Duration.class,
+              (JsonDeserializer<Duration>)
+                  (json, _, _) -> Duration.ofMillis(Math.round(json.getAsDouble() * 1000)))
+          .registerTypeAdapter(
+              QueryError.class, (JsonSerializer<QueryError>) (value, _, _) -> encodeError(value))
+          .create();
 
   private ApiJson() {}
 
-  public static String formatIndented(Object value) { return GSON.newBuilder().setPrettyPrinting().create().toJson(value); }
+  public static String formatIndented(Object value) {
+    return GSON.newBuilder().setPrettyPrinting().create().toJson(value);
+  }
 
   private static JsonObject encodeError(QueryError error) {
     var json = new JsonObject();

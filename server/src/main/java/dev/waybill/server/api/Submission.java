@@ -1,39 +1,63 @@
 package dev.waybill.server.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.query.QueryRequest;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.waybill.coordinator.query.QueryRequest;
-import dev.waybill.common.setting.QuerySettings;
 import java.util.UUID;
-import dev.waybill.common.error.WaybillException;
-import static java.util.Objects.requireNonNullElse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of a request to submit or check a statement. Only {@code sql} is required.
  *
  * @param precedingStatements for a check, the CREATE statements that are assumed to have run
  */
-public record Submission(@Nullable String requestId, @Nullable String name, @Nullable String sql, @Nullable Map<String, String> parameters,
-    @Nullable Map<String, String> settings, @Nullable Map<String, String> tables, @Nullable String runKey, @Nullable List<String> precedingStatements) {
+public record Submission(
+    @Nullable String requestId,
+    @Nullable String name,
+    @Nullable String sql,
+    @Nullable Map<String, String> parameters,
+    @Nullable Map<String, String> settings,
+    @Nullable Map<String, String> tables,
+    @Nullable String runKey,
+    @Nullable List<String> precedingStatements) {
   public static Submission of(QueryRequest request, List<String> precedingStatements) {
-    return new Submission(request.requestId(), request.name(), request.sql(), request.parameters(), request.settings().overrides(),
-        request.extraTables(), request.runKey(), precedingStatements);
+    return new Submission(
+        request.requestId(),
+        request.name(),
+        request.sql(),
+        request.parameters(),
+        request.settings().overrides(),
+        request.extraTables(),
+        request.runKey(),
+        precedingStatements);
   }
 
   public QueryRequest toRequest() {
     if (sql == null) {
       throw new WaybillException(ErrorCode.INVALID_ARGUMENT, "The request has no \"sql\" field");
     }
-    return new QueryRequest(requestId == null ? UUID.randomUUID().toString() : requestId, requireNonNullElse(name, ""), sql,
-        validateMap("parameters", parameters), new QuerySettings(validateMap("settings", settings)), validateMap("tables", tables), requireNonNullElse(runKey, ""));
+    return new QueryRequest(
+        requestId == null ? UUID.randomUUID().toString() : requestId,
+        requireNonNullElse(name, ""),
+        sql,
+        validateMap("parameters", parameters),
+        new QuerySettings(validateMap("settings", settings)),
+        validateMap("tables", tables),
+        requireNonNullElse(runKey, ""));
   }
 
-  private static Map<String, String> validateMap(String fieldName, @Nullable Map<String, String> map) {
+  private static Map<String, String> validateMap(
+      String fieldName, @Nullable Map<String, String> map) {
     if (map != null && map.values().stream().anyMatch(Objects::isNull)) {
-      throw new WaybillException(ErrorCode.INVALID_ARGUMENT, "The field \"%s\" contains a null value".formatted(fieldName));
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The field \"%s\" contains a null value".formatted(fieldName));
     }
     return requireNonNullElse(map, Map.of());
   }

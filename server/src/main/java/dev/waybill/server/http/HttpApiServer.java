@@ -1,26 +1,26 @@
 package dev.waybill.server.http;
 
-import java.util.ArrayList;
-import dev.waybill.server.ClientSecret;
-import dev.waybill.common.error.ErrorCode;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.waybill.server.ListenerConfig;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.regex.Matcher;
-import dev.waybill.coordinator.query.QueryError;
-import dev.waybill.coordinator.QueryService;
-import dev.waybill.server.TableAccessPolicy;
-import dev.waybill.server.TlsFiles;
-import dev.waybill.common.error.WaybillException;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.QueryService;
+import dev.waybill.coordinator.query.QueryError;
+import dev.waybill.server.ClientSecret;
+import dev.waybill.server.ListenerConfig;
+import dev.waybill.server.TableAccessPolicy;
+import dev.waybill.server.TlsFiles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Authenticates and routes the HTTP requests of a coordinator, and maps errors to responses. */
 public final class HttpApiServer implements AutoCloseable {
@@ -36,7 +36,8 @@ public final class HttpApiServer implements AutoCloseable {
   private final HttpServer server;
   private final ClientSecret secret;
   private final List<Route> routes = new ArrayList<>();
-  private final ExecutorService executor = Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 0).daemon().factory());
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 0).daemon().factory());
 
   private HttpApiServer(ListenerConfig config) throws IOException {
     secret = config.secret();
@@ -50,12 +51,19 @@ public final class HttpApiServer implements AutoCloseable {
     }
   }
 
-  public static HttpApiServer start(ListenerConfig config, QueryService service, List<String> dataRoots, TableAccessPolicy tablePolicy) {
+  public static HttpApiServer start(
+      ListenerConfig config,
+      QueryService service,
+      List<String> dataRoots,
+      TableAccessPolicy tablePolicy) {
     HttpApiServer api;
     try {
       api = new HttpApiServer(config);
     } catch (IOException e) {
-      throw new WaybillException(ErrorCode.IO_ERROR, "Cannot listen on %s: %s".formatted(config.address(), e.getMessage()), e);
+      throw new WaybillException(
+          ErrorCode.IO_ERROR,
+          "Cannot listen on %s: %s".formatted(config.address(), e.getMessage()),
+          e);
     }
     api.routes.addAll(new QueryRoutes(service, tablePolicy).listRoutes());
     api.routes.addAll(new MonitoringRoutes(service, dataRoots).listRoutes());
@@ -65,7 +73,9 @@ public final class HttpApiServer implements AutoCloseable {
     return api;
   }
 
-  public int getPort() { return server.getAddress().getPort(); }
+  public int getPort() {
+    return server.getAddress().getPort();
+  }
 
   @Override
   public void close() {
@@ -75,13 +85,17 @@ public final class HttpApiServer implements AutoCloseable {
 
   private void handleExchange(HttpExchange exchange) throws IOException {
     exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-    exchange.getResponseHeaders().set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+    exchange
+        .getResponseHeaders()
+        .set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
     exchange.getResponseHeaders().set("Cache-Control", "no-store");
     try {
       routeRequest(exchange);
     } catch (RuntimeException e) {
-      WaybillException error = e instanceof IllegalArgumentException
-          ? new WaybillException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()), e) : WaybillException.from(e);
+      WaybillException error =
+          e instanceof IllegalArgumentException
+              ? new WaybillException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()), e)
+              : WaybillException.from(e);
       boolean hasStartedResponse = exchange.getResponseCode() != -1;
       if (hasStartedResponse || error.getCode() == ErrorCode.INTERNAL_ERROR) {
         LOGGER.warn("Request {} failed", exchange.getRequestURI(), e);
@@ -103,12 +117,23 @@ public final class HttpApiServer implements AutoCloseable {
         if (route.requiresSecret()) {
           authenticateRequest(exchange);
         }
-        route.handler().handleCall(new HttpCall(exchange, IntStream.rangeClosed(1, matcher.groupCount()).mapToObj(matcher::group).toList()));
+        route
+            .handler()
+            .handleCall(
+                new HttpCall(
+                    exchange,
+                    IntStream.rangeClosed(1, matcher.groupCount())
+                        .mapToObj(matcher::group)
+                        .toList()));
         return;
       }
     }
     authenticateRequest(exchange);
-    sendError(exchange, 404, ErrorCode.INVALID_ARGUMENT, "No endpoint matches %s %s".formatted(exchange.getRequestMethod(), path));
+    sendError(
+        exchange,
+        404,
+        ErrorCode.INVALID_ARGUMENT,
+        "No endpoint matches %s %s".formatted(exchange.getRequestMethod(), path));
   }
 
   private void authenticateRequest(HttpExchange exchange) {
@@ -117,11 +142,13 @@ public final class HttpApiServer implements AutoCloseable {
     boolean isRead = exchange.getRequestMethod().equals("GET");
     if (!secret.matchesBearerToken(header) && !(isRead && secret.matchesBasicPassword(header))) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Waybill\"");
-      throw new WaybillException(ErrorCode.UNAUTHENTICATED, "The client secret is missing or wrong");
+      throw new WaybillException(
+          ErrorCode.UNAUTHENTICATED, "The client secret is missing or wrong");
     }
   }
 
-  private static void sendError(HttpExchange exchange, int status, ErrorCode code, String message) throws IOException {
+  private static void sendError(HttpExchange exchange, int status, ErrorCode code, String message)
+      throws IOException {
     new HttpCall(exchange, List.of()).sendJson(status, new QueryError(code, message));
   }
 

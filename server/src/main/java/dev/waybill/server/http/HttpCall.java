@@ -1,19 +1,20 @@
 package dev.waybill.server.http;
 
-import dev.waybill.server.api.ApiJson;
-import java.util.function.Consumer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.JsonParseException;
+import com.sun.net.httpserver.HttpExchange;
 import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.server.api.ApiJson;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.io.OutputStream;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import dev.waybill.common.error.WaybillException;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.gson.JsonParseException;
-import com.sun.net.httpserver.HttpExchange;
-import java.io.BufferedOutputStream;
 
 /** One request whose path matched a route, and its response. */
 record HttpCall(HttpExchange exchange, List<String> pathParameters) {
@@ -21,23 +22,32 @@ record HttpCall(HttpExchange exchange, List<String> pathParameters) {
   private static final int STREAM_BUFFER_BYTES = 256 << 10;
 
   Optional<String> findQueryParameter(String name) {
-    return Pattern.compile("&").splitAsStream(Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), ""))
-        .filter(pair -> pair.startsWith(name + "=")).map(pair -> pair.substring(name.length() + 1)).findFirst();
+    return Pattern.compile("&")
+        .splitAsStream(Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), ""))
+        .filter(pair -> pair.startsWith(name + "="))
+        .map(pair -> pair.substring(name.length() + 1))
+        .findFirst();
   }
 
   <T> T readJson(Class<T> bodyClass) throws IOException {
     byte[] body = exchange.getRequestBody().readNBytes(MAX_REQUEST_BYTES + 1);
     if (body.length > MAX_REQUEST_BYTES) {
-      throw new WaybillException(ErrorCode.LIMIT_EXCEEDED, "The request body exceeds the limit of " + MAX_REQUEST_BYTES + " bytes");
+      throw new WaybillException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The request body exceeds the limit of " + MAX_REQUEST_BYTES + " bytes");
     }
     try {
-      return Optional.ofNullable(ApiJson.GSON.fromJson(new String(body, UTF_8), bodyClass)).orElseThrow(() -> new JsonParseException("The body is empty"));
+      return Optional.ofNullable(ApiJson.GSON.fromJson(new String(body, UTF_8), bodyClass))
+          .orElseThrow(() -> new JsonParseException("The body is empty"));
     } catch (JsonParseException e) {
-      throw new WaybillException(ErrorCode.INVALID_ARGUMENT, "Invalid JSON request: " + e.getMessage(), e);
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT, "Invalid JSON request: " + e.getMessage(), e);
     }
   }
 
-  void sendJson(int status, Object body) throws IOException { sendBytes(status, "application/json", ApiJson.GSON.toJson(body).getBytes(UTF_8)); }
+  void sendJson(int status, Object body) throws IOException {
+    sendBytes(status, "application/json", ApiJson.GSON.toJson(body).getBytes(UTF_8));
+  }
 
   void sendBytes(int status, String contentType, byte[] body) throws IOException {
     exchange.getResponseHeaders().set("Content-Type", contentType);

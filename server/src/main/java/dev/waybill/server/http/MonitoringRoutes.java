@@ -1,17 +1,12 @@
 package dev.waybill.server.http;
 
-import dev.waybill.server.api.ClusterInfo;
-import dev.waybill.coordinator.cluster.ClusterStatus;
-import java.util.EnumMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import dev.waybill.coordinator.cluster.Metric;
-import org.jspecify.annotations.Nullable;
-import dev.waybill.coordinator.QueryService;
-import dev.waybill.coordinator.cluster.WorkerInfo;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waybill.coordinator.QueryService;
+import dev.waybill.coordinator.cluster.ClusterStatus;
+import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.cluster.WorkerInfo;
+import dev.waybill.server.api.ClusterInfo;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -20,6 +15,12 @@ import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The endpoints for cluster status, metrics, health and readiness. */
 final class MonitoringRoutes {
@@ -37,14 +38,24 @@ final class MonitoringRoutes {
     return List.of(
         Route.ofProbe("/health", call -> call.sendJson(200, Map.of("is_healthy", true))),
         Route.ofProbe("/ready", this::sendReadiness),
-        Route.of("GET", "/v1/cluster", call -> call.sendJson(200, new ClusterInfo(service.getClusterStatus(), dataRoots))),
+        Route.of(
+            "GET",
+            "/v1/cluster",
+            call -> call.sendJson(200, new ClusterInfo(service.getClusterStatus(), dataRoots))),
         Route.of("GET", "/v1/metrics", call -> call.sendJson(200, service.getMetrics())),
-        Route.of("GET", "/metrics", call -> call.sendBytes(200, "text/plain; version=0.0.4", scrapeMetrics().getBytes(UTF_8))));
+        Route.of(
+            "GET",
+            "/metrics",
+            call ->
+                call.sendBytes(200, "text/plain; version=0.0.4", scrapeMetrics().getBytes(UTF_8))));
   }
 
   private void sendReadiness(HttpCall call) throws IOException {
     ClusterStatus status = service.getClusterStatus();
-    boolean isReady = status.isLeader() && status.workers().stream().anyMatch(worker -> worker.status() == WorkerInfo.Status.ACTIVE);
+    boolean isReady =
+        status.isLeader()
+            && status.workers().stream()
+                .anyMatch(worker -> worker.status() == WorkerInfo.Status.ACTIVE);
     call.sendJson(isReady ? 200 : 503, Map.of("is_ready", isReady));
   }
 
@@ -62,12 +73,21 @@ final class MonitoringRoutes {
     for (Metric metric : Metric.values()) {
       String name = "waybill." + metric.name().toLowerCase(Locale.ROOT);
       if (metric.isCounter()) {
-        FunctionCounter.builder(name, metricValues, values -> values.getOrDefault(metric, 0L)).description(metric.getDescription()).register(meters);
+        FunctionCounter.builder(name, metricValues, values -> values.getOrDefault(metric, 0L))
+            .description(metric.getDescription())
+            .register(meters);
       } else {
-        Gauge.builder(name, metricValues, values -> values.getOrDefault(metric, 0L)).description(metric.getDescription()).register(meters);
+        Gauge.builder(name, metricValues, values -> values.getOrDefault(metric, 0L))
+            .description(metric.getDescription())
+            .register(meters);
       }
     }
-    List.of(new JvmMemoryMetrics(), new JvmThreadMetrics(), new ProcessorMetrics(), new FileDescriptorMetrics()).forEach(binder -> binder.bindTo(meters));
+    List.of(
+            new JvmMemoryMetrics(),
+            new JvmThreadMetrics(),
+            new ProcessorMetrics(),
+            new FileDescriptorMetrics())
+        .forEach(binder -> binder.bindTo(meters));
     return meters;
   }
 }

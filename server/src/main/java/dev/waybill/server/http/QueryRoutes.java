@@ -1,22 +1,22 @@
 package dev.waybill.server.http;
 
-import java.time.Duration;
 import dev.waybill.common.error.ErrorCode;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import dev.waybill.storage.writer.ParquetConcatenator;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.setting.SettingParsers;
+import dev.waybill.coordinator.QueryService;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.QueryResult;
-import dev.waybill.coordinator.QueryService;
 import dev.waybill.coordinator.query.ResultFile;
-import java.util.concurrent.Semaphore;
-import dev.waybill.common.setting.SettingParsers;
-import dev.waybill.server.api.Submission;
 import dev.waybill.server.TableAccessPolicy;
-import dev.waybill.common.error.WaybillException;
+import dev.waybill.server.api.Submission;
+import dev.waybill.storage.writer.ParquetConcatenator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
 
 /** The endpoints that submit, inspect and download queries. */
 final class QueryRoutes {
@@ -39,7 +39,10 @@ final class QueryRoutes {
         Route.of("GET", "/v1/queries", call -> call.sendJson(200, service.listQueries())),
         Route.of("GET", QUERY_PATH, call -> sendQuery(call, getQueryId(call), parseWait(call))),
         Route.of("DELETE", QUERY_PATH, this::deleteQuery),
-        Route.of("POST", QUERY_PATH + "/cancel", call -> call.sendJson(200, service.cancelQuery(getQueryId(call)))),
+        Route.of(
+            "POST",
+            QUERY_PATH + "/cancel",
+            call -> call.sendJson(200, service.cancelQuery(getQueryId(call)))),
         Route.of("GET", QUERY_PATH + "/result", this::downloadResult),
         Route.of("POST", "/v1/check", this::checkQuery),
         Route.of("GET", "/v1/tables", call -> call.sendJson(200, service.listTables())));
@@ -47,12 +50,19 @@ final class QueryRoutes {
 
   private void submitQuery(HttpCall call) throws IOException {
     Duration wait = parseWait(call);
-    sendQuery(call, service.submitQuery(authorizeRequest(call.readJson(Submission.class))).queryId(), wait);
+    sendQuery(
+        call,
+        service.submitQuery(authorizeRequest(call.readJson(Submission.class))).queryId(),
+        wait);
   }
 
   private void checkQuery(HttpCall call) throws IOException {
     Submission submission = call.readJson(Submission.class);
-    call.sendJson(200, service.checkQuery(authorizeRequest(submission), Objects.requireNonNullElse(submission.precedingStatements(), List.of())));
+    call.sendJson(
+        200,
+        service.checkQuery(
+            authorizeRequest(submission),
+            Objects.requireNonNullElse(submission.precedingStatements(), List.of())));
   }
 
   private void deleteQuery(HttpCall call) throws IOException {
@@ -61,25 +71,35 @@ final class QueryRoutes {
   }
 
   private void sendQuery(HttpCall call, String queryId, Duration wait) throws IOException {
-    call.sendJson(200, wait.isZero() ? service.getQuery(queryId) : service.awaitQuery(queryId, wait));
+    call.sendJson(
+        200, wait.isZero() ? service.getQuery(queryId) : service.awaitQuery(queryId, wait));
   }
 
   private void downloadResult(HttpCall call) throws IOException {
     QueryInfo query = service.getQuery(getQueryId(call));
     QueryResult result = query.result();
     if (result == null) {
-      throw new WaybillException(ErrorCode.INVALID_ARGUMENT, "Query %s has no result: its state is %s".formatted(query.queryId(), query.state()));
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Query %s has no result: its state is %s".formatted(query.queryId(), query.state()));
     }
-    List<ResultFile> files = call.findQueryParameter("file")
-        .map(text -> List.of(result.files().get(SettingParsers.parseInteger(text, 0, result.files().size() - 1))))
-        .orElse(result.files());
+    List<ResultFile> files =
+        call.findQueryParameter("file")
+            .map(text ->
+                List.of(
+                    result
+                        .files()
+                        .get(SettingParsers.parseInteger(text, 0, result.files().size() - 1))))
+            .orElse(result.files());
     downloadPermits.acquireUninterruptibly();
     try {
-      call.sendStream("application/vnd.apache.parquet", output -> {
-        var concatenator = new ParquetConcatenator(result.fields(), output);
-        files.forEach(file -> concatenator.appendFile(service.getStore(), file.key()));
-        concatenator.finishFile();
-      });
+      call.sendStream(
+          "application/vnd.apache.parquet",
+          output -> {
+            var concatenator = new ParquetConcatenator(result.fields(), output);
+            files.forEach(file -> concatenator.appendFile(service.getStore(), file.key()));
+            concatenator.finishFile();
+          });
     } finally {
       downloadPermits.release();
     }
@@ -92,9 +112,12 @@ final class QueryRoutes {
   }
 
   private static Duration parseWait(HttpCall call) {
-    Duration wait = call.findQueryParameter("wait").map(SettingParsers::parseDuration).orElse(Duration.ZERO);
+    Duration wait =
+        call.findQueryParameter("wait").map(SettingParsers::parseDuration).orElse(Duration.ZERO);
     return wait.compareTo(MAX_WAIT) > 0 ? MAX_WAIT : wait;
   }
 
-  private static String getQueryId(HttpCall call) { return call.pathParameters().getFirst(); }
+  private static String getQueryId(HttpCall call) {
+    return call.pathParameters().getFirst();
+  }
 }

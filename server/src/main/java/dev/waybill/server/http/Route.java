@@ -10,7 +10,11 @@ record Route(String method, Pattern path, boolean requiresSecret, Handler handle
     void handleCall(HttpCall call) throws IOException;
   }
 
-  static Route of(String method, String path, Handler handler) { return new Route(method, Pattern.compile(path), true, handler); }
+  static Route of(String method, String path, Handler handler) {
+    return new Route(method, Pattern.compile(path), true, handler);
+  }
 
-  static Route ofProbe(String path, Handler handler) { return new Route("GET", Pattern.compile(path), false, handler); }
+  static Route ofProbe(String path, Handler handler) {
+    return new Route("GET", Pattern.compile(path), false, handler);
+  }
 }

@@ -1,0 +1,94 @@
+package dev.waybill.cli;
+
+import dev.waybill.cli.batch.CheckCommand;
+import dev.waybill.cli.batch.RunCommand;
+import dev.waybill.cli.cluster.ClusterCommand;
+import dev.waybill.cli.process.BuildId;
+import dev.waybill.cli.process.CoordinatorCommand;
+import dev.waybill.cli.process.WorkerCommand;
+import dev.waybill.cli.query.QueryCommand;
+import dev.waybill.cli.query.ResultCommand;
+import dev.waybill.cli.shell.SqlCommand;
+import dev.waybill.cli.support.Terminals;
+import dev.waybill.cli.support.UsageException;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import java.util.List;
+import java.util.Locale;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/waybill}. */
+@Command(
+    name = "waybill",
+    description = "A distributed batch SQL engine for Parquet.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    sortOptions = false,
+    usageHelpAutoWidth = true,
+    abbreviateSynopsis = true,
+    versionProvider = Main.Version.class)
+public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          RunCommand.class,
+          SqlCommand.class,
+          CheckCommand.class,
+          QueryCommand.class,
+          ResultCommand.class,
+          ClusterCommand.class,
+          CoordinatorCommand.class,
+          WorkerCommand.class);
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    Locale.setDefault(Locale.ROOT);
+    System.exit(runCommand(arguments));
+  }
+
+  /** Returns the exit status: 0 for success, 1 for a failure and 2 for a usage error. */
+  public static int runCommand(String... arguments) {
+    var commandLine = new CommandLine(new Main());
+    // Building the model of only the invoked command shortens start-up.
+    List<Class<?>> invoked =
+        COMMANDS.stream()
+            .filter(command ->
+                arguments.length > 0
+                    && command.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    (invoked.isEmpty() ? COMMANDS : invoked).forEach(commandLine::addSubcommand);
+    return commandLine
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOverwrittenOptionsAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((error, _) -> {
+          System.err.printf(
+              "waybill: %s%nSee '%s --help'.%n",
+              error.getMessage(), error.getCommandLine().getCommandSpec().qualifiedName());
+          return ExitCode.USAGE;
+        })
+        .setExecutionExceptionHandler((error, _, _) -> reportFailure(error))
+        .execute(arguments);
+  }
+
+  private static int reportFailure(Exception failure) {
+    WaybillException error = WaybillException.from(failure);
+    if (error.getCode() == ErrorCode.INTERNAL_ERROR && error.getCause() != null) {
+      LoggerFactory.getLogger(Main.class).error("Internal error", failure);
+    }
+    System.err.println("waybill: " + Terminals.escapeControlCharacters(error.getMessage()));
+    return error instanceof UsageException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Waybill build " + BuildId.computeId()};
+    }
+  }
+}

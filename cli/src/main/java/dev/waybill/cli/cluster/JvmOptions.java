@@ -1,0 +1,90 @@
+package dev.waybill.cli.cluster;
+
+import dev.waybill.worker.WorkerMemory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Selects the JVM options of a server process from its memory budget. */
+public final class JvmOptions {
+  private static final long MIB = 1 << 20;
+  public static final long DEFAULT_COORDINATOR_BYTES = 1024 * MIB;
+
+  /** Class metadata, compiled code, thread stacks and network buffers. */
+  private static final long COORDINATOR_NON_HEAP_BYTES = 320 * MIB;
+
+  private static final long MIN_COORDINATOR_HEAP_BYTES = 64 * MIB;
+
+  /** Workers with a smaller budget trade speed for footprint. */
+  private static final long PACKED_LIMIT_BYTES = 1024 * MIB;
+
+  private JvmOptions() {}
+
+  public static String getJavaExecutable() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  }
+
+  /** The serial collector grows the heap only as far as the live data requires. */
+  public static List<String> forCoordinator(long budgetBytes) {
+    long heapBytes = Math.max(MIN_COORDINATOR_HEAP_BYTES, budgetBytes - COORDINATOR_NON_HEAP_BYTES);
+    return completeOptions(
+        "coordinator",
+        List.of(
+            "-XX:+UseSerialGC",
+            "-Xms" + Math.min(heapBytes, 128 * MIB),
+            "-Xmx" + heapBytes,
+            "-Xmn" + Math.min(heapBytes / 4, 64 * MIB),
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:CICompilerCount=2",
+            "-XX:TrimNativeHeapInterval=5000"));
+  }
+
+  public static List<String> forWorker(WorkerShape shape) {
+    var memory = new WorkerMemory(shape.memoryBytes(), shape.threadCount());
+    long heapBytes = memory.getHeapBytes();
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-Xmx" + heapBytes,
+                "-XX:MaxDirectMemorySize=" + memory.getDirectMemoryBytes(),
+                "-XX:ActiveProcessorCount=" + shape.threadCount()));
+    if (shape.memoryBytes() < PACKED_LIMIT_BYTES) {
+      options.addAll(
+          List.of(
+              "-XX:+UseSerialGC",
+              "-Xms" + heapBytes / 2,
+              "-Xmn" + heapBytes / 8,
+              "-XX:TrimNativeHeapInterval=2000"));
+    } else {
+      // A small young generation is reused, so few of its pages are ever faulted in.
+      options.addAll(
+          List.of(
+              "-XX:+UseParallelGC",
+              "-Xms" + heapBytes,
+              "-Xmn" + Math.min(heapBytes / 4, shape.threadCount() * 256 * MIB)));
+      if (System.getProperty("os.name").equals("Linux")) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
+    }
+    return completeOptions("worker", options);
+  }
+
+  private static List<String> completeOptions(String role, List<String> roleOptions) {
+    List<String> options = new ArrayList<>(roleOptions);
+    options.addAll(
+        List.of(
+            "-XX:-UsePerfData",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow"));
+    options.addAll(AotCache.getJvmOptions(role));
+    String overrides =
+        System.getenv().getOrDefault("WAYBILL_" + role.toUpperCase(Locale.ROOT) + "_JAVA_OPTS", "");
+    Pattern.compile("\\S+")
+        .matcher(overrides)
+        .results()
+        .forEach(match -> options.add(match.group()));
+    return options;
+  }
+}

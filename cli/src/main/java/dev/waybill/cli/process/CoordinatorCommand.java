@@ -1,0 +1,150 @@
+package dev.waybill.cli.process;
+
+import dev.waybill.cli.cluster.JvmOptions;
+import dev.waybill.cli.support.Converters;
+import dev.waybill.cli.support.LocalFiles;
+import dev.waybill.cli.support.UsageException;
+import dev.waybill.coordinator.CoordinatorConfig;
+import dev.waybill.coordinator.CoordinatorServer;
+import dev.waybill.coordinator.scheduler.SchedulerOptions;
+import dev.waybill.server.ClientSecret;
+import dev.waybill.server.ListenerConfig;
+import dev.waybill.server.TableAccessPolicy;
+import dev.waybill.server.TlsFiles;
+import dev.waybill.server.http.HttpApiServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code waybill coordinator}. */
+@Command(
+    name = "coordinator",
+    description = "Runs a coordinator in the foreground. It is a standby while another one leads.")
+public final class CoordinatorCommand implements Callable<Integer> {
+  @Mixin ServerOptions options = new ServerOptions();
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DATA",
+      converter = Converters.Location.class,
+      description = "Path or s3:// URI of the tables")
+  List<String> dataRoots = new ArrayList<>();
+
+  @Option(
+      names = "--table-root",
+      split = ",",
+      paramLabel = "URI",
+      description = "Further locations below which clients may add tables; * allows any")
+  List<String> tableRoots = new ArrayList<>();
+
+  @Option(
+      names = "--client-secret-file",
+      required = true,
+      paramLabel = "FILE",
+      description = "Secret that clients present")
+  Path clientSecretFile = Path.of("");
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "PORT",
+      description = "HTTP API and web UI (default: ${DEFAULT-VALUE})")
+  int httpPort = 8470;
+
+  @Option(
+      names = "--control-port",
+      paramLabel = "PORT",
+      description = "Port for workers (default: ${DEFAULT-VALUE})")
+  int controlPort = 8471;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = Converters.ByteSize.class,
+      description = "Memory limit of the process (default: 1g)")
+  long memoryBytes = JvmOptions.DEFAULT_COORDINATOR_BYTES;
+
+  @Option(
+      names = "--max-running-queries",
+      paramLabel = "N",
+      converter = Converters.PositiveInteger.class,
+      description = "Further queries wait in a queue (default: ${DEFAULT-VALUE})")
+  int maxRunningQueries = SchedulerOptions.DEFAULTS.maxRunningQueries();
+
+  @Option(
+      names = "--worker-timeout",
+      paramLabel = "DURATION",
+      converter = Converters.TimeSpan.class,
+      description = "Removes a worker without heartbeats for this long (default: 10s)")
+  Duration workerTimeout = SchedulerOptions.DEFAULTS.workerTimeout();
+
+  @Option(
+      names = "--result-retention",
+      paramLabel = "DURATION",
+      converter = Converters.TimeSpan.class,
+      description = "Deletes finished queries after this long (default: never)")
+  @Nullable Duration resultRetention;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, URISyntaxException {
+    if (options.printsJvmOptions) {
+      JvmOptions.forCoordinator(memoryBytes).forEach(System.out::println);
+      return 0;
+    }
+    options.watchClientProcess();
+    var secret = new ClientSecret(LocalFiles.readSecret(clientSecretFile));
+    if (secret.matchesSecret(LocalFiles.readSecret(options.workerSecretFile))) {
+      throw new UsageException(
+          "The client secret must differ from the worker secret, or a client could register as a worker");
+    }
+    TlsFiles tls = options.getTlsFiles();
+    var clientUrl =
+        new URI(
+            tls == null ? "http" : "https",
+            null,
+            options.getAdvertisedHost(),
+            httpPort,
+            null,
+            null,
+            null);
+    var config =
+        new CoordinatorConfig(
+            options.storeUri,
+            dataRoots,
+            new InetSocketAddress(options.bindHost, controlPort),
+            clientUrl.toString(),
+            options.createSecurity(),
+            BuildId.computeId(),
+            SchedulerOptions.of(maxRunningQueries, workerTimeout, resultRetention));
+    var tablePolicy =
+        new TableAccessPolicy(Stream.concat(dataRoots.stream(), tableRoots.stream()).toList());
+    var coordinator = CoordinatorServer.start(config);
+    if (options.temporaryClusterDirectory == null) {
+      // Releasing the lease lets a standby take over at once.
+      Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close));
+    }
+    try (var _ =
+        HttpApiServer.start(
+            new ListenerConfig(new InetSocketAddress(options.bindHost, httpPort), secret, tls),
+            coordinator.getQueryService(),
+            dataRoots,
+            tablePolicy)) {
+      LoggerFactory.getLogger(CoordinatorCommand.class)
+          .info("Listening at {}, and for workers on port {}", clientUrl, controlPort);
+      Thread.currentThread().join();
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,41 @@
+package dev.waybill.cli.shell;
+
+import dev.waybill.cli.client.WaybillClient;
+import dev.waybill.cli.session.StatementOptions;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.query.TableInfo;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Provides keywords, table names and the columns of the tables that a statement mentions. */
+record NameCompletions(WaybillClient client, StatementOptions options) {
+  private static final List<String> KEYWORDS =
+      List.of(
+          """
+          ANALYZE BETWEEN CASE CREATE DESCRIBE DISTINCT DROP EXCEPT EXISTS EXPLAIN FROM GROUP HAVING
+          INTERSECT INTERVAL JOIN LEFT LIMIT OFFSET ORDER OVER PARTITION QUALIFY REPLACE SELECT SHOW
+          TABLE TABLES UNION USING VALUES VIEW WHEN WHERE WITH\
+          """
+              .split("\\s"));
+
+  Set<String> listNames(String statement) {
+    Set<String> names = new TreeSet<>(KEYWORDS);
+    try {
+      List<String> tableNames = client.listTables().stream().map(TableInfo::name).toList();
+      names.addAll(tableNames);
+      for (String tableName : tableNames) {
+        if (statement.toLowerCase(Locale.ROOT).contains(tableName)) {
+          String sql = "SELECT * FROM \"" + tableName.replace("\"", "\"\"") + '"';
+          client
+              .checkQuery(options.createRequest("", sql, ""), List.of())
+              .forEach(field -> names.add(field.name()));
+        }
+      }
+    } catch (WaybillException _) {
+      // An unreadable table reports its error when a statement uses it.
+    }
+    return names;
+  }
+}

@@ -1,0 +1,129 @@
+package dev.waybill.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.benchmark.reference.DuckDbReference;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.CoordinatorConfig;
+import dev.waybill.coordinator.CoordinatorServer;
+import dev.waybill.coordinator.QueryService;
+import dev.waybill.coordinator.query.QueryInfo;
+import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.coordinator.scheduler.SchedulerOptions;
+import dev.waybill.protocol.transport.TransportSecurity;
+import dev.waybill.worker.WorkerConfig;
+import dev.waybill.worker.WorkerServer;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** A real coordinator and workers, with sockets and files, inside the test's JVM. Thread-safe. */
+public final class EmbeddedCluster implements AutoCloseable {
+  private static final String LOOPBACK = "127.0.0.1";
+  private static final String BUILD_ID = "embedded";
+  private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(5);
+
+  private final TransportSecurity security =
+      TransportSecurity.createPlaintext(UUID.randomUUID().toString());
+  private final Path directory;
+  private final CoordinatorServer coordinator;
+  private final List<WorkerServer> workers = new ArrayList<>();
+
+  /** Starts two workers with two threads each. */
+  public EmbeddedCluster(Path directory, Path dataDirectory) {
+    this(directory, dataDirectory, 2, 2, 768L << 20);
+  }
+
+  public EmbeddedCluster(
+      Path directory,
+      Path dataDirectory,
+      int workerCount,
+      int threadCount,
+      long workerMemoryBytes) {
+    this.directory = directory;
+    coordinator =
+        CoordinatorServer.start(
+            new CoordinatorConfig(
+                getStoreDirectory().toString(),
+                List.of(dataDirectory.toString()),
+                new InetSocketAddress(LOOPBACK, 0),
+                "embedded",
+                security,
+                BUILD_ID,
+                SchedulerOptions.DEFAULTS));
+    Polling.waitUntil("the coordinator leads", () -> getService().getClusterStatus().isLeader());
+    IntStream.range(0, workerCount).forEach(_ -> addWorker(threadCount, workerMemoryBytes));
+  }
+
+  public QueryService getService() {
+    return coordinator.getQueryService();
+  }
+
+  /** Starts a worker and waits for its registration. */
+  public synchronized WorkerServer addWorker(int threadCount, long memoryBytes) {
+    var worker =
+        WorkerServer.start(
+            new WorkerConfig(
+                List.of(coordinator.getControlAddress()),
+                getStoreDirectory().toString(),
+                directory.resolve("worker-" + workers.size()),
+                LOOPBACK,
+                LOOPBACK,
+                0,
+                threadCount,
+                memoryBytes,
+                WorkerConfig.NO_DISK_LIMIT,
+                security,
+                BUILD_ID,
+                null));
+    workers.add(worker);
+    Polling.waitUntil("the worker registers", worker.getRegistration()::isDone);
+    return worker;
+  }
+
+  /** Returns the succeeded query, or throws its error as a WaybillException. */
+  public QueryInfo runQuery(String sql, Map<String, String> settings) {
+    String queryId =
+        getService().submitQuery(QueryRequest.of(sql, new QuerySettings(settings))).queryId();
+    QueryInfo query = getService().awaitQuery(queryId, QUERY_TIMEOUT);
+    assertThat(query.state().isTerminal())
+        .as("terminal state within %s: %s", QUERY_TIMEOUT, query)
+        .isTrue();
+    if (query.error() != null) {
+      throw new WaybillException(query.error().code(), query.error().message());
+    }
+    return query;
+  }
+
+  public List<Path> getResultFiles(QueryInfo query) {
+    return query.result().files().stream()
+        .map(file -> getStoreDirectory().resolve(file.key()))
+        .toList();
+  }
+
+  /** Returns the result rows, boxed as {@link Values} specifies. */
+  public List<List<Object>> queryRows(String sql, Map<String, String> settings) {
+    return ResultFiles.readRows(getResultFiles(runQuery(sql, settings)));
+  }
+
+  public void assertEqualsReference(
+      DuckDbReference reference, String sql, Map<String, String> settings) {
+    reference.assertResult(sql, getResultFiles(runQuery(sql, settings)));
+  }
+
+  @Override
+  public synchronized void close() {
+    coordinator.close();
+    workers.forEach(WorkerServer::close);
+  }
+
+  private Path getStoreDirectory() {
+    return directory.resolve("store");
+  }
+}
