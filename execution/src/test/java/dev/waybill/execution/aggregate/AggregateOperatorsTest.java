@@ -1,0 +1,245 @@
+package dev.waybill.execution.aggregate;
+
+import static dev.waybill.execution.OperatorHarness.UNLIMITED_MEMORY;
+import static dev.waybill.execution.OperatorHarness.createComparator;
+import static dev.waybill.execution.OperatorHarness.createInput;
+import static dev.waybill.execution.OperatorHarness.createRow;
+import static dev.waybill.execution.OperatorHarness.generateRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.execution.OperatorHarness;
+import dev.waybill.function.aggregate.AggregateFunction;
+import dev.waybill.function.aggregate.AggregateFunctions;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.Aggregate.Step;
+import dev.waybill.plan.node.AggregateCall;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.SortKey;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AggregateOperatorsTest {
+  private static final Column KEY = new Column(0, Type.BIGINT);
+  private static final Column VALUE = new Column(1, Type.DOUBLE);
+  private static final Column TEXT = new Column(2, Type.VARCHAR);
+  private static final Column IS_EVEN = new Column(3, Type.BOOLEAN);
+  private static final PlanNode INPUT = createInput(KEY, VALUE, TEXT, IS_EVEN);
+  private static final int ROW_COUNT = 100_000;
+
+  private final Random random = new Random(3);
+  private int nextColumnId = 4;
+  @TempDir Path spillDirectory;
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, UNLIMITED_MEMORY})
+  void evaluatesDistinctAndHolisticCallsWithAHotKey(long memoryLimitBytes) {
+    List<List<@Nullable Object>> rows = generateInput(30_000, 0.3);
+    var node =
+        new Aggregate(
+            INPUT,
+            Step.SINGLE,
+            List.of(KEY),
+            List.of(
+                createCall("count", TEXT, true, null, List.of()),
+                createCall("sum", VALUE, true, IS_EVEN, List.of()),
+                createCall("median", VALUE, false, null, List.of()),
+                createCall(
+                    "string_agg", TEXT, false, null, List.of(new SortKey(VALUE, true, false)))));
+    var harness = new OperatorHarness(memoryLimitBytes, spillDirectory);
+
+    assertThat(runAggregate(harness, node, rows))
+        .isEqualTo(
+            computeExpected(
+                rows,
+                values ->
+                    createRow(
+                        values.stream().distinct().count(),
+                        values.stream()
+                            .distinct()
+                            .filter(value -> value % 2 == 0)
+                            .reduce(Double::sum)
+                            .orElse(null),
+                        values.isEmpty()
+                            ? null
+                            : (Object)
+                                ((values.get(values.size() / 2)
+                                        + values.get((values.size() - 1) / 2))
+                                    / 2),
+                        values.isEmpty()
+                            ? null
+                            : values.reversed().stream()
+                                .map(String::valueOf)
+                                .collect(Collectors.joining(",")))));
+    assertThat(harness.getSpillFileCount() > 0).isEqualTo(memoryLimitBytes == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0", "60000, 0", "10000000, 1000000000"})
+  void evaluatesCallsInThreeSteps(int keyCount, long memoryLimitBytes) {
+    List<List<@Nullable Object>> rows = generateInput(keyCount, 0);
+    Aggregate partial =
+        createStep(
+            INPUT,
+            Step.PARTIAL,
+            List.of(
+                createCall("count", VALUE, false, IS_EVEN, List.of()),
+                createCall("sum", VALUE, false, IS_EVEN, List.of()),
+                createCall("max", TEXT, false, null, List.of())));
+    Aggregate intermediate = createStep(partial, Step.INTERMEDIATE, partial.calls());
+    Aggregate last = createStep(intermediate, Step.FINAL, intermediate.calls());
+    var harness = new OperatorHarness(memoryLimitBytes, spillDirectory);
+
+    var actual =
+        runAggregate(
+            harness,
+            last,
+            runAggregate(harness, intermediate, runAggregate(harness, partial, rows)));
+
+    assertThat(actual)
+        .isEqualTo(
+            computeExpected(
+                rows,
+                values ->
+                    createRow(
+                        values.stream().filter(value -> value % 2 == 0).count(),
+                        values.stream()
+                            .filter(value -> value % 2 == 0)
+                            .reduce(Double::sum)
+                            .orElse(null),
+                        values.stream()
+                            .map(String::valueOf)
+                            .max(Comparator.naturalOrder())
+                            .orElse(null))));
+  }
+
+  @Test
+  void partialStepAbsorbsHotKeyAmongUniqueKeys() {
+    Aggregate partial = createStep(INPUT, Step.PARTIAL, List.of());
+
+    var actual =
+        runAggregate(
+            new OperatorHarness(UNLIMITED_MEMORY, spillDirectory),
+            partial,
+            generateInput(Integer.MAX_VALUE, 0.1));
+
+    assertThat(actual.stream().filter(row -> row.getFirst() == null).count()).isBetween(1L, 10L);
+  }
+
+  @Test
+  void returnsOneRowForEmptyInputWithoutKeys() {
+    var node =
+        new Aggregate(
+            INPUT,
+            Step.SINGLE,
+            List.of(),
+            List.of(
+                createCall("count", VALUE, true, null, List.of()),
+                createCall("sum", VALUE, false, null, List.of()),
+                createCall("median", VALUE, false, null, List.of())));
+
+    assertThat(runAggregate(new OperatorHarness(0, spillDirectory), node, List.of()))
+        .containsExactly(createRow(0L, null, null));
+  }
+
+  /** Generates rows in which NULL is the hot key. */
+  private List<List<@Nullable Object>> generateInput(int keyCount, double hotKeyFraction) {
+    return generateRows(
+        ROW_COUNT,
+        _ -> {
+          Long key = random.nextDouble() < hotKeyFraction ? null : random.nextLong(keyCount);
+          double value = random.nextInt(50_000);
+          return random.nextInt(10) == 0
+              ? createRow(key, null, null, null)
+              : createRow(key, value, String.valueOf(value), value % 2 == 0);
+        });
+  }
+
+  /** Applies {@code aggregator} to the ascending non-null values of each group. */
+  private static List<List<@Nullable Object>> computeExpected(
+      List<List<@Nullable Object>> rows,
+      Function<List<Double>, List<@Nullable Object>> aggregator) {
+    Map<Optional<Object>, List<Double>> groups = new HashMap<>();
+    for (List<@Nullable Object> row : rows) {
+      List<Double> values =
+          groups.computeIfAbsent(Optional.ofNullable(row.get(KEY.id())), _ -> new ArrayList<>());
+      if (row.get(VALUE.id()) instanceof Double value) {
+        values.add(value);
+      }
+    }
+    List<List<@Nullable Object>> expected = new ArrayList<>();
+    groups.forEach((key, values) -> {
+      List<@Nullable Object> row =
+          new ArrayList<>(aggregator.apply(values.stream().sorted().toList()));
+      row.addFirst(key.orElse(null));
+      expected.add(row);
+    });
+    return sortByKey(expected);
+  }
+
+  private static List<List<@Nullable Object>> runAggregate(
+      OperatorHarness harness, Aggregate node, List<List<@Nullable Object>> rows) {
+    return sortByKey(
+        harness.runOperator(
+            node, rows, (context, output) -> AggregateOperators.create(node, context, output)));
+  }
+
+  private static List<List<@Nullable Object>> sortByKey(List<List<@Nullable Object>> rows) {
+    return rows.stream().sorted(createComparator(List.of(new SortKey(KEY, false, false)))).toList();
+  }
+
+  private AggregateCall createCall(
+      String name,
+      Column argument,
+      boolean isDistinct,
+      @Nullable Column filter,
+      List<SortKey> orderBy) {
+    List<Type> types = List.of(argument.type());
+    return new AggregateCall(
+        name,
+        types,
+        List.of(argument),
+        isDistinct,
+        filter,
+        orderBy,
+        createColumns(List.of(AggregateFunctions.resolve(name, types).resultType())));
+  }
+
+  /** Returns the step that evaluates {@code calls} or, if it consumes state, follows them. */
+  private Aggregate createStep(PlanNode input, Step step, List<AggregateCall> calls) {
+    List<AggregateCall> stepCalls = new ArrayList<>();
+    for (AggregateCall call : calls) {
+      AggregateFunction function = AggregateFunctions.resolve(call.name(), call.argumentTypes());
+      stepCalls.add(
+          new AggregateCall(
+              call.name(),
+              call.argumentTypes(),
+              step.consumesState() ? call.outputs() : call.inputs(),
+              false,
+              step.consumesState() ? null : call.filter(),
+              List.of(),
+              createColumns(
+                  step.producesState() ? function.stateTypes() : List.of(function.resultType()))));
+    }
+    return new Aggregate(input, step, List.of(KEY), stepCalls);
+  }
+
+  private List<Column> createColumns(List<Type> types) {
+    return types.stream().map(type -> new Column(nextColumnId++, type)).toList();
+  }
+}
