@@ -1,5 +1,7 @@
 package dev.waybill.common.encoding;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import java.util.Arrays;
@@ -65,6 +67,30 @@ public final class ByteOutput {
   public void writeBytes(byte[] source, int offset, int length) {
     System.arraycopy(source, offset, reserveBytes(length), size, length);
     size += length;
+  }
+
+  /** Writes {@code value} as an unsigned LEB128 integer. */
+  public void writeVarLong(long value) {
+    long remaining = value;
+    while ((remaining & ~0x7FL) != 0) {
+      writeByte((int) remaining | 0x80);
+      remaining >>>= 7;
+    }
+    writeByte((int) remaining);
+  }
+
+  /** Writes the length of {@code value} and then its bytes. */
+  public void writeSizedBytes(byte[] value) {
+    writeVarLong(value.length);
+    writeBytes(value, 0, value.length);
+  }
+
+  public void writeString(String value) {
+    writeSizedBytes(value.getBytes(UTF_8));
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(data, size);
   }
 
   private void growArray(long requiredCapacity) {

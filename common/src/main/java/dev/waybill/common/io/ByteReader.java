@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /**
- * Reads what a {@link ByteWriter} writes from a range of an array. Reading past the end of the
+ * Reads what a {@code ByteOutput} writes from a range of an array. Reading past the end of the
  * range throws an {@link IndexOutOfBoundsException}.
  */
 public final class ByteReader {

@@ -1,7 +1,7 @@
 package dev.waybill.coordinator.log;
 
+import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.common.io.ByteReader;
-import dev.waybill.common.io.ByteWriter;
 import dev.waybill.storage.store.ObjectStore;
 import java.time.Duration;
 import java.util.Arrays;
@@ -123,7 +123,7 @@ public final class LeaderLease {
   }
 
   private byte[] encodeHolder(long counterValue) {
-    var output = new ByteWriter();
+    var output = new ByteOutput();
     output.writeInt(FORMAT_VERSION);
     output.writeString(instanceId);
     output.writeString(address);

@@ -1,10 +1,10 @@
 package dev.waybill.coordinator.log;
 
+import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.common.encoding.LittleEndian;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteReader;
-import dev.waybill.common.io.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -14,12 +14,12 @@ record LogObject(long epoch, long index, List<byte[]> records) {
   private static final int FORMAT_VERSION = 1;
 
   byte[] encode() {
-    var output = new ByteWriter();
+    var output = new ByteOutput();
     output.writeInt(FORMAT_VERSION);
     output.writeLong(epoch);
     output.writeLong(index);
     records.forEach(output::writeSizedBytes);
-    output.writeInt(computeChecksum(output.getBuffer(), output.getSize()));
+    output.writeInt(computeChecksum(output.getArray(), output.getSize()));
     return output.toByteArray();
   }
 

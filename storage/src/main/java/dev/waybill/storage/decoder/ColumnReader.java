@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnReader implements AutoCloseable {
   private static final int BITMAP_WORD_COUNT = Batch.MAX_ROW_COUNT / Long.SIZE + 1;
 
+  /** Reading run by run is faster than scattering when the runs of values are this long. */
+  private static final int MIN_MEAN_RUN_LENGTH = 32;
+
   private final Type type;
   private final ValueDecoder decoder;
   private final PageLoader.Buffers buffers = new PageLoader.Buffers();
@@ -107,43 +110,73 @@ public final class ColumnReader implements AutoCloseable {
     int spanRowCount = rows[end - 1] - origin + 1;
     int valueCount = readValidity(spanRowCount);
     if (valueCount == 0) {
-      Arrays.fill(nulls, start, end, true);
-      hasNulls = true;
-      decoder.fillNullRows(count, start);
-    } else if (valueCount < spanRowCount) {
-      if (count == spanRowCount) {
-        rankAllRows(start, count);
-      } else {
-        rankSelectedRows(rows, start, count);
+      fillNullRows(start, end);
+    } else if (count < spanRowCount) {
+      gatherRows(rows, start, count, valueCount, valueCount < spanRowCount);
+    } else if (valueCount == count) {
+      decoder.readValues(count, start);
+    } else if ((count - valueCount) * MIN_MEAN_RUN_LENGTH < count) {
+      readRunsBetweenNulls(start, count);
+    } else {
+      readAndScatterValues(start, count, valueCount);
+    }
+  }
+
+  private void fillNullRows(int start, int end) {
+    Arrays.fill(nulls, start, end, true);
+    hasNulls = true;
+    decoder.fillNullRows(end - start, start);
+  }
+
+  private void readRunsBetweenNulls(int start, int count) {
+    int runStart = 0;
+    while (runStart < count) {
+      int wordIndex = runStart >>> 6;
+      long nullBits = ~validity[wordIndex] & (-1L << runStart);
+      // The bits after the span are 0, so the search ends at its end.
+      while (nullBits == 0) {
+        nullBits = ~validity[++wordIndex];
       }
+      int runEnd = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(nullBits);
+      decoder.readValues(runEnd - runStart, start + runStart);
+      runStart = Math.min(runEnd + 1, count);
+      fillNullRows(start + runEnd, start + runStart);
+    }
+  }
+
+  private void readAndScatterValues(int start, int count, int valueCount) {
+    fillNullRows(start, start + count);
+    int valueIndex = 0;
+    for (int wordIndex = 0; valueIndex < valueCount; wordIndex++) {
+      int wordStartRow = start + wordIndex * Long.SIZE;
+      for (long bits = validity[wordIndex]; bits != 0; bits &= bits - 1) {
+        int row = wordStartRow + Long.numberOfTrailingZeros(bits);
+        nulls[row] = false;
+        valueIndexes[valueIndex++] = row;
+      }
+    }
+    decoder.readValues(valueCount, start);
+    decoder.scatterValues(valueCount, valueIndexes, count, start, nulls);
+  }
+
+  private void gatherRows(int[] rows, int start, int count, int valueCount, boolean spanHasNulls) {
+    if (spanHasNulls) {
+      rankSelectedRows(rows, start, count);
       // A NULL row takes the next value, which does not exist after the last one.
       for (int index = count - 1; index >= 0 && valueIndexes[index] == valueCount; index--) {
         valueIndexes[index]--;
       }
-      decoder.gatherValues(valueCount, valueIndexes, count, start, nulls);
-    } else if (count == spanRowCount) {
-      decoder.readValues(count, start);
     } else {
+      int origin = rows[start];
+      System.arraycopy(rows, start, valueIndexes, 0, count);
       for (int index = 0; index < count; index++) {
-        valueIndexes[index] = rows[start + index] - origin;
+        valueIndexes[index] -= origin;
       }
-      decoder.gatherValues(valueCount, valueIndexes, count, start, null);
     }
+    decoder.gatherValues(valueCount, valueIndexes, count, start, spanHasNulls ? nulls : null);
   }
 
-  /** Stores the NULL flag of each row of the span, and the number of values before the row. */
-  private void rankAllRows(int start, int count) {
-    int rank = 0;
-    for (int index = 0; index < count; index++) {
-      int validBit = (int) (validity[index >>> 6] >>> index) & 1;
-      nulls[start + index] = validBit == 0;
-      valueIndexes[index] = rank;
-      rank += validBit;
-    }
-    hasNulls = true;
-  }
-
-  /** Like {@link #rankAllRows}, for the rows {@code rows[start, start + count)}. */
+  /** Stores the NULL flag of each selected row, and the number of values before it in the span. */
   private void rankSelectedRows(int[] rows, int start, int count) {
     for (int wordIndex = 1; wordIndex < BITMAP_WORD_COUNT; wordIndex++) {
       wordRanks[wordIndex] = wordRanks[wordIndex - 1] + Long.bitCount(validity[wordIndex - 1]);

@@ -77,6 +77,15 @@ final class FixedWidthDecoder extends ValueDecoder {
   }
 
   @Override
+  void scatterValues(
+      int valueCount, int[] targetRows, int rowCount, int targetOffset, boolean[] nulls) {
+    scatterWords(low, targetOffset, valueCount, targetRows);
+    if (isInt128) {
+      scatterWords(high, targetOffset, valueCount, targetRows);
+    }
+  }
+
+  @Override
   void fillNullRows(int count, int targetOffset) {
     // Any bit pattern is safe to read.
   }
@@ -150,6 +159,12 @@ final class FixedWidthDecoder extends ValueDecoder {
       long[] source, int[] indexes, int count, long[] target, int targetOffset) {
     for (int index = 0; index < count; index++) {
       target[targetOffset + index] = source[indexes[index]];
+    }
+  }
+
+  private static void scatterWords(long[] words, int offset, int count, int[] targetIndexes) {
+    for (int index = count - 1; index >= 0; index--) {
+      words[targetIndexes[index]] = words[offset + index];
     }
   }
 }

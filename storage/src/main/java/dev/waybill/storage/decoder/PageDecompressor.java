@@ -4,7 +4,6 @@ import dev.waybill.common.io.ByteReader;
 import dev.waybill.storage.parquet.ParquetErrors;
 import io.airlift.compress.v3.Decompressor;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
-import io.airlift.compress.v3.snappy.SnappyDecompressor;
 import io.airlift.compress.v3.zstd.ZstdDecompressor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -49,7 +48,7 @@ final class PageDecompressor implements AutoCloseable {
   private static int decompress(CompressionCodec codec, ByteReader input, byte[] output, int size)
       throws IOException {
     return switch (codec) {
-      case SNAPPY -> decompressBlock(SnappyDecompressor.create(), input, output, 0, size);
+      case SNAPPY -> SnappyDecoder.decompressBlock(input, output);
       case ZSTD -> decompressBlock(ZstdDecompressor.create(), input, output, 0, size);
       case LZ4_RAW -> decompressBlock(Lz4Decompressor.create(), input, output, 0, size);
       case LZ4 -> decompressLegacyLz4(input, output, size);

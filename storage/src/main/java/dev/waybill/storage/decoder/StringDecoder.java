@@ -88,6 +88,23 @@ final class StringDecoder extends ValueDecoder {
   }
 
   @Override
+  void scatterValues(
+      int valueCount, int[] targetRows, int rowCount, int targetOffset, boolean[] nulls) {
+    if (dictionaryIds != null) {
+      for (int index = valueCount - 1; index >= 0; index--) {
+        ids[targetRows[index]] = ids[targetOffset + index];
+      }
+      return;
+    }
+    flatRowCount = targetOffset + rowCount;
+    int endOffsetIndex = targetOffset + valueCount;
+    for (int row = flatRowCount - 1; row >= targetOffset; row--) {
+      offsets[row + 1] = offsets[endOffsetIndex];
+      endOffsetIndex -= nulls[row] ? 0 : 1;
+    }
+  }
+
+  @Override
   void fillNullRows(int count, int targetOffset) {
     Arrays.fill(ids, targetOffset, targetOffset + count, 0);
   }

@@ -39,6 +39,14 @@ abstract sealed class ValueDecoder permits FixedWidthDecoder, StringDecoder {
   abstract void gatherValues(
       int valueCount, int[] indexes, int count, int targetOffset, boolean @Nullable [] nulls);
 
+  /**
+   * Moves the {@code valueCount} values that {@link #readValues} just stored from {@code
+   * targetOffset} to {@code targetRows}, which are those of the next {@code rowCount} rows that
+   * {@code nulls} does not mark.
+   */
+  abstract void scatterValues(
+      int valueCount, int[] targetRows, int rowCount, int targetOffset, boolean[] nulls);
+
   /** Makes {@code count} NULL rows from {@code targetOffset} safe to read. */
   abstract void fillNullRows(int count, int targetOffset);
 

@@ -1,7 +1,7 @@
 package dev.waybill.storage.parquet;
 
+import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.common.io.ByteReader;
-import dev.waybill.common.io.ByteWriter;
 import shaded.parquet.org.apache.thrift.TBase;
 import shaded.parquet.org.apache.thrift.TConfiguration;
 import shaded.parquet.org.apache.thrift.TException;
@@ -21,7 +21,7 @@ public final class ThriftCodec {
    */
   public static boolean tryReadStructure(ByteReader input, TBase<?, ?> target) {
     try {
-      target.read(new TCompactProtocol(new ArrayTransport(input, new ByteWriter())));
+      target.read(new TCompactProtocol(new ArrayTransport(input, new ByteOutput())));
       return true;
     } catch (TTransportException _) {
       return false;
@@ -30,7 +30,7 @@ public final class ThriftCodec {
     }
   }
 
-  public static void writeStructure(TBase<?, ?> structure, ByteWriter output) {
+  public static void writeStructure(TBase<?, ?> structure, ByteOutput output) {
     try {
       structure.write(
           new TCompactProtocol(new ArrayTransport(new ByteReader(new byte[0]), output)));
@@ -41,9 +41,9 @@ public final class ThriftCodec {
 
   private static final class ArrayTransport extends TTransport {
     private final ByteReader input;
-    private final ByteWriter output;
+    private final ByteOutput output;
 
-    ArrayTransport(ByteReader input, ByteWriter output) {
+    ArrayTransport(ByteReader input, ByteOutput output) {
       this.input = input;
       this.output = output;
     }

@@ -2,8 +2,8 @@ package dev.waybill.storage.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.common.io.ByteReader;
-import dev.waybill.common.io.ByteWriter;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -76,7 +76,7 @@ public final class FileList implements Iterable<DataFile> {
     return decoder;
   }
 
-  void writeTo(ByteWriter output) {
+  void writeTo(ByteOutput output) {
     output.writeSizedBytes(data);
   }
 
@@ -98,7 +98,7 @@ public final class FileList implements Iterable<DataFile> {
 
   /** Appends files without retaining an object for each. */
   static final class Builder {
-    private final ByteWriter output = new ByteWriter();
+    private final ByteOutput output = new ByteOutput();
     private final IntStream.Builder blockOffsets = IntStream.builder();
     private byte[] previousPath = NO_BYTES;
     private byte[] previousVersion = NO_BYTES;

@@ -1,9 +1,9 @@
 package dev.waybill.storage.table;
 
+import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteReader;
-import dev.waybill.common.io.ByteWriter;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
@@ -22,7 +22,7 @@ public final class TableSnapshotCodec {
   private TableSnapshotCodec() {}
 
   public static byte[] encodeSnapshot(TableSnapshot snapshot) {
-    var output = new ByteWriter();
+    var output = new ByteOutput();
     output.writeVarLong(FORMAT_VERSION);
     output.writeString(snapshot.name());
     output.writeString(snapshot.uri());
@@ -54,7 +54,7 @@ public final class TableSnapshotCodec {
     }
   }
 
-  private static void writeSchema(TableSchema schema, ByteWriter output) {
+  private static void writeSchema(TableSchema schema, ByteOutput output) {
     output.writeVarLong(schema.fields().size());
     for (Field field : schema.fields()) {
       output.writeString(field.name());

@@ -1,7 +1,7 @@
 package dev.waybill.storage.writer;
 
+import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.common.encoding.LittleEndian;
-import dev.waybill.common.io.ByteWriter;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Vector;
 import java.util.Arrays;
@@ -29,8 +29,8 @@ final class ColumnWriter {
   private final SchemaElement element;
   private final PageCompressor compressor;
   private final int targetPageBytes;
-  private final ByteWriter pageValues = new ByteWriter();
-  private final ByteWriter dataPages = new ByteWriter();
+  private final ByteOutput pageValues = new ByteOutput();
+  private final ByteOutput dataPages = new ByteOutput();
   private final Set<Encoding> encodings = EnumSet.noneOf(Encoding.class);
   private int[] valueRows = new int[0];
 
@@ -94,7 +94,7 @@ final class ColumnWriter {
       writeDictionaryPage(file);
     }
     metadata.setData_page_offset(file.getPosition());
-    file.writeBytes(dataPages.getBuffer(), dataPages.getSize());
+    file.writeBytes(dataPages.getArray(), dataPages.getSize());
     Statistics statistics = new Statistics().setNull_count(rowCount - chunkValueCount);
     if (chunkValueCount > 0) {
       plainEncoder.setBounds(statistics);
@@ -123,7 +123,7 @@ final class ColumnWriter {
   }
 
   private void finishPage() {
-    ByteWriter body = compressor.startBody();
+    ByteOutput body = compressor.startBody();
     writeDefinitionLevels(body);
     Encoding encoding = writeValues(body);
     encodings.add(encoding);
@@ -139,20 +139,20 @@ final class ColumnWriter {
     pageValueCount = 0;
   }
 
-  private void writeDefinitionLevels(ByteWriter body) {
+  private void writeDefinitionLevels(ByteOutput body) {
     body.writeInt(0);
     if (pageValueCount == pageRowCount) {
       RleEncoder.writeRepeatedRun(1, pageRowCount, 1, body);
     } else {
       RleEncoder.encodeValues(pageIntegers, pageRowCount, 1, body);
     }
-    LittleEndian.putInt(body.getBuffer(), 0, body.getSize() - Integer.BYTES);
+    LittleEndian.putInt(body.getArray(), 0, body.getSize() - Integer.BYTES);
   }
 
-  private Encoding writeValues(ByteWriter body) {
+  private Encoding writeValues(ByteOutput body) {
     if (type.equals(Type.BOOLEAN)) {
       for (int index = 0; index < pageValueCount; index++) {
-        pageIntegers[index] = pageValues.getBuffer()[index];
+        pageIntegers[index] = pageValues.getArray()[index];
       }
       RleEncoder.packValues(pageIntegers, 0, pageValueCount, 1, body);
       return Encoding.PLAIN;
@@ -167,7 +167,7 @@ final class ColumnWriter {
       RleEncoder.encodeValues(pageIntegers, pageValueCount, bitWidth, body);
       return Encoding.RLE_DICTIONARY;
     }
-    body.writeBytes(pageValues.getBuffer(), 0, pageValues.getSize());
+    body.writeBytes(pageValues.getArray(), 0, pageValues.getSize());
     return Encoding.PLAIN;
   }
 
@@ -177,8 +177,8 @@ final class ColumnWriter {
             .setType(PageType.DICTIONARY_PAGE)
             .setDictionary_page_header(
                 new DictionaryPageHeader(dictionary.getEntryCount(), Encoding.PLAIN));
-    var page = new ByteWriter();
+    var page = new ByteOutput();
     uncompressedBytes += compressor.writePage(header, dictionary.getEntries(), page);
-    file.writeBytes(page.getBuffer(), page.getSize());
+    file.writeBytes(page.getArray(), page.getSize());
   }
 }

@@ -1,7 +1,7 @@
 package dev.waybill.storage.writer;
 
+import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.common.encoding.LittleEndian;
-import dev.waybill.common.io.ByteWriter;
 import java.util.Arrays;
 
 /** Assigns dense ids to the distinct PLAIN values of one column chunk. */
@@ -15,7 +15,7 @@ final class DictionaryEncoder {
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final int valueWidth;
-  private final ByteWriter entries = new ByteWriter();
+  private final ByteOutput entries = new ByteOutput();
   private int[] entryOffsets = new int[17];
 
   /** The bits of each entry of up to 8 bytes, or the hash of a longer entry. */
@@ -36,18 +36,18 @@ final class DictionaryEncoder {
   }
 
   /** Returns the body of the dictionary page. */
-  ByteWriter getEntries() {
+  ByteOutput getEntries() {
     return entries;
   }
 
   long getRetainedBytes() {
-    return entries.getBuffer().length
+    return entries.getArray().length
         + (long) (Long.BYTES + Integer.BYTES) * entryKeys.length
         + (long) Short.BYTES * slots.length;
   }
 
   /** Stores the ids of the {@code count} values, or returns false if too many are distinct. */
-  boolean tryEncodeValues(ByteWriter values, int count, int[] ids) {
+  boolean tryEncodeValues(ByteOutput values, int count, int[] ids) {
     byte[] data = values.reserveBytes(Long.BYTES);
     int start = 0;
     for (int index = 0; index < count; index++) {
@@ -73,7 +73,7 @@ final class DictionaryEncoder {
       if (entryKeys[id] == key
           && (isKeyExact
               || Arrays.equals(
-                  data, start, end, entries.getBuffer(), entryOffsets[id], entryOffsets[id + 1]))) {
+                  data, start, end, entries.getArray(), entryOffsets[id], entryOffsets[id + 1]))) {
         return id;
       }
     }

@@ -1,6 +1,6 @@
 package dev.waybill.storage.writer;
 
-import dev.waybill.common.io.ByteWriter;
+import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.storage.parquet.ParquetFooter;
 import dev.waybill.storage.parquet.ThriftCodec;
 import java.io.IOException;
@@ -28,9 +28,9 @@ final class FileAssembler {
   FileAssembler(List<SchemaElement> columns, OutputStream output) {
     this.columns = columns;
     this.output = output;
-    var header = new ByteWriter();
+    var header = new ByteOutput();
     header.writeInt(ParquetFooter.MAGIC);
-    writeBytes(header.getBuffer(), header.getSize());
+    writeBytes(header.getArray(), header.getSize());
   }
 
   long getPosition() {
@@ -62,11 +62,11 @@ final class FileAssembler {
             .setColumn_orders(
                 Collections.nCopies(
                     columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
-    var footer = new ByteWriter();
+    var footer = new ByteOutput();
     ThriftCodec.writeStructure(metadata, footer);
     footer.writeInt(footer.getSize());
     footer.writeInt(ParquetFooter.MAGIC);
-    writeBytes(footer.getBuffer(), footer.getSize());
+    writeBytes(footer.getArray(), footer.getSize());
     return position;
   }
 }

@@ -1,6 +1,6 @@
 package dev.waybill.storage.writer;
 
-import dev.waybill.common.io.ByteWriter;
+import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.storage.parquet.ThriftCodec;
 import io.airlift.compress.v3.Compressor;
 import io.airlift.compress.v3.snappy.SnappyCompressor;
@@ -13,21 +13,21 @@ final class PageCompressor {
   static final CompressionCodec CODEC = CompressionCodec.SNAPPY;
 
   private final Compressor compressor = SnappyCompressor.create();
-  private final ByteWriter body = new ByteWriter();
-  private final ByteWriter compressed = new ByteWriter();
+  private final ByteOutput body = new ByteOutput();
+  private final ByteOutput compressed = new ByteOutput();
 
   /** Returns an empty buffer in which the caller can assemble the body of a page. */
-  ByteWriter startBody() {
+  ByteOutput startBody() {
     body.setSize(0);
     return body;
   }
 
   /** Completes {@code header}, appends the page and returns the size it has without compression. */
-  int writePage(PageHeader header, ByteWriter pageBody, ByteWriter output) {
+  int writePage(PageHeader header, ByteOutput pageBody, ByteOutput output) {
     int bodySize = pageBody.getSize();
     byte[] target = compressed.reserveBytes(compressor.maxCompressedLength(bodySize));
     int compressedSize =
-        compressor.compress(pageBody.getBuffer(), 0, bodySize, target, 0, target.length);
+        compressor.compress(pageBody.getArray(), 0, bodySize, target, 0, target.length);
     var checksum = new CRC32();
     checksum.update(target, 0, compressedSize);
     header

@@ -1,9 +1,9 @@
 package dev.waybill.storage.writer;
 
+import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.common.encoding.LittleEndian;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
-import dev.waybill.common.io.ByteWriter;
 import dev.waybill.common.math.Int128;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
@@ -36,7 +36,7 @@ sealed interface PlainEncoder {
   int getValueWidth();
 
   /** Appends the rows {@code rows[0, count)} of {@code vector}, none of which is NULL. */
-  void encodeValues(Vector vector, int[] rows, int count, ByteWriter output);
+  void encodeValues(Vector vector, int[] rows, int count, ByteOutput output);
 
   /** Sets the minimum and maximum of the encoded values, of which there is at least one. */
   void setBounds(Statistics statistics);
@@ -63,7 +63,7 @@ sealed interface PlainEncoder {
     }
 
     @Override
-    public void encodeValues(Vector vector, int[] rows, int count, ByteWriter output) {
+    public void encodeValues(Vector vector, int[] rows, int count, ByteOutput output) {
       long[] values = ((LongVector) vector).values();
       byte[] target = output.reserveBytes(count * width + Long.BYTES);
       int offset = output.getSize();
@@ -100,7 +100,7 @@ sealed interface PlainEncoder {
     }
 
     @Override
-    public void encodeValues(Vector vector, int[] rows, int count, ByteWriter output) {
+    public void encodeValues(Vector vector, int[] rows, int count, ByteOutput output) {
       byte[] target = output.reserveBytes(count * width + Long.BYTES);
       int offset = output.getSize();
       for (int index = 0; index < count; index++, offset += width) {
@@ -140,7 +140,7 @@ sealed interface PlainEncoder {
     }
 
     @Override
-    public void encodeValues(Vector vector, int[] rows, int count, ByteWriter output) {
+    public void encodeValues(Vector vector, int[] rows, int count, ByteOutput output) {
       var values = (Int128Vector) vector;
       for (int index = 0; index < count; index++) {
         long high = values.getHigh(rows[index]);
@@ -178,7 +178,7 @@ sealed interface PlainEncoder {
     }
 
     @Override
-    public void encodeValues(Vector vector, int[] rows, int count, ByteWriter output) {
+    public void encodeValues(Vector vector, int[] rows, int count, ByteOutput output) {
       var values = (Int128Vector) vector;
       for (int index = 0; index < count; index++) {
         Interval interval =
@@ -216,7 +216,7 @@ sealed interface PlainEncoder {
     }
 
     @Override
-    public void encodeValues(Vector vector, int[] rows, int count, ByteWriter output) {
+    public void encodeValues(Vector vector, int[] rows, int count, ByteOutput output) {
       var strings = (StringVector) vector;
       byte[] data = strings.data();
       for (int index = 0; index < count; index++) {

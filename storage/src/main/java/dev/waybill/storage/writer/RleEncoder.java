@@ -1,7 +1,7 @@
 package dev.waybill.storage.writer;
 
+import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.common.encoding.LittleEndian;
-import dev.waybill.common.io.ByteWriter;
 import java.util.Arrays;
 
 /** Writes Parquet's hybrid of run-length and bit-packed runs. */
@@ -13,7 +13,7 @@ final class RleEncoder {
 
   private RleEncoder() {}
 
-  static void encodeValues(int[] values, int count, int bitWidth, ByteWriter output) {
+  static void encodeValues(int[] values, int count, int bitWidth, ByteOutput output) {
     int packedStart = 0;
     int index = 0;
     while (index < count) {
@@ -33,7 +33,7 @@ final class RleEncoder {
     writePackedRun(values, packedStart, count, bitWidth, output);
   }
 
-  static void writeRepeatedRun(int value, int count, int bitWidth, ByteWriter output) {
+  static void writeRepeatedRun(int value, int count, int bitWidth, ByteOutput output) {
     output.writeVarLong((long) count << 1);
     for (int shift = 0; shift < bitWidth; shift += 8) {
       output.writeByte(value >>> shift);
@@ -41,7 +41,7 @@ final class RleEncoder {
   }
 
   /** Writes {@code values[start, end)} without a header, padded with zeros to whole groups. */
-  static void packValues(int[] values, int start, int end, int bitWidth, ByteWriter output) {
+  static void packValues(int[] values, int start, int end, int bitWidth, ByteOutput output) {
     int byteCount = Math.ceilDiv(end - start, GROUP_SIZE) * bitWidth;
     byte[] target = output.reserveBytes(byteCount + Long.BYTES);
     int offset = output.getSize();
@@ -60,7 +60,7 @@ final class RleEncoder {
   }
 
   private static void writePackedRun(
-      int[] values, int start, int end, int bitWidth, ByteWriter output) {
+      int[] values, int start, int end, int bitWidth, ByteOutput output) {
     if (start < end) {
       output.writeVarLong(((long) Math.ceilDiv(end - start, GROUP_SIZE) << 1) | 1);
       packValues(values, start, end, bitWidth, output);
