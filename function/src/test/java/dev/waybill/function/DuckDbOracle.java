@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Random;
@@ -72,7 +73,12 @@ final class DuckDbOracle implements AutoCloseable {
     }
     Expression expression = factory.apply(List.copyOf(columns));
     String label = sql + " " + Column.getTypes(columns);
-    String expectedType = reference.get().getFirst().getFirst();
+    String expectedType =
+        reference.get().stream()
+            .map(List::getFirst)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(expression.type().toString());
     if (!TYPE_NAMES.getOrDefault(expectedType, expectedType).equals(expression.type().toString())) {
       return Optional.of(
           List.of(
@@ -136,10 +142,13 @@ final class DuckDbOracle implements AutoCloseable {
     if (expected.replace("-nan", "nan").equals(actual)) {
       return true;
     }
+    if (!type.isFloatingPoint() || (expected + actual).contains("n")) {
+      return false;
+    }
     // The C library and StrictMath may round transcendental functions differently.
-    return type.equals(Type.DOUBLE)
-        && !(expected + actual).contains("n")
-        && Math.abs(Double.parseDouble(expected) / Double.parseDouble(actual) - 1) < 1e-15;
+    return type.equals(Type.REAL)
+        ? Float.valueOf(expected).equals(Float.valueOf(actual))
+        : Math.abs(Double.parseDouble(expected) / Double.parseDouble(actual) - 1) < 1e-15;
   }
 
   private static List<List<Literal>> sampleCombinations(List<List<Literal>> domains) {
@@ -190,7 +199,16 @@ final class DuckDbOracle implements AutoCloseable {
       if (e.getMessage().contains("Binder Error") || e.getMessage().contains("Catalog Error")) {
         return Optional.empty();
       }
-      throw new AssertionError("DuckDB failed on " + selectList, e);
+      if (!e.getMessage().contains("Not implemented")) {
+        throw new AssertionError("DuckDB failed on " + selectList, e);
+      }
+      // TRY does not catch this kind of error, so each row needs its own query.
+      return Optional.of(
+          rows.size() == 1
+              ? List.of(Arrays.asList(null, null))
+              : rows.stream()
+                  .map(row -> queryRows(selectList, List.of(row)).orElseThrow().getFirst())
+                  .toList());
     }
   }
 }

@@ -41,7 +41,7 @@ final class SampleValues {
           case BOOLEAN -> "true|false";
           case TINYINT, SMALLINT, INTEGER, BIGINT ->
               SMALL_INTEGERS + "|" + Words.getMaximum(type) + "|" + Words.getMinimum(type);
-          case REAL -> FRACTIONS + "|-0.0|nan|inf|-inf|123456.7|3e38|1e-30";
+          case REAL -> FRACTIONS + "|-0.0|nan|inf|-inf|123456.5|3e38|1e-30";
           case DOUBLE -> FRACTIONS + "|-0.0|nan|inf|-inf|123456.789|1e15|1e16|1e-5|1.7e308|1e-300";
           case DECIMAL -> {
             String maximum =

@@ -17,7 +17,7 @@ final class IntervalParser {
   private static final Pattern COMPONENT =
       Pattern.compile(
           "\\s*+(?:(?<sign>-?)(?<hours>\\d{1,10}):(?<minutes>[0-5]?\\d)(?::(?<seconds>[0-5]?\\d(?:\\.\\d{0,30})?))?"
-              + "|(?<count>-?\\d{1,19}(?:\\.\\d{0,30})?)\\s*+(?<unit>[a-z]++))");
+              + "|(?<count>-?\\d{1,19}(?:\\.\\d{0,30})?)\\s*+(?<unit>[a-z]++|$))");
 
   private IntervalParser() {}
 
@@ -48,7 +48,8 @@ final class IntervalParser {
     if (matcher.group("unit") == null) {
       return parseTime(matcher);
     }
-    DateField field = DateField.find(matcher.group("unit"));
+    DateField field =
+        matcher.group("unit").isEmpty() ? DateField.SECOND : DateField.find(matcher.group("unit"));
     if (field == null || !field.isIntervalUnit()) {
       return null;
     }

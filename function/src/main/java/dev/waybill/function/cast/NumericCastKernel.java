@@ -105,9 +105,12 @@ final class NumericCastKernel implements Kernel {
 
   /** Ties round to even for an integer type, and away from zero for DECIMAL. */
   private double roundToUnscaled(double value) {
-    return target.isInteger()
-        ? Math.rint(value)
-        : Decimals.roundHalfAwayFromZero(value * Decimals.getDoublePowerOfTen(target.scale()));
+    if (target.isInteger()) {
+      return Math.rint(value);
+    }
+    double unscaled =
+        Decimals.roundHalfAwayFromZero(value * Decimals.getDoublePowerOfTen(target.scale()));
+    return source.kind() == TypeKind.REAL ? (float) unscaled : unscaled;
   }
 
   private void convertRow(Row row) {

@@ -187,17 +187,11 @@ final class ArithmeticOperators {
             "/",
             "Floating-point division, also of integers and decimals. Division by zero gives an infinity or NaN.");
     addFloatingPointOverloads(divide.failOnlyIf(call -> !call.type().isFloatingPoint()));
-    divide
-        .addRows(
-            Signature.of(INTERVAL, BIGINT),
-            INTERVAL,
-            skipZeroDivisor(
-                row -> row.setInterval(Intervals.divide(row.getInterval(0), row.getLong(1)))))
-        .addRows(
-            Signature.of(INTERVAL, DOUBLE),
-            INTERVAL,
-            skipZeroDivisor(
-                row -> row.setInterval(Intervals.scale(row.getInterval(0), 1 / row.getDouble(1)))));
+    divide.addRows(
+        Signature.of(INTERVAL, DOUBLE),
+        INTERVAL,
+        skipZeroDivisor(
+            row -> row.setInterval(Intervals.scale(row.getInterval(0), 1 / row.getDouble(1)))));
     ScalarFunction quotient =
         functions.define(
             "// div divide",
@@ -281,10 +275,10 @@ final class ArithmeticOperators {
 
   private static Expression bindDecimalRemainder(List<Expression> arguments) {
     Type common = TypeCoercion.resolveComparisonType(arguments);
-    Type type =
-        arguments.stream().anyMatch(argument -> Casts.canFail(argument.type(), common))
-            ? DOUBLE
-            : common;
-    return new Call("%", TypeCoercion.coerceAll(arguments, type), type);
+    if (arguments.stream().noneMatch(argument -> Casts.canFail(argument.type(), common))) {
+      return new Call("%", TypeCoercion.coerceAll(arguments, common), common);
+    }
+    Expression divisor = resolveCall("nullif", arguments.get(1), Literal.of(INTEGER, 0));
+    return resolveCall("%", TypeCoercion.coerce(arguments.get(0), DOUBLE), divisor);
   }
 }

@@ -162,7 +162,7 @@ final class MathFunctions {
             });
     functions
         .define("factorial", "The product of the integers from 1 to n.")
-        .addRows(Signature.of(BIGINT), TypeCoercion.WIDE_INTEGER, MathFunctions::computeFactorial);
+        .addRows(Signature.of(INTEGER), TypeCoercion.WIDE_INTEGER, MathFunctions::computeFactorial);
     functions
         .define(
             "width_bucket",
@@ -214,6 +214,9 @@ final class MathFunctions {
   }
 
   private static void computeFactorial(Row row) {
+    if (row.getLong(0) < 0) {
+      throw new IllegalArgumentException("the value must be at least 0");
+    }
     if (row.getLong(0) > MAX_FACTORIAL_ARGUMENT) {
       throw new ArithmeticException();
     }

@@ -25,6 +25,7 @@ public record Signature(List<Type> types, int minimumUntyped, int maximumUntyped
   /** The cost of arguments that have no implicit conversion. */
   static final int NO_MATCH = Integer.MAX_VALUE;
 
+  private static final int INTEGER_LITERAL_COST = 10;
   private static final int STRING_LITERAL_COST = 20;
   private static final int WIDENING_COST = 100;
   private static final int INVALID_LITERAL_COST = 1000;
@@ -100,7 +101,7 @@ public record Signature(List<Type> types, int minimumUntyped, int maximumUntyped
       return isValidText((Literal) argument, target) ? STRING_LITERAL_COST : INVALID_LITERAL_COST;
     }
     if (TypeCoercion.isIntegerLiteralOf(argument, target)) {
-      return getPreferenceRank(target);
+      return INTEGER_LITERAL_COST + getPreferenceRank(target);
     }
     return TypeCoercion.canWiden(argument.type().kind(), target.kind())
         ? WIDENING_COST + getPreferenceRank(target)
@@ -108,8 +109,13 @@ public record Signature(List<Type> types, int minimumUntyped, int maximumUntyped
   }
 
   private static boolean isValidText(Literal text, Type target) {
-    boolean losesFraction = target.isInteger() && text.text().contains(".");
-    return !losesFraction && TypeCoercion.coerce(text, target) instanceof Literal;
+    // An explicit cast rounds a fraction, and reads a number without a unit as seconds.
+    boolean changesMeaning =
+        target.isInteger()
+            ? text.text().contains(".")
+            : target.kind() == TypeKind.INTERVAL
+                && TypeCoercion.coerce(text, Type.DOUBLE) instanceof Literal;
+    return !changesMeaning && TypeCoercion.coerce(text, target) instanceof Literal;
   }
 
   private static int getPreferenceRank(Type target) {

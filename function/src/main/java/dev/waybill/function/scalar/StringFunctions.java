@@ -123,7 +123,7 @@ final class StringFunctions {
             row -> row.setLong(row.getLength(0) == 0 ? -1 : row.getString(0).codePointAt(0)));
     functions
         .define("chr", "The character with a code point.")
-        .addRows(Signature.of(BIGINT), VARCHAR, StringFunctions::createCharacter);
+        .addRows(Signature.of(INTEGER), VARCHAR, StringFunctions::createCharacter);
   }
 
   private static void defineSubstrings(FunctionSet functions) {

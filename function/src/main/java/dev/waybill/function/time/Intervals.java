@@ -38,17 +38,6 @@ public final class Intervals {
         Math.multiplyExact(factor, interval.micros()));
   }
 
-  /** Divides each field, and carries its remainder into the next smaller field. */
-  public static Interval divide(Interval interval, long divisor) {
-    long days = interval.days() + interval.months() % divisor * DAYS_PER_MONTH;
-    return new Interval(
-        Math.toIntExact(interval.months() / divisor),
-        Math.toIntExact(days / divisor),
-        Math.addExact(
-            Math.divideExact(interval.micros(), divisor),
-            Math.multiplyExact(days % divisor, MICROS_PER_DAY) / divisor));
-  }
-
   /** Multiplies each field, and carries its fraction into the next smaller field. */
   public static Interval scale(Interval interval, double factor) {
     double months = interval.months() * factor;

@@ -1,0 +1,156 @@
+package dev.waybill.function;
+
+import static dev.waybill.function.FunctionRegistry.resolveCall;
+import static dev.waybill.function.RandomExpressions.COLUMNS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.Values;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.function.kernel.Words;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ExpressionCompilerTest {
+  private static final int EXPRESSION_COUNT =
+      Integer.getInteger("waybill.function.expressions", 1500);
+
+  @Test
+  void batchResultsEqualRowByRowResults() {
+    for (int seed = 0; seed < EXPRESSION_COUNT; seed++) {
+      var random = new Random(new SplittableRandom(seed).nextLong());
+      var generator = new RandomExpressions(random);
+      Type type = seed % 2 == 0 ? Type.BOOLEAN : generator.pickType();
+      Expression expression = generator.createExpression(type, 1 + seed % 5);
+      Evaluator evaluator = ExpressionCompiler.compileEvaluator(expression, COLUMNS);
+      RowFilter filter =
+          type.equals(Type.BOOLEAN) ? ExpressionCompiler.compileFilter(expression, COLUMNS) : null;
+      for (int batchIndex = 0; batchIndex < 4; batchIndex++) {
+        List<Literal> expected = new ArrayList<>();
+        Batch batch = createBatch(createValidRows(expression, generator, random, expected), random);
+        Supplier<String> description = expression::toString;
+
+        Vector actual = evaluator.evaluate(batch);
+
+        assertThat(
+                IntStream.range(0, batch.rowCount())
+                    .mapToObj(row -> Literal.fromVector(type, actual, row).getValue())
+                    .toList())
+            .as(description)
+            .isEqualTo(expected.stream().map(Literal::getValue).toList());
+        if (filter != null) {
+          int step = 1 + random.nextInt(6);
+          int[] rows =
+              IntStream.range(0, batch.rowCount()).filter(_ -> random.nextInt(step) == 0).toArray();
+          int[] expectedRows =
+              Arrays.stream(rows).filter(row -> expected.get(row).equals(Literal.TRUE)).toArray();
+          assertThat(Arrays.copyOf(rows, filter.selectRows(batch, rows, rows.length, rows)))
+              .as(description)
+              .isEqualTo(expectedRows);
+        }
+      }
+    }
+  }
+
+  @Test
+  void sharesCommonSubexpressions() {
+    var column = new Column(0, Type.BIGINT);
+    Projector projector =
+        ExpressionCompiler.compileProjector(
+            List.of(resolveCall("+", column, column), resolveCall("+", column, column)),
+            List.of(column));
+
+    Batch result = projector.projectBatch(new Batch(1, new LongVector(new long[] {2}, null)));
+
+    assertThat(result.getColumn(0)).isSameAs(result.getColumn(1));
+  }
+
+  @Test
+  void keepsDictionaryEncodingAndIgnoresUnusedInvalidEntries() {
+    var column = new Column(0, Type.VARCHAR);
+    var dictionary = (BytesVector) Values.createVector(Type.VARCHAR, List.of("1e1", "invalid"));
+    var batch = new Batch(100, new DictionaryVector(dictionary, 2, new int[100], null));
+    Projector projector =
+        ExpressionCompiler.compileProjector(
+            List.of(resolveCall("upper", column), SpecialForms.createCast(column, Type.INTEGER)),
+            List.of(column));
+
+    var firstResult = (DictionaryVector) projector.projectBatch(batch).getColumn(0);
+    Batch result = projector.projectBatch(batch);
+
+    assertThat(((DictionaryVector) result.getColumn(0)).dictionary())
+        .isSameAs(firstResult.dictionary());
+    assertThat(Values.getRows(List.of(Type.VARCHAR, Type.INTEGER), result))
+        .containsOnly(List.of("1E1", 10L));
+  }
+
+  /** Returns random rows for which {@code expression} succeeds, and adds its {@code results}. */
+  private static List<List<Literal>> createValidRows(
+      Expression expression, RandomExpressions generator, Random random, List<Literal> results) {
+    boolean allowsExtremes = random.nextInt(3) > 0;
+    List<List<Literal>> rows = new ArrayList<>();
+    for (int remainingCount = random.nextInt(50); remainingCount > 0; remainingCount--) {
+      List<Literal> row =
+          COLUMNS.stream()
+              .map(column -> generator.pickValue(column.type(), allowsExtremes))
+              .toList();
+      try {
+        results.add(RowInterpreter.evaluateRow(expression, row));
+        rows.add(row);
+      } catch (WaybillException e) {
+        assertThat(FunctionRegistry.canFail(expression)).as(e.getMessage()).isTrue();
+      }
+    }
+    return rows;
+  }
+
+  private static Batch createBatch(List<List<Literal>> rows, Random random) {
+    return new Batch(
+        rows.size(),
+        COLUMNS.stream()
+            .map(column ->
+                createVector(
+                    column.type(),
+                    rows.stream().map(row -> row.get(column.id()).getValue()).toList(),
+                    random))
+            .toArray(Vector[]::new));
+  }
+
+  /** Picks a string encoding, and stores values at NULL rows that would overflow or not parse. */
+  private static Vector createVector(Type type, List<Object> values, Random random) {
+    Vector vector = Values.createVector(type, values);
+    if (!type.equals(Type.VARCHAR)) {
+      IntStream.range(0, values.size())
+          .filter(vector::isNull)
+          .forEach(row -> Words.getLow(vector)[row] = random.nextLong());
+      return vector;
+    }
+    List<Object> entries =
+        Stream.concat(Stream.of("unused"), values.stream())
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    int[] ids =
+        values.stream().mapToInt(value -> value == null ? 0 : entries.indexOf(value)).toArray();
+    return random.nextBoolean()
+        ? vector
+        : new DictionaryVector(
+            (BytesVector) Values.createVector(type, entries), entries.size(), ids, vector.nulls());
+  }
+}
