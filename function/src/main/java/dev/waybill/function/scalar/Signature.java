@@ -1,6 +1,7 @@
 package dev.waybill.function.scalar;
 
 import dev.waybill.common.type.Type;
+import dev.waybill.common.type.TypeKind;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
