@@ -120,7 +120,7 @@ final class QueryExecution {
             "The seal record of stage " + planned.getId() + " cannot be resumed");
       }
       StageState stage = addStage(table.getShuffleId(), planned, layout, record.getSummary());
-      stage.outputs.restoreTable(table);
+      stage.restoreOutputs(table);
       stage.discardOutputs(
           IntStream.range(0, table.getMapCount())
               .filter(index -> workers.findWorker(table.getWorker(index).workerId()) == null));

@@ -33,15 +33,18 @@ public final class Scheduler implements ConnectionListener {
 
   private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
 
+  final WorkerRegistry workers;
+  final QueryManager queries;
+
   private final SchedulerContext context;
   private final WorkerPool pool = new WorkerPool();
-  private final WorkerRegistry workers;
+
   private final TaskDispatcher dispatcher;
   private final LinkFailureTracker linkFailures;
   private final TaskOutcomeHandler outcomes;
   private final QueryHistory history;
   private final ResultCleaner cleaner;
-  private final QueryManager queries;
+
   private final ClientRequests clientRequests;
   private final Map<Connection, WorkerChannel> channels = new HashMap<>();
   private final Set<Connection> unflushedConnections = new LinkedHashSet<>();

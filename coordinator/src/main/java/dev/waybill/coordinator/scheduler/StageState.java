@@ -92,6 +92,12 @@ final class StageState {
         CoordinatorMessage.newBuilder().setStageDefinition(definition).build().toByteArray();
   }
 
+  /** Makes every task done, with the outputs of a logged table. */
+  void restoreOutputs(LocationTable table) {
+    outputs.restoreTable(table);
+    pendingTasks.clear();
+  }
+
   /** Returns whether tasks may be launched: the stage is needed and no input has a lost output. */
   boolean isRunnable() {
     return isNeeded && inputs.stream().allMatch(input -> input.outputs.isPublished());
@@ -108,7 +114,7 @@ final class StageState {
             ? layout.getFirstTaskIndex()
             : pendingTasks.nextSetBit(0);
     return IntStream.range(startIndex, startIndex + layout.getTasksPerLaunch())
-        .takeWhile(pendingTasks::get)
+        .takeWhile(this::isPending)
         .toArray();
   }
 
@@ -180,10 +186,14 @@ final class StageState {
 
   /** Defers the task if it is pending, and returns whether it was. */
   boolean deferTask(int taskIndex) {
-    boolean isPending = pendingTasks.get(taskIndex);
+    boolean isPending = isPending(taskIndex);
     pendingTasks.clear(taskIndex);
     deferredTasks.set(taskIndex, isPending);
     return isPending;
+  }
+
+  boolean isPending(int taskIndex) {
+    return pendingTasks.get(taskIndex);
   }
 
   boolean isDeferred(int taskIndex) {

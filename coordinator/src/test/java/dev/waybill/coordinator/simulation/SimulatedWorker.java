@@ -1,0 +1,302 @@
+package dev.waybill.coordinator.simulation;
+
+import dev.waybill.metadata.LocationTable;
+import dev.waybill.metadata.OutputSource;
+import dev.waybill.metadata.WorkerEntry;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.StoreKeys;
+import dev.waybill.protocol.TaskInput;
+import dev.waybill.protocol.worker.PartitionTotals;
+import dev.waybill.protocol.worker.ResourceUsage;
+import dev.waybill.protocol.worker.StageContext;
+import dev.waybill.protocol.worker.TaskAssignment;
+import dev.waybill.protocol.worker.TaskOutcome;
+import dev.waybill.protocol.worker.WorkerBackend;
+import dev.waybill.protocol.worker.WorkerProperties;
+import dev.waybill.protocol.worker.WorkerSession;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A worker process: the production {@link WorkerSession} over synthetic tasks and shuffle storage.
+ */
+final class SimulatedWorker implements WorkerBackend {
+  private static final long FETCH_TIMEOUT_MILLIS = 2000;
+
+  /** A queued or running attempt. The tasks of one launch share {@code fetchedSums}. */
+  record Task(
+      SimulatedWorker worker,
+      StageContext context,
+      Map<Integer, LocationTable> tables,
+      TaskAssignment assignment,
+      Map<Integer, Long> fetchedSums) {
+    int getPlanStageId() {
+      return context.stage().id();
+    }
+
+    AttemptId getId() {
+      return assignment.id();
+    }
+  }
+
+  private static final class FetchException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final transient TaskOutcome.FetchFailed outcome;
+    final long delayMillis;
+
+    FetchException(
+        LocationTable table,
+        OutputSource source,
+        boolean isOutputLost,
+        List<Integer> mapIndexes,
+        long delayMillis) {
+      super(null, null, false, false);
+      outcome =
+          new TaskOutcome.FetchFailed(
+              table.getShuffleId(),
+              source.worker().workerId(),
+              isOutputLost,
+              mapIndexes,
+              "simulated fetch failure");
+      this.delayMillis = delayMillis;
+    }
+  }
+
+  final SimulatedProcess process;
+  final WorkerSession session;
+  final int slotCount;
+  final Map<AttemptId, Long> outputs = new LinkedHashMap<>();
+  final Set<Long> openStageIds = new HashSet<>();
+
+  int slowdownFactor = 1;
+  boolean isDiskLow;
+
+  private final SimulatedCluster cluster;
+  private final EventQueue events;
+  private final LinkedHashMap<AttemptId, Task> queuedTasks = new LinkedHashMap<>();
+  private final Set<AttemptId> runningIds = new HashSet<>();
+  private final Map<String, SimulatedNetwork.Endpoint> endpointsByHost = new HashMap<>();
+  private UUID incarnation;
+
+  SimulatedWorker(SimulatedCluster cluster, String host, int slotCount) {
+    this.cluster = cluster;
+    this.slotCount = slotCount;
+    events = cluster.events;
+    process = new SimulatedProcess(events, host);
+    restartIncarnation();
+    session =
+        new WorkerSession(
+            new WorkerProperties(
+                host,
+                9000,
+                slotCount,
+                1 << 30,
+                cluster.buildId,
+                events.random.nextInt(1 << 22),
+                ""),
+            this,
+            process);
+    process.execute(this::maintainConnections);
+    process.scheduleRepeatedly(
+        WorkerSession.HEARTBEAT_INTERVAL_MILLIS,
+        () -> {
+          session.sendHeartbeat();
+          maintainConnections();
+        });
+  }
+
+  boolean isIdle() {
+    return queuedTasks.isEmpty() && runningIds.isEmpty();
+  }
+
+  @Override
+  public UUID getIncarnation() {
+    return incarnation;
+  }
+
+  @Override
+  public void restartIncarnation() {
+    incarnation = new UUID(events.random.nextLong(), events.random.nextLong());
+    outputs.clear();
+  }
+
+  @Override
+  public String readClusterId() {
+    return SimulatedCluster.CLUSTER_ID;
+  }
+
+  @Override
+  public void launchTasks(
+      StageContext stage, Map<Integer, LocationTable> inputTables, List<TaskAssignment> tasks) {
+    openStageIds.add(stage.stageId());
+    inputTables.values().forEach(cluster::checkWorkerIds);
+    Map<Integer, Long> fetchedSums = new HashMap<>();
+    for (TaskAssignment assignment : tasks) {
+      cluster.checkAttemptId(assignment.id());
+      queuedTasks.put(assignment.id(), new Task(this, stage, inputTables, assignment, fetchedSums));
+    }
+    startTasks();
+  }
+
+  /** A canceled result task that has started still writes its file. */
+  @Override
+  public void cancelTask(AttemptId id) {
+    queuedTasks.remove(id);
+    runningIds.remove(id);
+    process.execute(this::startTasks);
+  }
+
+  @Override
+  public CompletableFuture<PartitionTotals> sealShuffle(
+      long shuffleId, int[] mapIndexes, int[] attempts) {
+    Stage stage = cluster.stagesByShuffleId.get(shuffleId);
+    long[] byteCounts = new long[stage.output().partitionCount()];
+    Arrays.fill(byteCounts, SyntheticQuery.getVolume(stage).blockBytes * mapIndexes.length);
+    byteCounts[0] = SyntheticQuery.getVolume(stage).firstBlockBytes * mapIndexes.length;
+    long[] rowCounts = new long[byteCounts.length];
+    Arrays.fill(rowCounts, mapIndexes.length);
+    return CompletableFuture.completedFuture(new PartitionTotals(rowCounts, byteCounts));
+  }
+
+  @Override
+  public void finishStage(long stageId) {
+    openStageIds.remove(stageId);
+  }
+
+  @Override
+  public void releaseShuffle(long shuffleId) {
+    outputs.keySet().removeIf(id -> id.stageId() == shuffleId);
+  }
+
+  @Override
+  public void disconnectWorker(WorkerEntry worker) {
+    // Synthetic fetches hold no connections.
+  }
+
+  @Override
+  public ResourceUsage getResourceUsage() {
+    return new ResourceUsage(0, outputs.size(), isDiskLow);
+  }
+
+  private void startTasks() {
+    while (runningIds.size() < slotCount && !queuedTasks.isEmpty()) {
+      Task task = queuedTasks.pollFirstEntry().getValue();
+      runningIds.add(task.getId());
+      process.schedule(
+          slowdownFactor * cluster.taskDurationMillis.applyAsLong(task), () -> executeTask(task));
+    }
+  }
+
+  private void executeTask(Task task) {
+    TaskOutcome injectedOutcome =
+        runningIds.contains(task.getId()) ? cluster.taskInterceptor.apply(task) : null;
+    if (injectedOutcome != null) {
+      finishTask(task, injectedOutcome);
+      return;
+    }
+    try {
+      long value =
+          SyntheticQuery.computeTaskValue(
+              task.context().stage(), task.assignment().input(), read -> fetchInput(task, read));
+      finishTask(task, writeOutput(task, value));
+    } catch (FetchException e) {
+      process.schedule(e.delayMillis, () -> finishTask(task, e.outcome));
+    }
+  }
+
+  private void finishTask(Task task, TaskOutcome outcome) {
+    if (runningIds.remove(task.getId())) {
+      if (outcome instanceof TaskOutcome.Succeeded) {
+        cluster.completedTasks.add(task);
+      }
+      cluster.outcomeReporter.accept(task, outcome);
+      startTasks();
+    }
+  }
+
+  private TaskOutcome writeOutput(Task task, long value) {
+    Stage stage = task.context().stage();
+    long elapsedNanos = TimeUnit.MILLISECONDS.toNanos(cluster.reportedTaskMillis);
+    if (stage.output() instanceof StageOutput.Result) {
+      cluster.store.objects.put(
+          StoreKeys.getResultKey(task.context().queryId(), task.getId()),
+          ByteBuffer.allocate(Long.BYTES).putLong(value).array());
+      return new TaskOutcome.Succeeded(1, Long.BYTES, 0, 0, elapsedNanos, elapsedNanos, true);
+    }
+    if (runningIds.contains(task.getId())) {
+      outputs.put(task.getId(), value);
+      cluster.stagesByShuffleId.put(task.getId().stageId(), stage);
+    }
+    SyntheticQuery.Volume volume = SyntheticQuery.getVolume(stage);
+    int partitionCount = stage.output().partitionCount();
+    return new TaskOutcome.Succeeded(
+        partitionCount,
+        volume.firstBlockBytes + volume.blockBytes * (partitionCount - 1),
+        0,
+        0,
+        elapsedNanos,
+        elapsedNanos,
+        false);
+  }
+
+  private long fetchInput(Task task, ShuffleRead read) {
+    LocationTable table = task.tables().get(read.stageId());
+    TaskInput input = task.assignment().input();
+    return read.mode() == ShuffleRead.Mode.SPLITTABLE && input.hasMapRange()
+        ? fetchSum(table, table.getSources(input.mapStart(), input.mapEnd()))
+        : task.fetchedSums()
+            .computeIfAbsent(read.stageId(), _ -> fetchSum(table, table.getSources()));
+  }
+
+  private long fetchSum(LocationTable table, List<OutputSource> sources) {
+    long sum = 0;
+    for (OutputSource source : sources) {
+      SimulatedWorker server = cluster.getWorker(source.worker().host());
+      if (!server.process.isAlive()
+          || server.process.isPaused()
+          || !cluster.network.canExchange(process.host, server.process.host)) {
+        throw new FetchException(
+            table, source, false, List.of(), server.process.isAlive() ? FETCH_TIMEOUT_MILLIS : 0);
+      }
+      if (!server.incarnation.equals(source.worker().incarnation())) {
+        throw new FetchException(table, source, true, List.of(), 0);
+      }
+      for (int index = 0; index < source.mapIndexes().length; index++) {
+        Long value =
+            server.outputs.get(
+                new AttemptId(
+                    table.getShuffleId(), source.mapIndexes()[index], source.attempts()[index]));
+        if (value == null) {
+          throw new FetchException(table, source, true, List.of(source.mapIndexes()[index]), 0);
+        }
+        sum += value;
+      }
+    }
+    return sum;
+  }
+
+  private void maintainConnections() {
+    for (SimulatedCoordinator coordinator : cluster.coordinators) {
+      SimulatedNetwork.Endpoint endpoint = endpointsByHost.get(coordinator.process.host);
+      if (endpoint == null || endpoint.isClosed()) {
+        endpointsByHost.put(
+            coordinator.process.host, cluster.network.connect(process, session, coordinator));
+      } else {
+        endpoint.enforceReadTimeout();
+      }
+    }
+  }
+}

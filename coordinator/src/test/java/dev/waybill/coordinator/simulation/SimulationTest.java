@@ -1,0 +1,74 @@
+package dev.waybill.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waybill.coordinator.query.QueryError;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Runs seeded fault simulations. {@code -Dsimulation.seeds=N} sets their number, and {@code
+ * -Dsimulation.firstSeed=S} replays from a seed that failed.
+ */
+class SimulationTest {
+  private static final int SEED_COUNT = Integer.getInteger("simulation.seeds", 1000);
+  private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
+
+  @Test
+  void keepsInvariantsUnderRandomFaults() {
+    Map<String, Integer> outcomeCounts = new TreeMap<>();
+    long eventCount = 0;
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+      SimulatedCluster cluster = runSeed(seed, false);
+      eventCount += cluster.events.getEventCount();
+      for (SimulatedClient client : cluster.clients) {
+        QueryError error = client.outcome.error();
+        outcomeCounts.merge(error == null ? "SUCCEEDED" : error.code().name(), 1, Integer::sum);
+      }
+    }
+    System.out.printf("%d seeds, %d events, queries: %s%n", SEED_COUNT, eventCount, outcomeCounts);
+
+    outcomeCounts.remove("CANCELED");
+    int queryCount = outcomeCounts.values().stream().mapToInt(Integer::intValue).sum();
+    assertThat(queryCount - outcomeCounts.get("SUCCEEDED"))
+        .as("failed queries")
+        .isLessThanOrEqualTo(1 + queryCount / 200);
+  }
+
+  @Test
+  void replaysSeedExactly() {
+    for (long seed = 0; seed < 30; seed++) {
+      assertThat(describeRun(runSeed(seed, false))).isEqualTo(describeRun(runSeed(seed, false)));
+    }
+  }
+
+  @Test
+  void detectsRemovedFencing() {
+    assertThatThrownBy(() -> LongStream.range(0, 2000).forEach(seed -> runSeed(seed, true)))
+        .isInstanceOf(AssertionError.class)
+        .rootCause()
+        .hasMessageContaining("acknowledged");
+  }
+
+  private static SimulatedCluster runSeed(long seed, boolean isFencingDisabled) {
+    var simulation = new RandomFaults(seed);
+    simulation.cluster.store.isFencingDisabled = isFencingDisabled;
+    try {
+      simulation.runSimulation();
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError("Seed " + seed + " failed", e);
+    }
+    return simulation.cluster;
+  }
+
+  private static List<Object> describeRun(SimulatedCluster cluster) {
+    return List.of(
+        cluster.events.getEventCount(),
+        cluster.events.getNowMillis(),
+        cluster.clients.stream().map(client -> client.outcome).toList());
+  }
+}

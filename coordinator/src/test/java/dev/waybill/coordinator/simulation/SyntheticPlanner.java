@@ -1,0 +1,74 @@
+package dev.waybill.coordinator.simulation;
+
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.planning.ExecutablePlan;
+import dev.waybill.coordinator.planning.InputTable;
+import dev.waybill.coordinator.planning.Planner;
+import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.node.Union;
+import dev.waybill.plan.stage.QueryPlan;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.plan.stage.StageStatistics;
+import dev.waybill.sql.ClusterShape;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** Plans registered synthetic queries. A revision gives every unstarted stage a new id. */
+final class SyntheticPlanner implements Planner {
+  private static final int REVISED_ID_OFFSET = 100;
+
+  private final Map<String, SyntheticQuery> queriesByText = new HashMap<>();
+
+  /** Returns the text that selects {@code query}. */
+  String registerQuery(SyntheticQuery query) {
+    String text = "query " + queriesByText.size();
+    queriesByText.put(text, query);
+    return text;
+  }
+
+  @Override
+  public ExecutablePlan planQuery(Submission submission, Catalog catalog, ClusterShape shape) {
+    SyntheticQuery query = queriesByText.get(submission.getSql());
+    return ExecutablePlan.create(
+        query.getPlan(),
+        Map.of(SyntheticQuery.TABLE_NAME, InputTable.encodeSnapshot(query.table)),
+        new QuerySettings(submission.getSettingsMap()),
+        shape.slotCount());
+  }
+
+  @Override
+  public ExecutablePlan replanQuery(
+      ExecutablePlan plan,
+      Set<Integer> startedStageIds,
+      Map<Integer, StageStatistics> statistics,
+      ClusterShape shape) {
+    UnaryOperator<Integer> reviseId =
+        stageId -> startedStageIds.contains(stageId) ? stageId : stageId + REVISED_ID_OFFSET;
+    List<Stage> stages = new ArrayList<>();
+    for (Stage stage : plan.getQueryPlan().stages()) {
+      List<PlanNode> sources =
+          stage.root().inputs().stream()
+              .map(source ->
+                  source instanceof ShuffleRead read
+                      ? new ShuffleRead(
+                          reviseId.apply(read.stageId()), read.mode(), List.of(), List.of())
+                      : source)
+              .toList();
+      stages.add(
+          new Stage(
+              reviseId.apply(stage.id()),
+              new Union(sources, stage.root().outputs()),
+              stage.output(),
+              List.of(),
+              stage.triggersReplan()));
+    }
+    return plan.revise(new QueryPlan(stages), startedStageIds, shape.slotCount());
+  }
+}

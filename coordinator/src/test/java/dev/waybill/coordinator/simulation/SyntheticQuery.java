@@ -1,0 +1,202 @@
+package dev.waybill.coordinator.simulation;
+
+import dev.waybill.common.io.FileSplit;
+import dev.waybill.common.type.Field;
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.node.Union;
+import dev.waybill.plan.stage.QueryPlan;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.protocol.TaskInput;
+import dev.waybill.storage.table.DataFile;
+import dev.waybill.storage.table.FileList;
+import dev.waybill.storage.table.TableSchema;
+import dev.waybill.storage.table.TableSnapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * A stage graph whose tasks compute one number instead of rows.
+ *
+ * <p>The sum of a stage's task values does not depend on the split size, partition ranges or legal
+ * skew splits. It changes if any byte range, partition or map output is omitted or repeated.
+ */
+final class SyntheticQuery {
+  /** The size of a stage's blocks. */
+  enum Volume {
+    TINY(1, 1),
+    LARGE(1 << 20, 1 << 20),
+    SKEWED(1 << 16, 1 << 24);
+
+    final long blockBytes;
+    final long firstBlockBytes;
+
+    Volume(long blockBytes, long firstBlockBytes) {
+      this.blockBytes = blockBytes;
+      this.firstBlockBytes = firstBlockBytes;
+    }
+  }
+
+  static final String TABLE_NAME = "events";
+  static final long FILE_BYTES = 4 << 20;
+
+  final TableSnapshot table;
+  final Map<String, String> settings = new TreeMap<>();
+
+  private final int partitionCount;
+  private final List<Stage> stages = new ArrayList<>();
+
+  SyntheticQuery(int fileCount, long fileBytes, int partitionCount) {
+    this.partitionCount = partitionCount;
+    table =
+        TableSnapshot.of(
+            TABLE_NAME,
+            "/data/events",
+            TableSchema.of(List.of(new Field("value", Type.BIGINT))),
+            FileList.of(
+                IntStream.range(0, fileCount)
+                    .mapToObj(index ->
+                        new DataFile(
+                            "part-" + (1_000_000 + index) + ".parquet",
+                            fileBytes,
+                            "1700000000000",
+                            1,
+                            0))
+                    .toList()));
+  }
+
+  /**
+   * Returns a chain of {@code stageCount} stages that each have exactly {@code taskCount} tasks.
+   */
+  static SyntheticQuery createChain(int stageCount, int taskCount, Volume volume) {
+    var query = new SyntheticQuery(taskCount, FILE_BYTES, taskCount);
+    query.settings.putAll(Map.of("scan.coalesce", "false", "shuffle.coalesce", "false"));
+    for (int stageId = 0; stageId < stageCount; stageId++) {
+      query.addStage(
+          List.of(
+              stageId == 0 ? createScan() : createRead(stageId - 1, ShuffleRead.Mode.PARTITIONED)),
+          volume,
+          stageId == stageCount - 1,
+          false);
+    }
+    return query;
+  }
+
+  static SyntheticQuery createRandom(SplittableRandom random) {
+    var query =
+        new SyntheticQuery(
+            random.nextInt(0, 8), random.nextLong(1, 3 * FILE_BYTES), random.nextInt(1, 12));
+    query.settings.put("scan.coalesce", String.valueOf(random.nextBoolean()));
+    query.settings.put("shuffle.coalesce", String.valueOf(random.nextInt(3) > 0));
+    int stageCount = random.nextInt(1, 6);
+    for (int stageId = 0; stageId < stageCount; stageId++) {
+      List<PlanNode> sources = new ArrayList<>();
+      if (stageId == 0 || random.nextInt(4) == 0) {
+        sources.add(createScan());
+      } else {
+        sources.add(
+            createRead(
+                stageId - 1,
+                random.nextBoolean() ? ShuffleRead.Mode.SPLITTABLE : ShuffleRead.Mode.PARTITIONED));
+        if (random.nextBoolean()) {
+          sources.add(createRead(random.nextInt(stageId), ShuffleRead.Mode.PARTITIONED));
+        }
+      }
+      if (stageId > 0 && random.nextInt(3) == 0) {
+        sources.add(createRead(random.nextInt(stageId), ShuffleRead.Mode.BROADCAST));
+      }
+      query.addStage(
+          sources,
+          Volume.values()[random.nextInt(Volume.values().length)],
+          stageId == stageCount - 1,
+          random.nextInt(4) == 0);
+    }
+    return query;
+  }
+
+  QueryPlan getPlan() {
+    return new QueryPlan(List.copyOf(stages));
+  }
+
+  /** Evaluates each stage as a single task. */
+  long computeExpectedValue() {
+    List<FileSplit> splits =
+        IntStream.range(0, table.files().getFileCount())
+            .mapToObj(
+                index -> new FileSplit("", 0, "", index, 0, table.files().getFile(index).size()))
+            .toList();
+    var input = new TaskInput(splits, 0, partitionCount, 1, 0, 0);
+    long[] values = new long[stages.size()];
+    for (Stage stage : stages) {
+      values[stage.id()] = computeTaskValue(stage, input, read -> values[read.stageId()]);
+    }
+    return values[values.length - 1];
+  }
+
+  /** Computes a task from the sum of the map outputs that it fetches for each read. */
+  static long computeTaskValue(Stage stage, TaskInput input, ToLongFunction<ShuffleRead> fetcher) {
+    List<PlanNode> sources = stage.root().inputs();
+    long[] terms =
+        sources.getFirst() instanceof Scan
+            ? input.splits().stream()
+                .mapToLong(split ->
+                    mix(split.fileIndex(), split.offset() + split.length())
+                        - mix(split.fileIndex(), split.offset()))
+                .toArray()
+            : LongStream.range(input.partitionStart(), input.partitionEnd())
+                .map(partition -> mix(getSalt(stage), partition) | 1)
+                .toArray();
+    long value = Arrays.stream(terms).sum();
+    for (PlanNode source : sources) {
+      if (source instanceof ShuffleRead read) {
+        long sum = fetcher.applyAsLong(read);
+        value *= read.mode() == ShuffleRead.Mode.SPLITTABLE ? sum : mix(getSalt(stage), sum) | 1;
+      }
+    }
+    return value;
+  }
+
+  static Volume getVolume(Stage stage) {
+    return Volume.values()[getSalt(stage) % Volume.values().length];
+  }
+
+  /** Identifies a stage, and encodes its volume, even after a revision has changed its id. */
+  private static int getSalt(Stage stage) {
+    return stage.root().outputs().getFirst().id();
+  }
+
+  private static long mix(long left, long right) {
+    return new SplittableRandom(new SplittableRandom(left).nextLong() ^ right).nextLong();
+  }
+
+  private static Scan createScan() {
+    return new Scan(TABLE_NAME, "/data/events", List.of(), List.of());
+  }
+
+  private static ShuffleRead createRead(int stageId, ShuffleRead.Mode mode) {
+    return new ShuffleRead(stageId, mode, List.of(), List.of());
+  }
+
+  private void addStage(
+      List<PlanNode> sources, Volume volume, boolean isLast, boolean triggersReplan) {
+    var salt = new Column(stages.size() * Volume.values().length + volume.ordinal(), Type.BIGINT);
+    StageOutput output =
+        isLast
+            ? new StageOutput.Result(table.getFields())
+            : new StageOutput.Hash(List.of(), partitionCount);
+    stages.add(
+        new Stage(
+            stages.size(), new Union(sources, List.of(salt)), output, List.of(), triggersReplan));
+  }
+}
