@@ -45,6 +45,9 @@ public interface TaskContext {
   /** Returns the path of a new spill file, which the worker deletes when the attempt ends. */
   Path createSpillFile();
 
+  /** Adds {@code deltaBytes} to the size of the spill files, and throws above the disk limit. */
+  void recordSpillBytes(long deltaBytes);
+
   /** Throws a CANCELED error if the attempt was canceled. */
   void checkCanceled();
 }

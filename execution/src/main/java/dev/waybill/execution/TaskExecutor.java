@@ -1,7 +1,5 @@
 package dev.waybill.execution;
 
-import dev.waybill.common.error.ErrorCode;
-import dev.waybill.common.error.WaybillException;
 import dev.waybill.plan.stage.Stage;
 
 /** Evaluates plan fragments. */
@@ -10,6 +8,14 @@ public final class TaskExecutor {
 
   /** Evaluates one task of {@code stage} on the calling thread. */
   public static void executeStage(Stage stage, TaskContext context) {
-    throw new WaybillException(ErrorCode.UNSUPPORTED_FEATURE, "Cannot execute stage " + stage.id());
+    try (var pipeline = new Pipeline(stage.root(), context)) {
+      RowSource source = pipeline.createSource(stage.root(), StageSinks.createSink(stage, context));
+      int sliceCount = context.getSliceCount();
+      for (int sliceIndex = 0; sliceIndex < sliceCount; sliceIndex++) {
+        context.checkCanceled();
+        source.produceSlice(sliceIndex, sliceIndex == sliceCount - 1);
+      }
+    }
   }
 }
+

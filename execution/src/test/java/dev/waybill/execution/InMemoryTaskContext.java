@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A task whose shuffle inputs and outputs are lists of boxed rows. */
@@ -43,6 +44,14 @@ public final class InMemoryTaskContext implements TaskContext, AutoCloseable {
   public InMemoryTaskContext(long memoryLimitBytes, Path spillDirectory) {
     this.memoryPool = new MemoryPool(memoryLimitBytes);
     this.spillDirectory = spillDirectory;
+  }
+
+  /** Returns a read of all columns of a stage, with column ids that differ between stages. */
+  public static ShuffleRead createRead(int stageId, ShuffleRead.Mode mode, List<Type> types) {
+    List<Integer> indexes = IntStream.range(0, types.size()).boxed().toList();
+    List<Column> columns =
+        indexes.stream().map(index -> new Column(100 * stageId + index, types.get(index))).toList();
+    return new ShuffleRead(stageId, mode, indexes, columns);
   }
 
   /** Converts boxed rows to batches of at most {@code batchSize} rows. */
@@ -154,6 +163,9 @@ public final class InMemoryTaskContext implements TaskContext, AutoCloseable {
   public Path createSpillFile() {
     return spillDirectory.resolve("spill-" + spillFileCount++);
   }
+
+  @Override
+  public void recordSpillBytes(long deltaBytes) {}
 
   @Override
   public void checkCanceled() {}

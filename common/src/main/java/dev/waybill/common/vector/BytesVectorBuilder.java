@@ -2,16 +2,21 @@ package dev.waybill.common.vector;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waybill.common.encoding.LittleEndian;
 import java.util.Arrays;
 
 /** Builds a {@link BytesVector} from strings in either encoding. */
 public final class BytesVectorBuilder extends VectorBuilder {
+  private static final int SHORT_STRING_BYTES = 4 * Long.BYTES;
+
+  private int[] selectedIds = new int[0];
   private byte[] data = new byte[0];
   private int[] offsets = new int[1];
 
   public void appendBytes(byte[] source, int start, int length) {
     reserveRows(1);
-    writeValue(rowCount, source, start, length);
+    copyBytes(source, start, length, offsets[rowCount]);
+    offsets[rowCount + 1] = offsets[rowCount] + length;
     rowCount++;
   }
 
@@ -46,16 +51,24 @@ public final class BytesVectorBuilder extends VectorBuilder {
       }
       return;
     }
-    for (int index = 0; index < count; index++) {
-      copyValue((StringVector) source, startIndex + index, rowCount + index);
-    }
+    var encoded = (DictionaryVector) source;
+    gatherStrings(encoded.dictionary(), encoded.ids(), startIndex, count);
   }
 
   @Override
   void copySelected(Vector source, int[] indexes, int offset, int count) {
-    for (int index = 0; index < count; index++) {
-      copyValue((StringVector) source, indexes[offset + index], rowCount + index);
+    if (source instanceof BytesVector flat) {
+      gatherStrings(flat, indexes, offset, count);
+      return;
     }
+    var encoded = (DictionaryVector) source;
+    if (selectedIds.length < count) {
+      selectedIds = new int[Batch.getScratchLength(count)];
+    }
+    for (int index = 0; index < count; index++) {
+      selectedIds[index] = encoded.ids()[indexes[offset + index]];
+    }
+    gatherStrings(encoded.dictionary(), selectedIds, 0, count);
   }
 
   @Override
@@ -63,20 +76,45 @@ public final class BytesVectorBuilder extends VectorBuilder {
     offsets[rowCount + 1] = offsets[rowCount];
   }
 
-  private void copyValue(StringVector source, int sourceIndex, int targetIndex) {
-    int length = source.isNull(sourceIndex) ? 0 : source.getLength(sourceIndex);
-    writeValue(targetIndex, source.data(), source.getStart(sourceIndex), length);
+  private void gatherStrings(BytesVector source, int[] rows, int offset, int count) {
+    reserveBytes(gatherOffsets(source.offsets(), rows, offset, count) + SHORT_STRING_BYTES);
+    byte[] sourceData = source.data();
+    int[] sourceOffsets = source.offsets();
+    for (int index = 0; index < count; index++) {
+      int start = sourceOffsets[rows[offset + index]];
+      int targetOffset = offsets[rowCount + index];
+      int length = offsets[rowCount + index + 1] - targetOffset;
+      if (length <= SHORT_STRING_BYTES && start <= sourceData.length - SHORT_STRING_BYTES) {
+        // A fixed-size copy has no length-dependent branch. The next string overwrites the excess.
+        for (int position = 0; position < SHORT_STRING_BYTES; position += Long.BYTES) {
+          LittleEndian.putLong(
+              data, targetOffset + position, LittleEndian.getLong(sourceData, start + position));
+        }
+      } else {
+        System.arraycopy(sourceData, start, data, targetOffset, length);
+      }
+    }
   }
 
-  private void writeValue(int rowIndex, byte[] source, int start, int length) {
-    copyBytes(source, start, length, offsets[rowIndex]);
-    offsets[rowIndex + 1] = offsets[rowIndex] + length;
+  /** Returns the last offset, without overflow. */
+  private long gatherOffsets(int[] sourceOffsets, int[] rows, int offset, int count) {
+    long end = offsets[rowCount];
+    for (int index = 0; index < count; index++) {
+      int row = rows[offset + index];
+      end += sourceOffsets[row + 1] - sourceOffsets[row];
+      offsets[rowCount + index + 1] = (int) end;
+    }
+    return end;
   }
 
   private void copyBytes(byte[] source, int start, int length, int targetOffset) {
-    if (length > data.length - targetOffset) {
-      data = Arrays.copyOf(data, growLength(data.length, (long) targetOffset + length));
-    }
+    reserveBytes((long) targetOffset + length);
     System.arraycopy(source, start, data, targetOffset, length);
+  }
+
+  private void reserveBytes(long requiredLength) {
+    if (requiredLength > data.length) {
+      data = Arrays.copyOf(data, growLength(data.length, requiredLength));
+    }
   }
 }

@@ -1,15 +1,11 @@
 package dev.waybill.execution.hash;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import dev.waybill.common.encoding.LittleEndian;
 
 /** Scalar hash functions. Shuffle partitioning depends on them, so they are not randomized. */
 public final class Hashes {
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
-  private static final long SECOND_MULTIPLIER = 0xD6E8FEB86659FD93L;
+  static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  static final long SECOND_MULTIPLIER = 0xD6E8FEB86659FD93L;
 
   private Hashes() {}
 
@@ -31,10 +27,10 @@ public final class Hashes {
     long hash = length * SECOND_MULTIPLIER;
     int lastOffset = start + length - Long.BYTES;
     for (int offset = start; offset < lastOffset; offset += Long.BYTES) {
-      long operand = hash ^ readWord(data, offset);
+      long operand = hash ^ LittleEndian.getLong(data, offset);
       hash = (operand * FIRST_MULTIPLIER) ^ Math.multiplyHigh(operand, FIRST_MULTIPLIER);
     }
-    return hashLong(hash ^ readWord(data, lastOffset));
+    return hashLong(hash ^ LittleEndian.getLong(data, lastOffset));
   }
 
   /** Maps the high bits of {@code hash} to {@code [0, bucketCount)}. */
@@ -47,14 +43,10 @@ public final class Hashes {
     return Double.doubleToLongBits(Double.longBitsToDouble(bits) + 0.0);
   }
 
-  static long readWord(byte[] data, int offset) {
-    return (long) LONG_VIEW.get(data, offset);
-  }
-
   /** Returns {@code length} bytes, at most 7, as a zero-extended little-endian word. */
   static long readPartialWord(byte[] data, int offset, int length) {
     if (offset <= data.length - Long.BYTES) {
-      return readWord(data, offset) & ((1L << (length * Byte.SIZE)) - 1);
+      return LittleEndian.getLong(data, offset) & ((1L << (length * Byte.SIZE)) - 1);
     }
     long word = 0;
     for (int index = 0; index < length; index++) {

@@ -1,5 +1,6 @@
 package dev.waybill.execution.hash;
 
+import dev.waybill.common.encoding.LittleEndian;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.BytesVectorBuilder;
 import java.util.Arrays;
@@ -62,7 +63,7 @@ final class StringTable {
         firstWords[index] = Hashes.readPartialWord(data, start, length);
         secondWords[index] = (long) length << 56;
       } else if (length <= MAX_INLINE_LENGTH) {
-        firstWords[index] = Hashes.readWord(data, start);
+        firstWords[index] = LittleEndian.getLong(data, start);
         secondWords[index] =
             Hashes.readPartialWord(data, start + Long.BYTES, length - Long.BYTES)
                 | (long) length << 56;

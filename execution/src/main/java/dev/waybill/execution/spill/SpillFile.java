@@ -16,6 +16,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -114,9 +115,11 @@ public final class SpillFile implements BatchSink, AutoCloseable {
   @Override
   public void close() {
     releaseBuffers();
-    if (channel != null) {
+    if (channel != null && path != null && channel.isOpen()) {
       try {
         channel.close();
+        Files.deleteIfExists(path);
+        context.recordSpillBytes(-fileBytes);
       } catch (IOException e) {
         throw createError("delete", e);
       }
@@ -143,13 +146,12 @@ public final class SpillFile implements BatchSink, AutoCloseable {
         path = context.createSpillFile();
         channel =
             FileChannel.open(
-                path,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.READ,
-                StandardOpenOption.DELETE_ON_CLOSE);
+                path, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.READ);
       }
-      fileBytes += Objects.requireNonNull(writer, "Writing has finished").writePage(batch, channel);
+      int pageBytes =
+          Objects.requireNonNull(writer, "Writing has finished").writePage(batch, channel);
+      fileBytes += pageBytes;
+      context.recordSpillBytes(pageBytes);
     } catch (IOException e) {
       throw createError("write", e);
     }

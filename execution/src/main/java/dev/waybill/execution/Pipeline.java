@@ -1,0 +1,295 @@
+package dev.waybill.execution;
+
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BatchSink;
+import dev.waybill.common.vector.Values;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.common.vector.VectorBuilder;
+import dev.waybill.execution.aggregate.AggregateOperators;
+import dev.waybill.execution.filter.AdaptiveFilter;
+import dev.waybill.execution.filter.FilterChain;
+import dev.waybill.execution.filter.KeyFilter;
+import dev.waybill.execution.filter.KeyFilterBuilder;
+import dev.waybill.execution.filter.ScanSource;
+import dev.waybill.execution.join.BroadcastTable;
+import dev.waybill.execution.join.HashJoin;
+import dev.waybill.execution.sort.RangeBoundaries;
+import dev.waybill.execution.sort.SortOperators;
+import dev.waybill.execution.window.WindowOperators;
+import dev.waybill.function.ExpressionCompiler;
+import dev.waybill.function.Projector;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.Expand;
+import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.GroupTopN;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.Limit;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.RangeIndex;
+import dev.waybill.plan.node.RuntimeFilter;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.node.Sort;
+import dev.waybill.plan.node.Union;
+import dev.waybill.plan.node.Window;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Creates the operators of a fragment, connects them, and closes them. */
+final class Pipeline implements AutoCloseable {
+  private final PlanNode fragment;
+  private final TaskContext context;
+
+  /** False below a LIMIT, where buffering rows would delay the early stop. */
+  private final boolean compactsBatches;
+
+  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+
+  Pipeline(PlanNode fragment, TaskContext context) {
+    this(fragment, context, true);
+  }
+
+  private Pipeline(PlanNode fragment, TaskContext context, boolean compactsBatches) {
+    this.fragment = fragment;
+    this.context = context;
+    this.compactsBatches = compactsBatches;
+  }
+
+  /** Returns a source that pushes the rows of {@code node} to {@code output}. */
+  RowSource createSource(PlanNode node, BatchSink output) {
+    return switch (node) {
+      case Scan _, Filter _, RuntimeFilter _ -> createFilterChain(node, node.outputs(), output);
+      case ConstantRows constants -> (_, _) -> produceConstants(constants, output);
+      case ShuffleRead read ->
+          compactBatches(
+              read.outputs(),
+              output,
+              sink -> (sliceIndex, _) -> context.readShuffle(read, sliceIndex, sink));
+      case Project project -> createProject(project, output);
+      case Join join -> compactBatches(join.outputs(), output, sink -> createJoin(join, sink));
+      case Aggregate aggregate ->
+          connectOperator(
+              aggregate.input(),
+              AggregateOperators.create(aggregate, context, output),
+              !aggregate.step().producesState());
+      case Expand expand -> createExpand(expand, output);
+      case Window window ->
+          connectOperator(window.input(), WindowOperators.create(window, context, output), true);
+      case Sort sort -> createSort(sort, Limit.UNLIMITED, output);
+      case GroupTopN topN ->
+          connectOperator(
+              topN.input(), SortOperators.createGroupTopN(topN, context, output), false);
+      case Limit limit -> createLimit(limit, output);
+      case RangeIndex range -> createRangeIndex(range, output);
+      case Union union -> createUnion(union, output);
+    };
+  }
+
+  RowSource createSort(Sort sort, long limit, BatchSink output) {
+    return connectOperator(
+        sort.input(), SortOperators.createSort(sort, limit, context, output), true);
+  }
+
+  @Override
+  public void close() {
+    while (!closeActions.isEmpty()) {
+      closeActions.pop().run();
+    }
+  }
+
+  /** If {@code requiresWholeSlice}, no operator below may defer rows to a later slice. */
+  private RowSource connectOperator(PlanNode input, Operator operator, boolean requiresWholeSlice) {
+    closeActions.push(operator::close);
+    RowSource source = createSource(input, operator);
+    return (sliceIndex, mustFlush) -> {
+      source.produceSlice(sliceIndex, mustFlush || requiresWholeSlice);
+      operator.finishSlice(mustFlush);
+    };
+  }
+
+  private RowSource compactBatches(
+      List<Column> columns, BatchSink output, Function<BatchSink, RowSource> sourceFactory) {
+    if (!compactsBatches) {
+      return sourceFactory.apply(output);
+    }
+    var compactor = new BatchCompactor(Column.getTypes(columns), output);
+    RowSource source = sourceFactory.apply(compactor);
+    return (sliceIndex, mustFlush) -> {
+      source.produceSlice(sliceIndex, mustFlush);
+      compactor.finishSlice(mustFlush);
+    };
+  }
+
+  /** Evaluates consecutive filters together, inside the scan if there is one below them. */
+  private RowSource createFilterChain(PlanNode top, List<Column> outputs, BatchSink output) {
+    FilterChain chain = FilterChain.collectFilters(top);
+    return compactBatches(
+        outputs,
+        output,
+        sink -> {
+          var filter = new AdaptiveFilter(chain, this::getKeyFilter, outputs, sink);
+          return chain.input() instanceof Scan scan
+              ? new ScanSource(scan, filter, context)
+              : createSource(chain.input(), filter);
+        });
+  }
+
+  private KeyFilter getKeyFilter(RuntimeFilter node) {
+    return getSharedValue(
+        node,
+        KeyFilter.class,
+        () ->
+            KeyFilterBuilder.buildFilter(
+                node.key().type(),
+                context.getMemoryPool(),
+                sink -> evaluateOnce(node.source(), sink)));
+  }
+
+  private RowSource createProject(Project project, BatchSink output) {
+    PlanNode input = project.input();
+    if (input instanceof Filter || input instanceof RuntimeFilter) {
+      List<Column> columns = List.copyOf(Expressions.findColumns(project.expressions()));
+      return createFilterChain(
+          input, columns, createProjection(project.expressions(), columns, output));
+    }
+    return createSource(input, createProjection(project.expressions(), input.outputs(), output));
+  }
+
+  private static BatchSink createProjection(
+      List<Expression> expressions, List<Column> inputs, BatchSink output) {
+    Projector projector = ExpressionCompiler.compileProjector(expressions, inputs);
+    return batch -> output.addBatch(projector.projectBatch(batch));
+  }
+
+  private RowSource createJoin(Join join, BatchSink output) {
+    var operator = new HashJoin(join, context, output);
+    closeActions.push(operator::close);
+    RowSource probe = createSource(join.left(), operator::addProbeBatch);
+    if (isSameInAllTasks(join.right())) {
+      return createBroadcastJoin(join, operator, probe);
+    }
+    RowSource build = createSource(join.right(), operator::addBuildBatch);
+    return (sliceIndex, _) -> {
+      operator.startBuild();
+      build.produceSlice(sliceIndex, true);
+      operator.finishBuild();
+      if (operator.requiresProbe()) {
+        probe.produceSlice(sliceIndex, true);
+        operator.finishProbe();
+      }
+      if (sliceIndex == context.getSliceCount() - 1) {
+        operator.close();
+      }
+    };
+  }
+
+  private RowSource createBroadcastJoin(Join join, HashJoin operator, RowSource probe) {
+    Consumer<BatchSink> build = sink -> evaluateOnce(join.right(), sink);
+    return (sliceIndex, mustFlush) -> {
+      if (!operator.isBuilt()) {
+        BroadcastTable table =
+            getSharedValue(
+                join, BroadcastTable.class, () -> new BroadcastTable(join, context, build));
+        operator.useBroadcastTable(table, build);
+      }
+      if (operator.requiresProbe()) {
+        probe.produceSlice(sliceIndex, mustFlush);
+        if (mustFlush) {
+          operator.finishProbe();
+        }
+      }
+    };
+  }
+
+  private static boolean isSameInAllTasks(PlanNode node) {
+    return switch (node) {
+      case Scan _ -> false;
+      case ShuffleRead read -> read.mode() == ShuffleRead.Mode.BROADCAST;
+      default -> node.inputs().stream().allMatch(Pipeline::isSameInAllTasks);
+    };
+  }
+
+  private RowSource createExpand(Expand expand, BatchSink output) {
+    List<Column> inputs = expand.input().outputs();
+    List<BatchSink> projections =
+        expand.projections().stream()
+            .map(expressions -> createProjection(expressions, inputs, output))
+            .toList();
+    return createSource(
+        expand.input(), batch -> projections.forEach(projection -> projection.addBatch(batch)));
+  }
+
+  private RowSource createLimit(Limit limit, BatchSink output) {
+    var inputPipeline = new Pipeline(fragment, context, limit.input() instanceof Sort);
+    closeActions.push(inputPipeline::close);
+    return new LimitSource(limit, inputPipeline, output);
+  }
+
+  private RowSource createRangeIndex(RangeIndex range, BatchSink output) {
+    RangeBoundaries boundaries =
+        getSharedValue(
+            range,
+            RangeBoundaries.class,
+            () ->
+                RangeBoundaries.compute(
+                    range, context, sink -> evaluateOnce(range.sample(), sink)));
+    return connectOperator(
+        range.input(), SortOperators.createRangeIndex(range, boundaries, output), false);
+  }
+
+  private RowSource createUnion(Union union, BatchSink output) {
+    List<RowSource> sources =
+        union.inputs().stream().map(input -> createSource(input, output)).toList();
+    return (sliceIndex, mustFlush) ->
+        sources.forEach(source -> source.produceSlice(sliceIndex, mustFlush));
+  }
+
+  private static void produceConstants(ConstantRows constants, BatchSink output) {
+    int rowCount = constants.rows().size();
+    for (int start = 0; start < rowCount; start += Batch.MAX_ROW_COUNT) {
+      List<List<Literal>> rows =
+          constants.rows().subList(start, Math.min(rowCount, start + Batch.MAX_ROW_COUNT));
+      var columns = new Vector[constants.outputs().size()];
+      for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+        Type type = constants.outputs().get(columnIndex).type();
+        VectorBuilder builder = VectorBuilder.create(type);
+        for (List<Literal> row : rows) {
+          Values.appendValue(type, builder, row.get(columnIndex).getValue());
+        }
+        columns[columnIndex] = builder.build();
+      }
+      output.addBatch(new Batch(rows.size(), columns));
+    }
+  }
+
+  /** Evaluates a subplan over broadcast reads. */
+  private void evaluateOnce(PlanNode node, BatchSink output) {
+    try (var pipeline = new Pipeline(fragment, context)) {
+      pipeline.createSource(node, output).produceSlice(0, true);
+    }
+  }
+
+  /** Shares a value under the index of {@code node} in a traversal of the fragment. */
+  @SuppressWarnings("ReferenceEquality") // Structural equality would compare whole subtrees.
+  private <T extends AutoCloseable> T getSharedValue(
+      PlanNode node, Class<T> valueClass, Supplier<T> factory) {
+    List<PlanNode> nodes = new ArrayList<>(List.of(fragment));
+    int nodeIndex = 0;
+    while (nodes.get(nodeIndex) != node) {
+      nodes.addAll(nodes.get(nodeIndex++).inputs());
+    }
+    return context.getSharedValue(nodeIndex, valueClass, factory);
+  }
+}
+

@@ -1,0 +1,63 @@
+package dev.waybill.execution.filter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.storage.scan.ColumnRange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PruningRangesTest {
+  private static final Column NUMBER = new Column(5, Type.BIGINT);
+  private static final Column TEXT = new Column(6, Type.VARCHAR);
+
+  @Test
+  void intersectsConjunctsInEitherOperandOrder() {
+    Expression reversed = new Call(">", List.of(Literal.of(Type.BIGINT, 9L), NUMBER), Type.BOOLEAN);
+
+    assertThat(
+            deriveRanges(compareColumn(NUMBER, ">=", 1L), compareColumn(NUMBER, ">", 3L), reversed))
+        .containsExactly(new ColumnRange(0, 3L, 9L));
+  }
+
+  @Test
+  void boundsOnlyColumnsThatEveryAlternativeBounds() {
+    Expression both =
+        createForm(
+            SpecialForm.Form.AND, compareColumn(NUMBER, "=", 8L), compareColumn(TEXT, "=", "a"));
+
+    assertThat(deriveRanges(createForm(SpecialForm.Form.OR, both, compareColumn(NUMBER, "<", 2L))))
+        .containsExactly(new ColumnRange(0, null, 8L));
+    assertThat(deriveRanges(createForm(SpecialForm.Form.OR, both, compareColumn(NUMBER, "<>", 2L))))
+        .isEmpty();
+  }
+
+  @Test
+  void ordersListedStringsByTheirUtf8Bytes() {
+    Expression list =
+        createForm(
+            SpecialForm.Form.IN,
+            TEXT,
+            Literal.of(Type.VARCHAR, "😀"),
+            Literal.of(Type.VARCHAR, "～"));
+
+    assertThat(deriveRanges(list)).containsExactly(new ColumnRange(1, "～", "😀"));
+  }
+
+  private static List<ColumnRange> deriveRanges(Expression... conjuncts) {
+    return PruningRanges.deriveRanges(List.of(conjuncts), List.of(NUMBER, TEXT));
+  }
+
+  private static Expression compareColumn(Column column, String operator, Object value) {
+    return new Call(operator, List.of(column, Literal.of(column.type(), value)), Type.BOOLEAN);
+  }
+
+  private static Expression createForm(SpecialForm.Form form, Expression... arguments) {
+    return new SpecialForm(form, List.of(arguments), Type.BOOLEAN);
+  }
+}

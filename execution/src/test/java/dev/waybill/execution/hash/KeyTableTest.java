@@ -1,0 +1,126 @@
+package dev.waybill.execution.hash;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.common.encoding.LittleEndian;
+import dev.waybill.common.type.Interval;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Values;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.execution.InMemoryTaskContext;
+import dev.waybill.execution.RandomRows;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class KeyTableTest {
+  private final int[] ids = new int[Batch.MAX_ROW_COUNT];
+
+  @Test
+  void matchesHashMapWhileRangesGrow() {
+    for (int seed = 0; seed < 150; seed++) {
+      var random = new Random(seed * 7919L);
+      List<Type> types =
+          random
+              .ints(seed % 5, 0, RandomRows.TYPES.size())
+              .mapToObj(RandomRows.TYPES::get)
+              .toList();
+      var table = new KeyTable(types);
+      KeyTable.Finder finder = table.createFinder();
+      for (int round = 0; round < 2; round++) {
+        Map<List<@Nullable Object>, Integer> expectedIds = new LinkedHashMap<>();
+        for (int distinctCount : new int[] {1, 4, 30, 5000}) {
+          for (Batch batch : createBatches(types, random, distinctCount)) {
+            finder.findKeys(batch.columns(), batch.rowCount(), ids);
+            assertIds(types, batch, key -> expectedIds.getOrDefault(key, KeyTable.ABSENT));
+            table.addKeys(batch.columns(), batch.rowCount(), ids);
+            assertIds(
+                types, batch, key -> expectedIds.computeIfAbsent(key, _ -> expectedIds.size()));
+          }
+        }
+        assertThat(readAllKeys(types, table))
+            .as("seed %d", seed)
+            .isEqualTo(List.copyOf(expectedIds.keySet()));
+        table.reset();
+      }
+    }
+  }
+
+  @Test
+  void distinguishesLongStringsWithEqualHashes() {
+    // The last word of a string is XORed with the hash of the rest, so it can cancel a difference.
+    byte[] first = new byte[16];
+    byte[] second = new byte[16];
+    second[0] = 1;
+    LittleEndian.putLong(second, 8, invertHash(first) ^ invertHash(second));
+    assertThat(Hashes.hashBytes(second, 0, 16)).isEqualTo(Hashes.hashBytes(first, 0, 16));
+    var table = new KeyTable(List.of(Type.VARBINARY));
+    Vector[] keys = {Values.createVector(Type.VARBINARY, List.of(first, second, second, first))};
+
+    table.addKeys(keys, 1, ids);
+    table.createFinder().findKeys(keys, 4, ids);
+    assertThat(ids).startsWith(0, KeyTable.ABSENT, KeyTable.ABSENT, 0);
+    table.addKeys(keys, 4, ids);
+    assertThat(ids).startsWith(0, 1, 1, 0);
+  }
+
+  @Test
+  void returnsNormalizedKeys() {
+    List<Type> types = List.of(Type.DOUBLE, Type.INTERVAL);
+    var table = new KeyTable(types);
+    Batch batch =
+        InMemoryTaskContext.createBatches(types, List.of(List.of(-0.0, new Interval(0, -1, 5))), 1)
+            .getFirst();
+
+    table.addKeys(batch.columns(), 1, ids);
+
+    assertThat(Values.getRows(types, new Batch(1, table.readKeys(0, 1))))
+        .isEqualTo(List.of(List.of(0.0, new Interval(0, 0, 5 - Interval.MICROS_PER_DAY))));
+  }
+
+  /** Returns the argument of the last {@link Hashes#hashLong} in the hash of {@code bytes}. */
+  private static long invertHash(byte[] bytes) {
+    long mixed =
+        Hashes.hashBytes(bytes, 0, bytes.length) * invertMultiplier(Hashes.SECOND_MULTIPLIER);
+    return (mixed ^ (mixed >>> 32)) * invertMultiplier(Hashes.FIRST_MULTIPLIER);
+  }
+
+  private static long invertMultiplier(long multiplier) {
+    return BigInteger.valueOf(multiplier).modInverse(BigInteger.ONE.shiftLeft(64)).longValue();
+  }
+
+  private static List<Batch> createBatches(List<Type> types, Random random, int distinctCount) {
+    double nullFraction = random.nextInt(3) * random.nextInt(3) / 4.0;
+    return RandomRows.createBatches(
+        types,
+        RandomRows.createRows(types, random, random.nextInt(2500), distinctCount, nullFraction),
+        random);
+  }
+
+  private void assertIds(
+      List<Type> types, Batch batch, Function<List<@Nullable Object>, Integer> expectedId) {
+    int[] expected =
+        Values.getRows(types, batch).stream()
+            .map(RandomRows::normalizeRow)
+            .mapToInt(expectedId::apply)
+            .toArray();
+    assertThat(Arrays.copyOf(ids, batch.rowCount())).as("ids of %s", types).isEqualTo(expected);
+  }
+
+  private static List<List<@Nullable Object>> readAllKeys(List<Type> types, KeyTable table) {
+    List<List<@Nullable Object>> keys = new ArrayList<>();
+    for (int startId = 0; startId < table.getKeyCount(); startId += Batch.MAX_ROW_COUNT) {
+      int count = Math.min(Batch.MAX_ROW_COUNT, table.getKeyCount() - startId);
+      keys.addAll(Values.getRows(types, new Batch(count, table.readKeys(startId, count))));
+    }
+    return keys.stream().map(RandomRows::normalizeRow).toList();
+  }
+}

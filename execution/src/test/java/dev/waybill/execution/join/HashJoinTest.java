@@ -1,0 +1,205 @@
+package dev.waybill.execution.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.execution.InMemoryTaskContext;
+import dev.waybill.execution.RandomRows;
+import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.JoinType;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.ShuffleRead;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class HashJoinTest {
+  private static final int KEY = 0;
+  private static final int SECOND_KEY = 1;
+  private static final int OPERAND = 2;
+  private static final long AMPLE_MEMORY = 1 << 30;
+
+  @TempDir Path spillDirectory;
+
+  @ParameterizedTest
+  @EnumSource
+  void matchesReferenceInMemory(JoinType type) {
+    var random = new Random(1);
+    for (int iteration = 0; iteration < 200; iteration++) {
+      Type keyType = RandomRows.TYPES.get(random.nextInt(RandomRows.TYPES.size()));
+      Join join = createJoin(type, keyType, random.nextInt(3), random);
+      int distinctCount = 1 << random.nextInt(9);
+      Supplier<List<List<@Nullable Object>>> rows =
+          () -> createRows(join, random, random.nextInt(1 << random.nextInt(8)), distinctCount);
+
+      assertThat(assertJoin(join, rows, rows, AMPLE_MEMORY, random)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void matchesReferenceWhenSpillingRecursively(JoinType type) {
+    var random = new Random(type.name().hashCode());
+    Join join = createJoin(type, Type.BIGINT, 1, random);
+
+    int spillFileCount =
+        assertJoin(
+            join,
+            () -> createRows(join, random, 10_000, 400_000),
+            () -> createRows(join, random, 100_000, 400_000),
+            0,
+            random);
+
+    assertThat(spillFileCount).isGreaterThan(256);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void matchesReferenceWhenOneKeyExceedsMemory(JoinType type) {
+    var random = new Random(2);
+    int spillFileCount = 0;
+    for (int iteration = 0; iteration < (type == JoinType.MARK ? 16 : 4); iteration++) {
+      Join join = createJoin(type, Type.VARCHAR, iteration % 2, random);
+      spillFileCount +=
+          assertJoin(
+              join,
+              () -> createSkewedRows(join, random, 6),
+              () -> createSkewedRows(join, random, 15_000),
+              0,
+              random);
+    }
+
+    assertThat(spillFileCount).isPositive();
+  }
+
+  private static List<List<@Nullable Object>> createRows(
+      Join join, Random random, int rowCount, int distinctCount) {
+    List<Type> types = Column.getTypes(join.left().outputs());
+    List<List<@Nullable Object>> rows =
+        RandomRows.createRows(types, random, rowCount, 3, random.nextInt(2) * 0.1);
+    for (List<@Nullable Object> row : rows) {
+      if (row.get(KEY) != null) {
+        row.set(KEY, RandomRows.createValue(types.get(KEY), random, distinctCount));
+      }
+    }
+    if (random.nextBoolean()) {
+      Set<@Nullable Object> keys = new HashSet<>();
+      rows.removeIf(row -> !keys.add(RandomRows.normalizeValue(row.get(KEY))));
+    }
+    return rows;
+  }
+
+  private static List<List<@Nullable Object>> createSkewedRows(
+      Join join, Random random, int rowCount) {
+    List<List<@Nullable Object>> rows =
+        RandomRows.createRows(
+            Column.getTypes(join.left().outputs()), random, rowCount, 20_000, 1.0 / rowCount);
+    rows.stream().filter(_ -> random.nextInt(10) < 7).forEach(row -> row.set(KEY, "frequent"));
+    return rows;
+  }
+
+  private static Join createJoin(JoinType type, Type keyType, int keyCount, Random random) {
+    ShuffleRead left = createRead(1, ShuffleRead.Mode.PARTITIONED, keyType);
+    ShuffleRead right =
+        createRead(
+            2,
+            random.nextBoolean() ? ShuffleRead.Mode.BROADCAST : ShuffleRead.Mode.PARTITIONED,
+            keyType);
+    List<Join.Key> keys =
+        IntStream.range(0, keyCount)
+            .mapToObj(index ->
+                new Join.Key(
+                    left.outputs().get(index),
+                    right.outputs().get(index),
+                    index > 0 && random.nextBoolean()))
+            .toList();
+    Expression residual =
+        random.nextBoolean()
+            ? compareColumns("<", left, right, keyCount == 2 ? OPERAND : SECOND_KEY)
+            : null;
+    Expression markCondition =
+        random.nextInt(4) == 0
+            ? null
+            : compareColumns(random.nextInt(3) == 0 ? "<" : "=", right, left, OPERAND);
+    var mark = new Join.Mark(new Column(99, Type.BOOLEAN), markCondition);
+    List<Column> outputs =
+        new ArrayList<>(
+            type == JoinType.RIGHT_SEMI || type == JoinType.RIGHT_ANTI
+                ? right.outputs()
+                : left.outputs());
+    outputs.addAll(
+        switch (type) {
+          case INNER, LEFT, RIGHT, FULL -> right.outputs();
+          case MARK -> List.of(mark.output());
+          default -> List.of();
+        });
+    Collections.shuffle(outputs, random);
+    return new Join(
+        type,
+        left,
+        right,
+        keys,
+        residual,
+        type == JoinType.MARK ? mark : null,
+        outputs.subList(random.nextInt(2), outputs.size()));
+  }
+
+  private static Expression compareColumns(
+      String operator, PlanNode first, PlanNode second, int columnIndex) {
+    return new Call(
+        operator,
+        List.of(first.outputs().get(columnIndex), second.outputs().get(columnIndex)),
+        Type.BOOLEAN);
+  }
+
+  private static ShuffleRead createRead(int stageId, ShuffleRead.Mode mode, Type keyType) {
+    return InMemoryTaskContext.createRead(
+        stageId, mode, List.of(keyType, Type.INTEGER, Type.INTEGER, Type.VARCHAR));
+  }
+
+  /** Compares a task of one or two slices with the reference, and returns its spill file count. */
+  private int assertJoin(
+      Join join,
+      Supplier<List<List<@Nullable Object>>> leftRows,
+      Supplier<List<List<@Nullable Object>>> rightRows,
+      long memoryLimitBytes,
+      Random random) {
+    var context = new InMemoryTaskContext(memoryLimitBytes, spillDirectory);
+    List<Type> types = Column.getTypes(join.left().outputs());
+    boolean isBroadcast = ((ShuffleRead) join.right()).mode() == ShuffleRead.Mode.BROADCAST;
+    int sliceCount = isBroadcast && new JoinLayout(join).tracksBuildMatches() ? 1 : 2;
+    List<List<@Nullable Object>> expected = new ArrayList<>();
+    List<List<@Nullable Object>> right = List.of();
+    for (int sliceIndex = 0; sliceIndex < sliceCount; sliceIndex++) {
+      if (sliceIndex == 0 || !isBroadcast) {
+        right = rightRows.get();
+        context.addSlice(2, RandomRows.createBatches(types, right, random));
+      }
+      List<List<@Nullable Object>> left = leftRows.get();
+      context.addSlice(1, RandomRows.createBatches(types, left, random));
+      expected.addAll(ReferenceJoin.joinRows(join, left, right));
+    }
+
+    try (context) {
+      assertThat(RandomRows.countRows(context.executeFragment(join)))
+          .as("%s", join)
+          .isEqualTo(RandomRows.countRows(expected));
+    }
+    assertThat(context.getMemoryPool().getReservedBytes()).isZero();
+    assertThat(spillDirectory).isEmptyDirectory();
+    return context.getSpillFileCount();
+  }
+}
