@@ -69,4 +69,3 @@ final class LimitSource implements RowSource, BatchSink {
         : inputPipeline.createSource(limit.input(), this);
   }
 }
-

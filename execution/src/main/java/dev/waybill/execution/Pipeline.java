@@ -1,6 +1,5 @@
 package dev.waybill.execution;
 
-import dev.waybill.plan.expression.Expression;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
@@ -21,6 +20,7 @@ import dev.waybill.execution.window.WindowOperators;
 import dev.waybill.function.ExpressionCompiler;
 import dev.waybill.function.Projector;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.ConstantRows;
@@ -292,4 +292,3 @@ final class Pipeline implements AutoCloseable {
     return context.getSharedValue(nodeIndex, valueClass, factory);
   }
 }
-
