@@ -3,12 +3,12 @@ package dev.waybill.execution.filter;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.ColumnIndexes;
-import dev.waybill.execution.Expressions;
 import dev.waybill.function.ExpressionCompiler;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.RowFilter;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.RuntimeFilter;
 import dev.waybill.storage.scan.ColumnRange;
 import dev.waybill.storage.scan.ScanCursor;
@@ -64,7 +64,7 @@ public final class AdaptiveFilter implements BatchSink {
             .add(conjunct);
       }
     }
-    conjunctsByColumns.values().forEach(group -> addCondition(Expressions.combineConjuncts(group)));
+    conjunctsByColumns.values().forEach(group -> addCondition(Expressions.createAnd(group)));
     addRuntimeFilters();
     this.reorderedStepCount = steps.size();
     fallibleConjuncts.forEach(this::addCondition);

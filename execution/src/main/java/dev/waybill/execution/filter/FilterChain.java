@@ -1,7 +1,7 @@
 package dev.waybill.execution.filter;
 
-import dev.waybill.execution.Expressions;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.RuntimeFilter;

@@ -3,12 +3,12 @@ package dev.waybill.execution.join;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Vector;
-import dev.waybill.execution.Expressions;
 import dev.waybill.function.Evaluator;
 import dev.waybill.function.ExpressionCompiler;
 import dev.waybill.function.RowFilter;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

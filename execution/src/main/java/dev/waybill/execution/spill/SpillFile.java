@@ -3,7 +3,6 @@ package dev.waybill.execution.spill;
 import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.common.encoding.LittleEndian;
 import dev.waybill.common.encoding.PageDecoder;
-import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.memory.MemoryReservation;
 import dev.waybill.common.type.Type;
@@ -158,11 +157,8 @@ public final class SpillFile implements BatchSink, AutoCloseable {
   }
 
   private WaybillException createError(String action, IOException cause) {
-    boolean isFull = String.valueOf(cause.getMessage()).contains("No space left");
-    return new WaybillException(
-        isFull ? ErrorCode.DISK_FULL : ErrorCode.IO_ERROR,
-        "Cannot %s the spill file %s: %s".formatted(action, path, cause.getMessage()),
-        cause);
+    return WaybillException.fromIoFailure(
+        "Cannot %s the spill file %s".formatted(action, path), cause);
   }
 
   /** A position in the file. */
