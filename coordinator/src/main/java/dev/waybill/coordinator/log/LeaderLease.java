@@ -117,7 +117,8 @@ public final class LeaderLease {
   }
 
   private boolean isAvailable(Holder holder) {
-    boolean isAbandoned = holder.counter() == RELEASED_COUNTER || holder.address().equals(address);
+    boolean isPredecessor = counter == 0 && holder.address().equals(address);
+    boolean isAbandoned = isPredecessor || holder.counter() == RELEASED_COUNTER;
     return (isAbandoned && !holder.instanceId().equals(instanceId))
         || nanoClock.getAsLong() - observedAtNanos >= timeout.toNanos();
   }

@@ -95,7 +95,11 @@ public final class ParquetFile implements ObjectReader {
   }
 
   @Override
-  public void prefetchRanges(List<ByteRange> ranges) {
+  public void prefetchRanges(List<ByteRange> ranges, List<ByteRange> followingRanges) {
+    reader.prefetchRanges(excludeTail(ranges), excludeTail(followingRanges));
+  }
+
+  private List<ByteRange> excludeTail(List<ByteRange> ranges) {
     long tailOffset = size - tail.length;
     List<ByteRange> unreadRanges = new ArrayList<>();
     for (ByteRange range : ranges) {
@@ -104,7 +108,7 @@ public final class ParquetFile implements ObjectReader {
             new ByteRange(range.offset(), Math.min(range.length(), tailOffset - range.offset())));
       }
     }
-    reader.prefetchRanges(unreadRanges);
+    return unreadRanges;
   }
 
   @Override

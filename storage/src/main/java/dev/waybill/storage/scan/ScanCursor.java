@@ -1,25 +1,14 @@
 package dev.waybill.storage.scan;
 
-import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Vector;
-import dev.waybill.storage.parquet.ParquetErrors;
 import dev.waybill.storage.parquet.ParquetFile;
-import dev.waybill.storage.parquet.ParquetFooter;
-import dev.waybill.storage.store.ObjectReader.ByteRange;
-import dev.waybill.storage.table.HivePartitions;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
@@ -37,16 +26,10 @@ public final class ScanCursor implements AutoCloseable {
   /** Batches of very wide rows are shortened to about this size. */
   private static final long TARGET_BATCH_BYTES = 4 << 20;
 
-  private record PendingRowGroup(RowGroup rowGroup, long firstRowPosition) {}
-
-  private final String tableUri;
-  private final List<ColumnRange> ranges;
-  private final Iterator<FileSplit> splits;
+  private final SplitOpener splits;
   private final List<ColumnSource> columns = new ArrayList<>();
   private final boolean[] isColumnRead;
-  private final Deque<PendingRowGroup> pendingRowGroups = new ArrayDeque<>();
-  private @Nullable ParquetFile file;
-  private String fileUri = "";
+  private @Nullable OpenSplit split;
   private long closedFilesReadBytes;
   private long rowGroupRowCount;
   private long batchStartRow;
@@ -62,10 +45,9 @@ public final class ScanCursor implements AutoCloseable {
    */
   public ScanCursor(
       String tableUri, List<Field> fields, List<ColumnRange> ranges, List<FileSplit> splits) {
-    this.tableUri = tableUri;
-    this.ranges = ranges;
-    this.splits = splits.iterator();
-    fields.forEach(field -> columns.add(new ColumnSource(field)));
+    this.splits =
+        new SplitOpener(splits, fileSplit -> new OpenSplit(tableUri, fields, ranges, fileSplit));
+    fields.forEach(field -> columns.add(new ColumnSource(field.type())));
     isColumnRead = new boolean[fields.size()];
   }
 
@@ -111,7 +93,7 @@ public final class ScanCursor implements AutoCloseable {
 
   /** Returns the number of bytes read from files so far. */
   public long getReadBytes() {
-    return closedFilesReadBytes + (file == null ? 0 : file.getReadBytes());
+    return closedFilesReadBytes + (split == null ? 0 : split.getFile().getReadBytes());
   }
 
   /** Returns the current size of the page buffers and dictionaries. */
@@ -127,30 +109,23 @@ public final class ScanCursor implements AutoCloseable {
   @Override
   public void close() {
     columns.forEach(ColumnSource::close);
+    splits.close();
     closeFile();
   }
 
   private boolean startNextRowGroup() {
-    while (pendingRowGroups.isEmpty()) {
+    while (split == null || !split.hasNextRowGroup()) {
       closeFile();
-      if (!splits.hasNext()) {
+      split = splits.openNextSplit();
+      if (split == null) {
         return false;
       }
-      openSplit(splits.next());
     }
-    ParquetFile currentFile = Objects.requireNonNull(file);
-    PendingRowGroup next = pendingRowGroups.removeFirst();
+    OpenSplit.SelectedRowGroup next = split.nextRowGroup();
+    for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+      columns.get(columnIndex).startRowGroup(split.getFile(), next, split.getBinding(columnIndex));
+    }
     RowGroup rowGroup = next.rowGroup();
-    List<ByteRange> chunkRanges = new ArrayList<>();
-    for (ColumnSource column : columns) {
-      column.addChunkRange(currentFile.getFooter(), rowGroup, chunkRanges);
-      column.startRowGroup(currentFile, rowGroup, next.firstRowPosition());
-    }
-    if (pendingRowGroups.peekFirst() instanceof PendingRowGroup following) {
-      columns.forEach(column ->
-          column.addChunkRange(currentFile.getFooter(), following.rowGroup(), chunkRanges));
-    }
-    currentFile.prefetchRanges(chunkRanges);
     rowGroupRowCount = rowGroup.getNum_rows();
     batchStartRow = 0;
     long rowBytes = Math.max(1, rowGroup.getTotal_byte_size() / rowGroupRowCount);
@@ -158,50 +133,17 @@ public final class ScanCursor implements AutoCloseable {
     return true;
   }
 
-  private void openSplit(FileSplit split) {
-    fileUri = split.uri();
-    file = ParquetFile.open(split.uri(), split.fileSize(), split.version());
-    ParquetFooter footer = file.getFooter();
-    String relativePath = fileUri.startsWith(tableUri) ? fileUri.substring(tableUri.length()) : "";
-    Map<String, Optional<String>> partitionValues = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    partitionValues.putAll(
-        HivePartitions.parseDirectory(HivePartitions.getDirectory(relativePath)));
-    columns.forEach(column -> column.startFile(footer.schema(), partitionValues));
-    long rowPosition = (long) split.fileIndex() << ParquetFooter.ROW_INDEX_BITS;
-    for (RowGroup rowGroup : footer.getRowGroups()) {
-      long offsetInSplit = footer.getMidpoint(rowGroup) - split.offset();
-      if (offsetInSplit >= 0
-          && offsetInSplit < split.length()
-          && rowGroup.getNum_rows() > 0
-          && mayMatchRanges(footer, rowGroup)) {
-        pendingRowGroups.add(new PendingRowGroup(rowGroup, rowPosition));
-      }
-      rowPosition += rowGroup.getNum_rows();
-    }
-  }
-
-  private boolean mayMatchRanges(ParquetFooter footer, RowGroup rowGroup) {
-    for (ColumnRange range : ranges) {
-      if (!columns.get(range.columnIndex()).mayMatchRange(footer, rowGroup, range)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   private void closeFile() {
-    if (file != null) {
-      try (ParquetFile closing = file) {
-        file = null;
-        closedFilesReadBytes += closing.getReadBytes();
-        closing.verifyUnchanged();
+    if (split != null) {
+      try (ParquetFile file = split.getFile()) {
+        split = null;
+        closedFilesReadBytes += file.getReadBytes();
+        file.verifyUnchanged();
       }
     }
   }
 
-  private WaybillException translateFailure(RuntimeException failure) {
-    // A file that was overwritten during the scan is reported as changed, not as corrupt.
-    closeFile();
-    return ParquetErrors.addFileContext(fileUri, failure);
+  private RuntimeException translateFailure(RuntimeException failure) {
+    return split == null ? failure : split.translateFailure(failure);
   }
 }

@@ -25,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store in a local or shared directory. A write goes to a temporary file that is synchronized and
@@ -32,6 +33,8 @@ import java.util.function.Predicate;
  */
 final class DirectoryStore implements ObjectStore {
   private static final String TEMPORARY_PREFIX = ".waybill-tmp-";
+
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
   /** Bounds the native buffer that the JDK caches per thread for I/O on heap arrays. */
   private static final int MAX_TRANSFER_BYTES = 128 << 10;
@@ -114,6 +117,9 @@ final class DirectoryStore implements ObjectStore {
       if (!nameFilter.test(entry.name())) {
         continue;
       }
+      if (entry.failure() != null) {
+        throw entry.failure();
+      }
       String key = ObjectStores.joinPath(directory, entry.name());
       if (key.endsWith("/")) {
         visitObjects(key, nameFilter, visitor);
@@ -173,8 +179,14 @@ final class DirectoryStore implements ObjectStore {
     }
   }
 
-  /** The {@code name} of a directory ends with a slash, so that entries sort like full keys. */
-  private record DirectoryEntry(String name, long size, long modifiedNanos) {}
+  /**
+   * One child of a directory.
+   *
+   * @param name ends with a slash for a directory, so that entries sort like full keys
+   * @param failure why the child is inaccessible, which matters only if it is visited
+   */
+  private record DirectoryEntry(
+      String name, long size, long modifiedNanos, @Nullable WaybillException failure) {}
 
   private static List<DirectoryEntry> readEntries(Path directory) {
     List<DirectoryEntry> entries = new ArrayList<>();
@@ -188,13 +200,24 @@ final class DirectoryStore implements ObjectStore {
     if (name.startsWith(TEMPORARY_PREFIX)) {
       return Optional.empty();
     }
-    return readAttributes(path)
-        .filter(attributes -> !attributes.isOther())
-        .map(attributes ->
-            new DirectoryEntry(
-                attributes.isDirectory() ? name + "/" : name,
-                attributes.size(),
-                getModifiedNanos(attributes)));
+    try {
+      if (name.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        throw new IOException(
+            "the name is not valid in the encoding of the locale; set LC_ALL=C.UTF-8 and use UTF-8 names");
+      }
+      var attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      String entryName = attributes.isDirectory() ? name + "/" : name;
+      return attributes.isOther()
+          ? Optional.empty()
+          : Optional.of(
+              new DirectoryEntry(entryName, attributes.size(), getModifiedNanos(attributes), null));
+    } catch (IOException e) {
+      // Omitting a dangling link would silently drop its rows.
+      boolean wasDeleted = e instanceof NoSuchFileException && !Files.isSymbolicLink(path);
+      return wasDeleted
+          ? Optional.empty()
+          : Optional.of(new DirectoryEntry(name, 0, 0, translateFailure("access", path, e)));
+    }
   }
 
   private static void visitChildren(Path directory, Consumer<Path> visitor) {
@@ -202,7 +225,9 @@ final class DirectoryStore implements ObjectStore {
       children.forEach(visitor);
     } catch (NoSuchFileException | NotDirectoryException _) {
       // As in an object store, a prefix without objects is empty.
-    } catch (IOException | DirectoryIteratorException e) {
+    } catch (DirectoryIteratorException e) {
+      throw translateFailure("list", directory, Objects.requireNonNull(e.getCause()));
+    } catch (IOException e) {
       throw translateFailure("list", directory, e);
     }
   }
@@ -267,13 +292,8 @@ final class DirectoryStore implements ObjectStore {
     } while (directory.getNameCount() > root.getNameCount());
   }
 
-  private static WaybillException translateFailure(String operation, Path path, Exception cause) {
-    String reason = cause.toString();
-    boolean isDiskFull = reason.contains("No space left") || reason.contains("quota exceeded");
-    return new WaybillException(
-        isDiskFull ? ErrorCode.DISK_FULL : ErrorCode.IO_ERROR,
-        "Cannot %s %s: %s".formatted(operation, path, reason),
-        cause);
+  private static WaybillException translateFailure(String operation, Path path, IOException cause) {
+    return WaybillException.fromIoFailure("Cannot " + operation + " " + path, cause);
   }
 
   private final class FileReader implements ObjectReader {

@@ -13,10 +13,10 @@ public interface ObjectReader extends AutoCloseable {
   void readFully(long position, byte[] target, int targetOffset, int length);
 
   /**
-   * Announces that each of {@code ranges} is about to be read in ascending order, and that ranges
-   * announced earlier are no longer required. A remote store starts to download them.
+   * Announces that {@code ranges} are read next, each in ascending order, and {@code
+   * followingRanges} after the next call. A remote store starts to download both.
    */
-  default void prefetchRanges(List<ByteRange> ranges) {}
+  default void prefetchRanges(List<ByteRange> ranges, List<ByteRange> followingRanges) {}
 
   /** Verifies that all bytes read so far belong to the version that was opened. */
   default void verifyUnchanged() {}

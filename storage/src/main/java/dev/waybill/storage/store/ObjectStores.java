@@ -24,11 +24,17 @@ public final class ObjectStores {
     String location = uri.substring(scheme.end());
     return switch (scheme.group(1).toLowerCase(Locale.ROOT)) {
       case "file" -> new DirectoryStore(Path.of(location));
+      case "s3", "s3a" -> S3Store.open(location);
       default ->
           throw new WaybillException(
               ErrorCode.INVALID_ARGUMENT,
               "Unsupported URI '%s'; expected a path, file:// or s3://".formatted(uri));
     };
+  }
+
+  /** Returns whether each access to {@code uri}, which a store returned, is a network request. */
+  public static boolean isRemote(String uri) {
+    return uri.startsWith("s3://");
   }
 
   /** Joins two paths, of which either may be empty, with one slash. */

@@ -4,6 +4,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.storage.parquet.ParquetFile;
 import dev.waybill.storage.parquet.ParquetSchema;
+import dev.waybill.storage.store.BackgroundReads;
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
@@ -15,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -63,7 +63,8 @@ final class TableLoader {
       return previous;
     }
     var loader = new TableLoader(name, store);
-    int threadCount = store.getUri().contains("://") ? REMOTE_THREAD_COUNT : LOCAL_THREAD_COUNT;
+    int threadCount =
+        ObjectStores.isRemote(store.getUri()) ? REMOTE_THREAD_COUNT : LOCAL_THREAD_COUNT;
     ExecutorService executor =
         Executors.newFixedThreadPool(
             threadCount, Thread.ofPlatform().name("footer-reader-", 0).daemon().factory());
@@ -101,11 +102,7 @@ final class TableLoader {
   private void completePendingFiles(int maxRemainingCount) {
     while (pendingFiles.size() > maxRemainingCount) {
       PendingFile pending = pendingFiles.removeFirst();
-      try {
-        addFile(pending.file(), pending.summary().join());
-      } catch (CompletionException e) {
-        throw WaybillException.from(e);
-      }
+      addFile(pending.file(), BackgroundReads.awaitResult(pending.summary()));
     }
   }
 

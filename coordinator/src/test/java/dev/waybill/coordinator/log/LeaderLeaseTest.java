@@ -1,0 +1,62 @@
+package dev.waybill.coordinator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LeaderLeaseTest {
+  private static final long TIMEOUT_NANOS = LeaderLease.DEFAULT_TIMEOUT.toNanos();
+
+  private final InterceptedStore store = new InterceptedStore();
+  private final AtomicLong clock = new AtomicLong();
+  private final LeaderLease leader = createLease("first");
+  private final LeaderLease standby = createLease("second");
+
+  @BeforeEach
+  void electLeader() {
+    assertThat(leader.tryAcquire()).isTrue();
+    assertThat(standby.tryAcquire()).isFalse();
+  }
+
+  @Test
+  void expiresOnlyAfterATimeoutWithoutRenewal() {
+    clock.addAndGet(TIMEOUT_NANOS);
+    assertThat(leader.tryRenew()).isTrue();
+    assertThat(standby.tryAcquire()).isFalse();
+    clock.addAndGet(TIMEOUT_NANOS - 1);
+    assertThat(standby.tryAcquire()).isFalse();
+    assertThat(standby.getLeaderAddress()).contains("first");
+
+    clock.incrementAndGet();
+
+    assertThat(standby.tryAcquire()).isTrue();
+    assertThat(leader.tryRenew()).isFalse();
+    assertThat(leader.tryAcquire()).isFalse();
+  }
+
+  @Test
+  void passesAReleasedLeaseToAStandbyAtOnce() {
+    leader.releaseLease();
+
+    assertThat(leader.tryAcquire()).isFalse();
+    assertThat(standby.tryAcquire()).isTrue();
+    assertThat(createLease("third").tryAcquire()).isFalse();
+  }
+
+  @Test
+  void letsARestartedProcessAtTheSameAddressTakeOverAtOnce() {
+    assertThat(createLease("first").tryAcquire()).isTrue();
+
+    // Two live processes that advertise one address must not depose each other repeatedly.
+    assertThat(leader.tryRenew()).isFalse();
+    assertThat(leader.tryAcquire()).isFalse();
+  }
+
+  private LeaderLease createLease(String address) {
+    return new LeaderLease(
+        store, UUID.randomUUID(), address, LeaderLease.DEFAULT_TIMEOUT, clock::get);
+  }
+}

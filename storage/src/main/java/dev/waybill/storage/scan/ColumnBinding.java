@@ -1,0 +1,80 @@
+package dev.waybill.storage.scan;
+
+import dev.waybill.common.type.Field;
+import dev.waybill.common.type.Type;
+import dev.waybill.storage.decoder.ChunkBounds;
+import dev.waybill.storage.parquet.ParquetColumn;
+import dev.waybill.storage.parquet.ParquetFooter;
+import dev.waybill.storage.parquet.ParquetSchema;
+import dev.waybill.storage.parquet.ValueLayout;
+import dev.waybill.storage.table.HivePartitions;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
+
+/** The origin of the values of one table column in one file. */
+sealed interface ColumnBinding {
+  /** Binds {@code field}. A partition value hides a stored column of the same name. */
+  static ColumnBinding bindField(
+      Field field, ParquetSchema schema, Map<String, Optional<String>> partitionValues) {
+    if (field.name().equals(ScanCursor.ROW_POSITION_COLUMN)) {
+      return new RowPosition();
+    }
+    Optional<String> partitionText = partitionValues.get(field.name());
+    if (partitionText != null) {
+      return new Constant(
+          partitionText.map(text -> HivePartitions.parseValue(text, field.type())).orElse(null));
+    }
+    ParquetColumn column = schema.findColumn(field.name());
+    return column == null || column.layout() == ValueLayout.ALWAYS_NULL
+        ? new Constant(null)
+        : new Stored(column, field.type());
+  }
+
+  /** Returns false only if no value of {@code rowGroup} is in {@code range}. */
+  boolean mayMatchRange(ParquetFooter footer, RowGroup rowGroup, ColumnRange range);
+
+  record RowPosition() implements ColumnBinding {
+    @Override
+    public boolean mayMatchRange(ParquetFooter footer, RowGroup rowGroup, ColumnRange range) {
+      return true;
+    }
+  }
+
+  /** A partition value, or NULL for a column that the file lacks. */
+  record Constant(@Nullable Object value) implements ColumnBinding {
+    @Override
+    public boolean mayMatchRange(ParquetFooter footer, RowGroup rowGroup, ColumnRange range) {
+      return value != null && overlapsRange(value, value, range);
+    }
+  }
+
+  record Stored(ParquetColumn column, Type tableType) implements ColumnBinding {
+    @Override
+    public boolean mayMatchRange(ParquetFooter footer, RowGroup rowGroup, ColumnRange range) {
+      Statistics statistics = footer.getChunk(rowGroup, column).getStatistics();
+      if (statistics == null) {
+        return true;
+      }
+      ChunkBounds bounds = ChunkBounds.read(footer, rowGroup, column, tableType);
+      if (bounds == null) {
+        return !column.isOptional()
+            || statistics.getNull_count() != rowGroup.getNum_rows()
+            || statistics.isSetMin()
+            || statistics.isSetMin_value();
+      }
+      boolean mayContainNaN =
+          column.type().isFloatingPoint()
+              && !(statistics.isSetNan_count() && statistics.getNan_count() == 0);
+      return overlapsRange(bounds.minimum(), bounds.maximum(), range)
+          || (mayContainNaN && overlapsRange(Double.NaN, Double.NaN, range));
+    }
+  }
+
+  private static boolean overlapsRange(Object minimum, Object maximum, ColumnRange range) {
+    return (range.minimum() == null || ChunkBounds.compareValues(maximum, range.minimum()) >= 0)
+        && (range.maximum() == null || ChunkBounds.compareValues(minimum, range.maximum()) <= 0);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.waybill.storage.store;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+
+/** Runs blocking reads of a remote store on virtual threads. Callers bound their number. */
+public final class BackgroundReads {
+  private BackgroundReads() {}
+
+  public static <T> CompletableFuture<T> startRead(Supplier<T> read) {
+    return CompletableFuture.supplyAsync(read, Thread.ofVirtual().name("store-reader")::start);
+  }
+
+  /** Returns the result of {@code read} or throws its error. An interrupt cancels the wait. */
+  public static <T> T awaitResult(Future<T> read) {
+    try {
+      return read.get();
+    } catch (ExecutionException e) {
+      throw WaybillException.from(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new WaybillException(ErrorCode.CANCELED, "Interrupted while reading from the store", e);
+    }
+  }
+}

@@ -1,0 +1,383 @@
+package dev.waybill.storage.store;
+
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
+
+import dev.waybill.common.encoding.ByteOutput;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.core.sync.ResponseTransformer;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** A store below a prefix of an S3 bucket. Only a process that uses it loads the AWS SDK. */
+final class S3Store implements ObjectStore {
+  /** With the limit of 10,000 parts, this permits objects of 80 GB. */
+  private static final int PART_BYTES = 8_000_000;
+
+  private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
+
+  private final String bucket;
+  private final String rootKey;
+
+  private S3Store(String bucket, String rootKey) {
+    this.bucket = bucket;
+    this.rootKey = rootKey;
+  }
+
+  /** Opens {@code bucket} or {@code bucket/prefix}. */
+  static ObjectStore open(String location) {
+    String[] parts =
+        (location.endsWith("/") ? location.substring(0, location.length() - 1) : location)
+            .split("/", 2);
+    if (parts[0].isEmpty()) {
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT, "The URI s3://" + location + " has no bucket");
+    }
+    return new S3Store(parts[0], parts.length == 1 ? "" : parts[1]);
+  }
+
+  @Override
+  public String getUri() {
+    return "s3://" + ObjectStores.joinPath(bucket, rootKey);
+  }
+
+  @Override
+  public Optional<ObjectInfo> findObject(String key) {
+    if (resolveKey(key).isEmpty()) {
+      return Optional.empty();
+    }
+    return trySendRequest(
+            "access",
+            key,
+            client -> client.headObject(request -> request.bucket(bucket).key(resolveKey(key))),
+            HTTP_NOT_FOUND)
+        .map(response -> describeObject(key, response.contentLength(), response.eTag()));
+  }
+
+  @Override
+  public Optional<byte[]> readObject(String key) {
+    return trySendRequest(
+        "read",
+        key,
+        client ->
+            client
+                .getObjectAsBytes(request -> request.bucket(bucket).key(resolveKey(key)))
+                .asByteArrayUnsafe(),
+        HTTP_NOT_FOUND);
+  }
+
+  @Override
+  public ObjectReader openReader(ObjectInfo object) {
+    return new PrefetchingReader(
+        (position, target, offset, length) -> readRange(object, position, target, offset, length));
+  }
+
+  @Override
+  public void putObject(String key, byte[] content) {
+    putBytes(key, content, content.length);
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, byte[] content) {
+    // MinIO closes the connection after a refusal without announcing it, which fails its next use.
+    PutObjectRequest request =
+        PutObjectRequest.builder()
+            .bucket(bucket)
+            .key(resolveKey(key))
+            .ifNoneMatch("*")
+            .overrideConfiguration(configuration -> configuration.putHeader("Connection", "close"))
+            .build();
+    return trySendRequest(
+            "create",
+            key,
+            client -> client.putObject(request, createBody(content, content.length)),
+            HTTP_PRECON_FAILED)
+        .isPresent();
+  }
+
+  @Override
+  public ObjectWriter createObject(String key) {
+    return new MultipartWriter(key);
+  }
+
+  @Override
+  public void visitObjects(String directory, Consumer<ObjectInfo> visitor) {
+    int rootLength = resolvePrefix("").length();
+    visitPages(
+        directory,
+        null,
+        page -> {
+          for (S3Object object : page.contents()) {
+            // A key that ends with a slash is a directory marker.
+            if (!object.key().endsWith("/")) {
+              visitor.accept(
+                  describeObject(object.key().substring(rootLength), object.size(), object.eTag()));
+            }
+          }
+        });
+  }
+
+  @Override
+  public List<String> listChildren(String directory) {
+    int prefixLength = resolvePrefix(directory).length();
+    Set<String> names = new TreeSet<>(ObjectStores::compareKeys);
+    visitPages(
+        directory,
+        "/",
+        page -> {
+          page.contents().forEach(object -> names.add(object.key().substring(prefixLength)));
+          page.commonPrefixes()
+              .forEach(common -> names.add(common.prefix().substring(prefixLength)));
+        });
+    names.remove("");
+    return List.copyOf(names);
+  }
+
+  @Override
+  public void deleteObject(String key) {
+    sendRequest(
+        "delete",
+        key,
+        client -> client.deleteObject(request -> request.bucket(bucket).key(resolveKey(key))));
+  }
+
+  @Override
+  public void deleteDirectory(String directory) {
+    ObjectStore.super.deleteDirectory(directory);
+    List<MultipartUpload> uploads =
+        sendRequest(
+            "list uploads in",
+            directory,
+            client ->
+                client
+                    .listMultipartUploadsPaginator(
+                        request -> request.bucket(bucket).prefix(resolvePrefix(directory)))
+                    .uploads()
+                    .stream()
+                    .toList());
+    int rootLength = resolvePrefix("").length();
+    uploads.forEach(upload -> abortUpload(upload.key().substring(rootLength), upload.uploadId()));
+  }
+
+  private void visitPages(
+      String directory, @Nullable String delimiter, Consumer<ListObjectsV2Response> visitor) {
+    ListObjectsV2Request.Builder request =
+        ListObjectsV2Request.builder()
+            .bucket(bucket)
+            .prefix(resolvePrefix(directory))
+            .delimiter(delimiter)
+            .encodingType(EncodingType.URL);
+    ListObjectsV2Response page;
+    do {
+      page = sendRequest("list", directory, client -> client.listObjectsV2(request.build()));
+      visitor.accept(page);
+      request.continuationToken(page.nextContinuationToken());
+    } while (Objects.equals(page.isTruncated(), true));
+  }
+
+  /** Each request names the ETag, so bytes of two versions are never combined. */
+  private void readRange(ObjectInfo object, long position, byte[] target, int offset, int length) {
+    GetObjectRequest request =
+        GetObjectRequest.builder()
+            .bucket(bucket)
+            .key(resolveKey(object.key()))
+            .ifMatch('"' + object.version() + '"')
+            .range("bytes=" + position + "-" + (position + length - 1))
+            .build();
+    // The SDK repeats the request if the transformer throws an IOException.
+    ResponseTransformer<GetObjectResponse, GetObjectResponse> transformer =
+        (response, body) -> {
+          if (body.readNBytes(target, offset, length) != length || body.read() >= 0) {
+            throw new IOException("The response does not have the requested " + length + " bytes");
+          }
+          return response;
+        };
+    if (trySendRequest(
+            "read",
+            object.key(),
+            client -> client.getObject(request, transformer),
+            HTTP_NOT_FOUND,
+            HTTP_PRECON_FAILED,
+            HTTP_RANGE_NOT_SATISFIABLE)
+        .isEmpty()) {
+      throw ObjectStores.createInputChangedError(resolveUri(object.key()), "modified or deleted");
+    }
+  }
+
+  private String putBytes(String key, byte[] content, int length) {
+    return sendRequest(
+            "write",
+            key,
+            client ->
+                client.putObject(
+                    request -> request.bucket(bucket).key(resolveKey(key)),
+                    createBody(content, length)))
+        .eTag();
+  }
+
+  private void abortUpload(String key, String uploadId) {
+    var _ =
+        trySendRequest(
+            "abort the upload of",
+            key,
+            client ->
+                client.abortMultipartUpload(
+                    request -> request.bucket(bucket).key(resolveKey(key)).uploadId(uploadId)),
+            HTTP_NOT_FOUND);
+  }
+
+  private <T> T sendRequest(String operation, String key, Function<S3Client, T> request) {
+    return trySendRequest(operation, key, request).orElseThrow();
+  }
+
+  /** Returns the response, or empty if the server answers with one of {@code expectedStatuses}. */
+  private <T> Optional<T> trySendRequest(
+      String operation, String key, Function<S3Client, T> request, int... expectedStatuses) {
+    try {
+      return Optional.of(request.apply(S3Clients.getClient()));
+    } catch (SdkException e) {
+      int status = e instanceof S3Exception refusal ? refusal.statusCode() : HTTP_INTERNAL_ERROR;
+      if (!(e instanceof NoSuchBucketException)
+          && IntStream.of(expectedStatuses).anyMatch(expected -> expected == status)) {
+        return Optional.empty();
+      }
+      // A conflict is a concurrent conditional write of the same key.
+      boolean isTransient = status >= HTTP_INTERNAL_ERROR || status == HTTP_CONFLICT;
+      throw new WaybillException(
+          isTransient ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.IO_ERROR,
+          "Cannot %s %s: %s".formatted(operation, resolveUri(key), e.getMessage()),
+          e);
+    }
+  }
+
+  private String resolveKey(String key) {
+    return ObjectStores.joinPath(rootKey, key);
+  }
+
+  private String resolvePrefix(String directory) {
+    String key = resolveKey(directory);
+    return key.isEmpty() || key.endsWith("/") ? key : key + "/";
+  }
+
+  private static ObjectInfo describeObject(String key, long size, String quotedTag) {
+    return new ObjectInfo(key, size, quotedTag.replace("\"", ""));
+  }
+
+  private static RequestBody createBody(byte[] content, int length) {
+    return RequestBody.fromContentProvider(
+        () -> new ByteArrayInputStream(content, 0, length), length, "application/octet-stream");
+  }
+
+  /** Uploads a small object with one request, and a larger one part by part. */
+  private final class MultipartWriter extends ObjectWriter {
+    private final String key;
+    private final ByteOutput buffer = new ByteOutput();
+    private final List<CompletedPart> parts = new ArrayList<>();
+    private @Nullable String uploadId;
+    private long size;
+
+    MultipartWriter(String key) {
+      this.key = key;
+    }
+
+    @Override
+    public void write(byte[] source, int offset, int length) {
+      for (int writtenBytes = 0; writtenBytes < length; ) {
+        if (buffer.getSize() == PART_BYTES) {
+          uploadPart();
+        }
+        int count = Math.min(length - writtenBytes, PART_BYTES - buffer.getSize());
+        buffer.writeBytes(source, offset + writtenBytes, count);
+        writtenBytes += count;
+      }
+      size += length;
+    }
+
+    @Override
+    public ObjectInfo commit() {
+      if (uploadId == null) {
+        return describeObject(key, size, putBytes(key, buffer.getArray(), buffer.getSize()));
+      }
+      uploadPart();
+      String tag =
+          sendRequest(
+                  "commit",
+                  key,
+                  client ->
+                      client.completeMultipartUpload(request ->
+                          request
+                              .bucket(bucket)
+                              .key(resolveKey(key))
+                              .uploadId(uploadId)
+                              .multipartUpload(upload -> upload.parts(parts))))
+              .eTag();
+      uploadId = null;
+      return describeObject(key, size, tag);
+    }
+
+    @Override
+    public void close() {
+      if (uploadId != null) {
+        abortUpload(key, uploadId);
+        uploadId = null;
+      }
+    }
+
+    private void uploadPart() {
+      if (uploadId == null) {
+        uploadId =
+            sendRequest(
+                    "create",
+                    key,
+                    client ->
+                        client.createMultipartUpload(
+                            request -> request.bucket(bucket).key(resolveKey(key))))
+                .uploadId();
+      }
+      int partNumber = parts.size() + 1;
+      String tag =
+          sendRequest(
+                  "write",
+                  key,
+                  client ->
+                      client.uploadPart(
+                          request ->
+                              request
+                                  .bucket(bucket)
+                                  .key(resolveKey(key))
+                                  .uploadId(uploadId)
+                                  .partNumber(partNumber),
+                          createBody(buffer.getArray(), buffer.getSize())))
+              .eTag();
+      parts.add(CompletedPart.builder().partNumber(partNumber).eTag(tag).build());
+      buffer.setSize(0);
+    }
+  }
+}

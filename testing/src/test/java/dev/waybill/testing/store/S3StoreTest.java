@@ -1,0 +1,119 @@
+package dev.waybill.testing.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waybill.common.type.Field;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.storage.scan.ScanCursor;
+import dev.waybill.storage.store.ObjectInfo;
+import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.storage.store.ObjectWriter;
+import dev.waybill.storage.table.FileCatalog;
+import dev.waybill.storage.table.SplitPlan;
+import dev.waybill.storage.table.TableSnapshot;
+import dev.waybill.storage.writer.ParquetWriter;
+import dev.waybill.testing.MinioServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class S3StoreTest extends ObjectStoreContract {
+  @TempDir static Path directory;
+  private static MinioServer server;
+
+  @BeforeAll
+  static void startServer() throws IOException, InterruptedException {
+    server = MinioServer.start(directory);
+  }
+
+  @AfterAll
+  static void stopServer() {
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  @Override
+  String createStoreUri() {
+    return server.getUri(UUID.randomUUID().toString());
+  }
+
+  @Test
+  void listsMoreObjectsThanOnePageHolds() {
+    List<String> keys = IntStream.range(1000, 2010).mapToObj(Integer::toString).toList();
+    keys.parallelStream().forEach(key -> store.putObject(key, new byte[0]));
+
+    assertThat(store.listObjects("")).extracting(ObjectInfo::key).isEqualTo(keys);
+    assertThat(store.listChildren("")).isEqualTo(keys);
+  }
+
+  @Test
+  void doesNotMistakeAMissingBucketForAnEmptyStore() {
+    ObjectStore missing = ObjectStores.open("s3://missing-bucket/store");
+
+    assertThatThrownBy(() -> missing.listObjects(""))
+        .hasMessageContaining("s3://missing-bucket/store");
+    assertThatThrownBy(() -> missing.readObject("key"))
+        .hasMessageContaining("s3://missing-bucket/store/key");
+  }
+
+  @Test
+  void scansAPartitionedTableOfSmallAndLargeFiles() {
+    long expectedSum = 0;
+    for (int partition = 0; partition < 20; partition++) {
+      expectedSum +=
+          partition * writeRandomFile("events/k=" + partition + "/part", partition == 7 ? 700 : 3);
+    }
+    store.putObject("events/_SUCCESS", new byte[0]);
+    TableSnapshot table =
+        new FileCatalog(List.of(store.getUri()))
+            .openQueryCatalog(Map.of())
+            .findTable("events")
+            .orElseThrow();
+    SplitPlan plan = table.planSplits(7 << 20, true);
+
+    long actualSum = 0;
+    for (int taskIndex = 0; taskIndex < plan.getTaskCount(); taskIndex++) {
+      try (var cursor =
+          new ScanCursor(table.uri(), table.getFields(), List.of(), plan.getSplits(taskIndex))) {
+        for (int rowCount = cursor.nextBatch(); rowCount > 0; rowCount = cursor.nextBatch()) {
+          long partition = ((LongVector) cursor.readColumn(1)).values()[0];
+          actualSum +=
+              partition
+                  * Arrays.stream(((LongVector) cursor.readColumn(0)).values(), 0, rowCount).sum();
+        }
+      }
+    }
+    assertThat(actualSum).isEqualTo(expectedSum);
+  }
+
+  /** Returns the wrapping sum of the values. */
+  private long writeRandomFile(String key, int batchCount) {
+    var random = new SplittableRandom(key.hashCode());
+    long sum = 0;
+    try (ObjectWriter output = store.createObject(key)) {
+      var writer = new ParquetWriter(List.of(new Field("v", Type.BIGINT)), output, 3 << 20);
+      for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+        long[] values = random.longs(Batch.MAX_ROW_COUNT).toArray();
+        sum += Arrays.stream(values).sum();
+        writer.addBatch(new Batch(values.length, new LongVector(values, null)));
+      }
+      writer.finishFile();
+      output.commit();
+    }
+    return sum;
+  }
+}
