@@ -1,6 +1,7 @@
 package dev.waybill.coordinator.scheduler;
 
 import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.planning.ScanLayout;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -112,26 +113,31 @@ final class TaskDispatcher {
    */
   private boolean reclaimQueuedTasks() {
     WorkerState busiestWorker = pool.findMostLoaded();
-    if (busiestWorker == null || findIdleWorker(null) == null) {
+    WorkerState idleWorker = findIdleWorker(null);
+    if (busiestWorker == null
+        || idleWorker == null
+        || busiestWorker.load >= WorkerPool.EXCLUSIVE_WEIGHT) {
       return false;
     }
-    long remainingWeight =
-        Math.min(WorkerPool.SLOT_WEIGHT, WorkerPool.getQueuedWeight(busiestWorker));
-    boolean hasReclaimedTask = false;
-    while (remainingWeight > 0
-        && !busiestWorker.attempts.isEmpty()
-        && busiestWorker.load < WorkerPool.EXCLUSIVE_WEIGHT) {
+    int reclaimedCount = 0;
+    while (busiestWorker.attempts.size() > busiestWorker.entry.slotCount()) {
       Attempt attempt = busiestWorker.attempts.lastEntry().getValue();
-      if (attempt.weight() > remainingWeight || !allowsOptionalAttempt(attempt)) {
+      // A launch in progress is halved only for a scan: reduce tasks would repeat their shared
+      // fetch.
+      boolean isMovable =
+          attempt.weight() <= WorkerPool.getQueuedWeight(busiestWorker)
+              || (attempt.stage().layout instanceof ScanLayout
+                  && reclaimedCount + 1 < busiestWorker.attempts.size());
+      if (!isMovable
+          || reclaimedCount * attempt.weight() >= WorkerPool.SLOT_WEIGHT
+          || !allowsOptionalAttempt(attempt)) {
         break;
       }
-      launcher.cancelAttempt(attempt);
-      attempt.stage().counters.addAttempts(-1);
-      context.addToCounter(Metric.TASKS_REBALANCED, 1);
-      remainingWeight -= attempt.weight();
-      hasReclaimedTask = true;
+      launcher.withdrawAttempt(attempt);
+      reclaimedCount++;
     }
-    return hasReclaimedTask;
+    context.addToCounter(Metric.TASKS_REBALANCED, reclaimedCount);
+    return reclaimedCount > 0;
   }
 
   private void speculateTask(Attempt attempt) {

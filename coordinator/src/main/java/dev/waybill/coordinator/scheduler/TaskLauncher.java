@@ -68,6 +68,12 @@ final class TaskLauncher {
     pool.addLoad(attempt.worker(), -attempt.weight());
   }
 
+  /** Cancels an attempt that has not started, which the stage's counters then omit. */
+  void withdrawAttempt(Attempt attempt) {
+    cancelAttempt(attempt);
+    attempt.stage().counters.addAttempts(-1);
+  }
+
   void cancelAttempt(Attempt attempt) {
     endAttempt(attempt);
     if (attempt.worker().findAttachedChannel() instanceof WorkerChannel channel) {

@@ -16,7 +16,9 @@ import org.slf4j.LoggerFactory;
 /** Applies the end of an attempt: accepts its output, retries its task or fails its query. */
 final class TaskOutcomeHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskOutcomeHandler.class);
-  private static final long FULL_DISK_EXCLUSION_MILLIS = 5000;
+
+  /** A worker that fails tasks at once is always the least loaded, and would receive them all. */
+  private static final long FAILING_WORKER_EXCLUSION_MILLIS = 2000;
 
   /** From this many fetch failures of a task, all outputs on the source count as lost. */
   private static final int SOURCE_INVALIDATION_FAILURE_COUNT = 2;
@@ -112,14 +114,16 @@ final class TaskOutcomeHandler {
         attempt.worker().getId(),
         code,
         message);
-    if (code == ErrorCode.DISK_FULL) {
-      workers.excludeWorker(attempt.worker(), FULL_DISK_EXCLUSION_MILLIS);
+    FailureKind kind = FailureKind.classifyError(code);
+    if (kind == FailureKind.TRANSIENT) {
+      workers.excludeWorker(attempt.worker(), FAILING_WORKER_EXCLUSION_MILLIS);
     }
-    retryTask(attempt, FailureKind.classifyError(code), code, message);
+    retryTask(attempt, kind, code, message);
   }
 
   private void handleFetchFailure(Attempt attempt, TaskReport.FetchFailure failure) {
     context.addToCounter(Metric.FETCH_FAILURES, 1);
+    withdrawRestOfLaunch(attempt);
     StageState input =
         attempt.stage().inputs.stream()
             .filter(stage -> stage.id == failure.getShuffleId())
@@ -163,6 +167,17 @@ final class TaskOutcomeHandler {
           Metric.OUTPUTS_LOST, input.discardOutputs(Arrays.stream(discardedIndexes)));
     } else if (linkFailures.recordFailure(attempt.worker(), source, failureCount)) {
       workers.removeWorker(source, "other workers cannot reach it");
+      workers.removeCrashedWorkers();
+    }
+  }
+
+  /** The tasks that share the failed fetch would each repeat it with the same table. */
+  private void withdrawRestOfLaunch(Attempt failedAttempt) {
+    StageState stage = failedAttempt.stage();
+    for (int offset = 1; offset < stage.layout.getTasksPerLaunch(); offset++) {
+      stage.getAttempts(failedAttempt.getTaskIndex() + offset).stream()
+          .filter(attempt -> attempt.worker() == failedAttempt.worker())
+          .forEach(launcher::withdrawAttempt);
     }
   }
 

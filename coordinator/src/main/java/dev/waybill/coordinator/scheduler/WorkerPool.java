@@ -59,7 +59,7 @@ final class WorkerPool {
   }
 
   static boolean hasIdleSlot(WorkerState worker) {
-    return getQueuedWeight(worker) <= -SLOT_WEIGHT;
+    return worker.attempts.size() < worker.entry.slotCount() && worker.load < EXCLUSIVE_WEIGHT;
   }
 
   /**

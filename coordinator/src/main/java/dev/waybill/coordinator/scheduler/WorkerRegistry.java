@@ -219,6 +219,16 @@ final class WorkerRegistry {
     }
   }
 
+  /**
+   * Removes the workers that closed their connections, so that one recomputation covers them all.
+   */
+  void removeCrashedWorkers() {
+    workersById.values().stream()
+        .filter(worker -> worker.hasClosedConnection)
+        .toList()
+        .forEach(worker -> removeWorker(worker, "it disconnected when another worker failed"));
+  }
+
   /** Removes {@code worker} permanently. Recomputation starts before the record is durable. */
   void removeWorker(WorkerState worker, String reason) {
     LOGGER.info(

@@ -193,6 +193,19 @@ final class SimulatedCluster {
     } while (!findLeaks().isEmpty());
   }
 
+  /** Drops what the simulation itself retains about finished queries. */
+  void clearHistory() {
+    completedTasks.clear();
+    stagesByShuffleId.clear();
+    incarnationsByWorkerId.clear();
+    launchedIds.clear();
+    planner.clearQueries();
+    store
+        .objects
+        .keySet()
+        .removeIf(key -> key.startsWith("results/") || key.startsWith("queries/"));
+  }
+
   void checkAttemptId(AttemptId id) {
     events.checkInvariant(launchedIds.add(id), "%s was launched twice", id);
   }

@@ -20,6 +20,14 @@ final class SimulatedNetwork {
       sender.peer.process.execute(() -> sender.peer.receiveFrame(bytes));
     }
 
+    Endpoint getReceiver() {
+      return sender.peer;
+    }
+
+    boolean isCommand() {
+      return !sender.isWorker;
+    }
+
     String getWorkerHost() {
       return (sender.isWorker ? sender : sender.peer).process.host;
     }

@@ -25,12 +25,17 @@ final class SyntheticPlanner implements Planner {
   private static final int REVISED_ID_OFFSET = 100;
 
   private final Map<String, SyntheticQuery> queriesByText = new HashMap<>();
+  private int queryCount;
 
   /** Returns the text that selects {@code query}. */
   String registerQuery(SyntheticQuery query) {
-    String text = "query " + queriesByText.size();
+    String text = "query " + queryCount++;
     queriesByText.put(text, query);
     return text;
+  }
+
+  void clearQueries() {
+    queriesByText.clear();
   }
 
   @Override

@@ -1,0 +1,95 @@
+package dev.waybill.coordinator.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.plan.node.ShuffleRead.Mode;
+import dev.waybill.protocol.TaskInput;
+import dev.waybill.protocol.worker.PartitionTotals;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PartitionPlannerTest {
+  @Test
+  void coversEveryBlockOnceForRandomTotals() {
+    var random = new SplittableRandom(4);
+    for (int round = 0; round < 2000; round++) {
+      int mapCount = random.nextInt(1, 9);
+      long[] byteCounts =
+          random
+              .ints(random.nextInt(1, 50), 0, random.nextInt(1, 40))
+              .mapToLong(bits -> (1L << bits) - 1)
+              .toArray();
+      Mode mode = random.nextBoolean() ? Mode.SPLITTABLE : Mode.PARTITIONED;
+
+      List<TaskInput> tasks =
+          planTasks(
+              random.nextBoolean(), random.nextInt(1, 20), createInput(mode, mapCount, byteCounts));
+
+      List<Integer> blocks = new ArrayList<>();
+      for (TaskInput task : tasks) {
+        for (int partition = task.partitionStart(); partition < task.partitionEnd(); partition++) {
+          IntStream.range(
+                  partition * mapCount + task.mapStart(),
+                  partition * mapCount + (task.hasMapRange() ? task.mapEnd() : mapCount))
+              .forEach(blocks::add);
+        }
+        assertThat(mode == Mode.SPLITTABLE || !task.hasMapRange()).isTrue();
+      }
+      assertThat(blocks)
+          .isEqualTo(IntStream.range(0, mapCount * byteCounts.length).boxed().toList());
+    }
+  }
+
+  @Test
+  void coalescesUniformPartitionsIntoWholeTasksPerSlot() {
+    assertThat(planTasks(true, 8, createInput(Mode.PARTITIONED, 4, fillBytes(1000, 100))))
+        .hasSize(1);
+    assertThat(planTasks(true, 8, createInput(Mode.PARTITIONED, 4, fillBytes(1000, 100_000))))
+        .hasSize(8);
+    assertThat(planTasks(true, 8, createInput(Mode.PARTITIONED, 4, fillBytes(1000, 1_000_000))))
+        .hasSize(16)
+        .allSatisfy(
+            task -> assertThat(task.partitionEnd() - task.partitionStart()).isBetween(62, 63));
+  }
+
+  @Test
+  void splitsSkewedPartitionOrLaunchesItFirst() {
+    long[] byteCounts = fillBytes(100, 1 << 20);
+    byteCounts[70] = 1 << 30;
+
+    assertThat(planTasks(true, 8, createInput(Mode.SPLITTABLE, 64, byteCounts)))
+        .filteredOn(TaskInput::hasMapRange)
+        .hasSize(14)
+        .extracting(TaskInput::partitionStart)
+        .containsOnly(70);
+    PartitionLayout layout =
+        PartitionPlanner.planTasks(List.of(createInput(Mode.PARTITIONED, 64, byteCounts)), true, 8);
+    assertThat(layout.getInput(layout.getFirstTaskIndex()).partitionStart()).isEqualTo(70);
+  }
+
+  @Test
+  void plansOneTaskWithoutPartitionedInput() {
+    assertThat(planTasks(false, 8, createInput(Mode.BROADCAST, 4, fillBytes(10, 1 << 30))))
+        .containsExactly(TaskInput.ofSplits(List.of()));
+  }
+
+  private static List<TaskInput> planTasks(
+      boolean coalescesPartitions, int slotCount, PartitionPlanner.Input input) {
+    PartitionLayout layout =
+        PartitionPlanner.planTasks(List.of(input), coalescesPartitions, slotCount);
+    return IntStream.range(0, layout.getTaskCount()).mapToObj(layout::getInput).toList();
+  }
+
+  private static PartitionPlanner.Input createInput(Mode mode, int mapCount, long[] byteCounts) {
+    return new PartitionPlanner.Input(
+        mode, mapCount, new PartitionTotals(new long[byteCounts.length], byteCounts));
+  }
+
+  private static long[] fillBytes(int partitionCount, long byteCount) {
+    return LongStream.generate(() -> byteCount).limit(partitionCount).toArray();
+  }
+}

@@ -1,0 +1,177 @@
+package dev.waybill.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.cluster.ClusterStatus;
+import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.query.QueryInfo;
+import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.coordinator.query.QueryState;
+import dev.waybill.coordinator.query.StageInfo;
+import dev.waybill.coordinator.scheduler.SchedulerOptions;
+import dev.waybill.coordinator.simulation.SyntheticQuery.Volume;
+import dev.waybill.protocol.StoreKeys;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** All durations here are simulated time. */
+class SchedulingTest {
+  @Test
+  void startsQueuedTaskWithoutRoundTrip() {
+    var cluster = SimulatedCluster.start(2, 1);
+
+    QueryInfo outcome =
+        cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createChain(1, 200, Volume.LARGE)));
+
+    assertThat(outcome.stages().getFirst().elapsedMillis()).isBetween(10_000L, 10_020L);
+  }
+
+  @Test
+  void movesQueuedTaskToIdleWorker() {
+    var cluster = SimulatedCluster.start(2, 1);
+    cluster.taskDurationMillis = task -> task.getId().taskIndex() == 0 ? 2000 : 500;
+
+    StageInfo stage =
+        cluster
+            .awaitSuccess(cluster.submitQuery(SyntheticQuery.createChain(1, 4, Volume.LARGE)))
+            .stages()
+            .getFirst();
+
+    assertThat(stage.elapsedMillis()).isLessThan(2100);
+    assertThat(stage.attemptCount()).isEqualTo(4);
+  }
+
+  @Test
+  void speculatesTaskOnSlowWorker() {
+    var cluster = SimulatedCluster.start(4, 1);
+    cluster.getWorkers().getFirst().slowdownFactor = 1000;
+
+    QueryInfo outcome =
+        cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createChain(1, 4, Volume.LARGE)));
+
+    assertThat(outcome.elapsedTime()).isLessThan(Duration.ofSeconds(5));
+    assertThat(cluster.getMetric(Metric.TASKS_SPECULATED)).isEqualTo(1);
+  }
+
+  @Test
+  void givesLaterQueryShareOfSlots() {
+    var cluster = SimulatedCluster.start(4, 2);
+    cluster.checksSchedulerState = false;
+    SimulatedClient large =
+        cluster.submitQuery(SyntheticQuery.createChain(1, 10_000, Volume.LARGE));
+    cluster.events.runFor(500);
+
+    cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createChain(2, 16, Volume.LARGE)));
+
+    assertThat(cluster.describeQuery(large).stages().getFirst().completedTaskCount())
+        .isBetween(1, 3000);
+  }
+
+  @Test
+  void usesWorkerThatJoinsDuringStage() {
+    var cluster = SimulatedCluster.start(1, 1);
+    SimulatedClient client = cluster.submitQuery(SyntheticQuery.createChain(2, 40, Volume.LARGE));
+    cluster.runUntil(() -> !cluster.getCompletedTasks(1).isEmpty());
+
+    SimulatedWorker added = cluster.addWorker(1);
+    cluster.awaitSuccess(client);
+
+    assertThat(cluster.getCompletedTasks(1).stream().filter(task -> task.worker() == added).count())
+        .isGreaterThan(15);
+  }
+
+  @Test
+  void drainsWorkerWithoutRecomputation() {
+    var cluster = SimulatedCluster.start(3, 1);
+    SimulatedClient client = cluster.submitQuery(SyntheticQuery.createChain(4, 30, Volume.LARGE));
+    cluster.runUntil(() -> cluster.completedTasks.size() > 10);
+    SimulatedWorker worker = cluster.getWorkers().getFirst();
+
+    cluster.runUntil(worker.session.startDraining()::isDone);
+    assertThat(client.isFinished()).isFalse();
+    worker.process.crash();
+
+    assertThat(cluster.awaitSuccess(client).stages())
+        .extracting(StageInfo::attemptCount)
+        .containsOnly(30);
+  }
+
+  @Test
+  void limitsRunningAndQueuedQueries() {
+    var cluster =
+        SimulatedCluster.start(
+            new SchedulerOptions(2, 3, 10, 25, Duration.ofSeconds(10), null, 1 << 20), 1, 1);
+    for (int index = 0; index < 5; index++) {
+      cluster.submitQuery(SyntheticQuery.createChain(2, 20, Volume.LARGE));
+      cluster.events.runFor(50);
+    }
+
+    var rejected =
+        cluster
+            .findLeader()
+            .getScheduler()
+            .getClientRequests()
+            .submitQuery("id", QueryRequest.of("", QuerySettings.DEFAULTS));
+    cluster.runUntil(rejected::isDone);
+
+    assertThat(WaybillException.from(rejected.exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.QUEUE_FULL);
+    assertThat(cluster.getStatus())
+        .extracting(ClusterStatus::runningQueryCount, ClusterStatus::queuedQueryCount)
+        .containsExactly(2, 3);
+    cluster.clients.forEach(cluster::awaitSuccess);
+  }
+
+  @Test
+  void releasesResourcesAfterCancellationAndTimeout() {
+    var cluster = SimulatedCluster.start(2, 2);
+    SyntheticQuery limitedQuery = SyntheticQuery.createChain(2, 200, Volume.LARGE);
+    limitedQuery.settings.put("query.timeout", "3s");
+    SimulatedClient canceled =
+        cluster.submitQuery(SyntheticQuery.createChain(1, 200, Volume.LARGE));
+    SimulatedClient limited = cluster.submitQuery(limitedQuery);
+    cluster.runUntil(() -> !cluster.store.listKeys(StoreKeys.RESULTS_DIRECTORY).isEmpty());
+
+    canceled.cancelQuery();
+
+    assertThat(cluster.awaitOutcome(canceled).state()).isEqualTo(QueryState.CANCELED);
+    assertThat(cluster.awaitOutcome(limited).error().code()).isEqualTo(ErrorCode.QUERY_TIMEOUT);
+    cluster.awaitCleanup();
+  }
+
+  @Test
+  void failsQueryWhenNoWorkerReturns() {
+    var cluster = SimulatedCluster.start(1, 1);
+    cluster.getWorkers().getFirst().process.crash();
+
+    QueryInfo outcome =
+        cluster.awaitOutcome(cluster.submitQuery(SyntheticQuery.createChain(1, 1, Volume.TINY)));
+
+    assertThat(outcome.error().code()).isEqualTo(ErrorCode.NO_WORKERS);
+  }
+
+  @Test
+  void servesArchivedQueriesUntilRetentionExpires() {
+    var cluster =
+        SimulatedCluster.start(
+            new SchedulerOptions(
+                4, 100, 2, 25, Duration.ofSeconds(10), Duration.ofMinutes(1), 1 << 20),
+            1,
+            4);
+    for (int index = 0; index < 10; index++) {
+      cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createChain(1, 1, Volume.TINY)));
+    }
+
+    cluster.events.runFor(50_000);
+    assertThat(cluster.findLeader().getScheduler().getClientRequests().listQueries()).hasSize(2);
+    cluster.clients.forEach(SimulatedClient::verifyOutcomeIsDurable);
+    cluster.clients.forEach(client -> client.isDeleteRequested = true);
+    cluster.events.runFor(50_000);
+
+    assertThat(cluster.store.listKeys(StoreKeys.RESULTS_DIRECTORY)).isEmpty();
+    assertThat(cluster.findLeader().getScheduler().getClientRequests().listQueries()).isEmpty();
+  }
+}
