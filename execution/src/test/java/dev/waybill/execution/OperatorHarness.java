@@ -99,7 +99,8 @@ public final class OperatorHarness {
       "unchecked") // Both values come from one column, whose boxed class is Comparable.
   private static int compareValues(SortKey key, @Nullable Object left, @Nullable Object right) {
     if (left == null || right == null) {
-      return Boolean.compare(left == null, right == null) * (key.isNullsFirst() ? -1 : 1);
+      return Boolean.compare(
+          (left == null) != key.isNullsFirst(), (right == null) != key.isNullsFirst());
     }
     int comparison =
         left instanceof Double number

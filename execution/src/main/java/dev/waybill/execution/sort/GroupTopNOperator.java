@@ -196,7 +196,7 @@ final class GroupTopNOperator implements Operator {
 
   private boolean reserveMemory() {
     long bytesPerRow =
-        2 * (Integer.BYTES + Long.BYTES) + (limit == 1 ? 0 : RowSorter.BYTES_PER_ROW);
+        2L * (Integer.BYTES + Long.BYTES) + (limit == 1 ? 0 : RowSorter.BYTES_PER_ROW);
     long bytes =
         2 * (buffer.getRetainedBytes() + groups.getRetainedBytes())
             + spareBuffer.getRetainedBytes()

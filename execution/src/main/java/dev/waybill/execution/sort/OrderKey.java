@@ -11,7 +11,7 @@ public record OrderKey(
     boolean isLeftNull = left.isNull(leftRow);
     boolean isRightNull = right.isNull(rightRow);
     if (isLeftNull || isRightNull) {
-      return Boolean.compare(isLeftNull, isRightNull) * (isNullsFirst ? -1 : 1);
+      return Boolean.compare(isLeftNull != isNullsFirst, isRightNull != isNullsFirst);
     }
     int comparison = valueOrder.compareValues(left, leftRow, right, rightRow);
     return isDescending ? -comparison : comparison;

@@ -118,7 +118,9 @@ final class DoubleSumAccumulator extends Accumulator {
       int sourceId = sourceIds[index];
       isEmpty[targetId] &= isEmpty[sourceId];
       addValue(targetId, terms[2 * sourceId]);
-      addValue(targetId, terms[2 * sourceId + 1]);
+      if (terms[2 * sourceId + 1] != 0) {
+        addValue(targetId, terms[2 * sourceId + 1]);
+      }
       ExactNumber remainder = findRemainder(sourceId);
       if (remainder != null) {
         addToRemainder(targetId, remainder);

@@ -106,12 +106,12 @@ public record Quantile(Type type, boolean isContinuous, double fraction) {
       BigInteger start, BigInteger end, double weight) {
     if (start.bitLength() <= MAX_EXACT_BITS && end.bitLength() <= MAX_EXACT_BITS) {
       return BigInteger.valueOf(
-          (long) Math.rint(interpolateDoubles(start.doubleValue(), end.doubleValue(), weight)));
+          (long) interpolateDoubles(start.doubleValue(), end.doubleValue(), weight));
     }
     return new BigDecimal(end.subtract(start))
         .multiply(BigDecimal.valueOf(weight))
         .add(new BigDecimal(start))
-        .setScale(0, RoundingMode.HALF_EVEN)
+        .setScale(0, RoundingMode.DOWN)
         .unscaledValue();
   }
 }
