@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  * @param record the stored form, without the query and build ids
  */
 public record ExecutablePlan(
+    QueryPlan queryPlan,
     List<PlannedStage> stages,
     Map<String, InputTable> tables,
     QuerySettings settings,
@@ -78,29 +79,26 @@ public record ExecutablePlan(
   /** Returns this plan with a catalog change that commits together with its result. */
   public ExecutablePlan withCatalogChange(CatalogChange change) {
     return new ExecutablePlan(
-        stages, tables, settings, record.toBuilder().setCatalogChange(change).build());
+        queryPlan, stages, tables, settings, record.toBuilder().setCatalogChange(change).build());
   }
 
   /** Returns this plan, marked so that {@link #withAnalysisStage} replaces its result. */
   public ExecutablePlan withExplainAnalyze() {
     return new ExecutablePlan(
-        stages, tables, settings, record.toBuilder().setIsExplainAnalyze(true).build());
+        queryPlan, stages, tables, settings, record.toBuilder().setIsExplainAnalyze(true).build());
   }
 
   /** Returns this plan with a last stage that writes the text of EXPLAIN ANALYZE. */
   public ExecutablePlan withAnalysisStage(List<StageSummary> summaries) {
     int stageId = summaries.stream().mapToInt(StageSummary::getPlanStageId).max().orElse(0) + 1;
     PlannedStage analysis =
-        PlannedStage.of(TextStages.createAnalysisStage(stageId, getQueryPlan(), summaries), null);
+        PlannedStage.of(TextStages.createAnalysisStage(stageId, queryPlan(), summaries), null);
     return new ExecutablePlan(
+        queryPlan,
         Stream.concat(stages.stream(), Stream.of(analysis)).toList(),
         tables,
         settings,
         record.toBuilder().setIsExplainAnalyze(false).build());
-  }
-
-  public QueryPlan getQueryPlan() {
-    return new QueryPlan(stages.stream().map(PlannedStage::stage).toList());
   }
 
   public List<Field> getResultFields() {
@@ -131,6 +129,6 @@ public record ExecutablePlan(
       }
       stages.add(PlannedStage.of(stage, layout));
     }
-    return new ExecutablePlan(List.copyOf(stages), tables, settings, record.build());
+    return new ExecutablePlan(plan, List.copyOf(stages), tables, settings, record.build());
   }
 }

@@ -8,8 +8,7 @@ import dev.waybill.common.vector.Vector;
 import dev.waybill.function.ExpressionCompiler;
 import dev.waybill.function.RowFilter;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.RuntimeFilter;
@@ -19,7 +18,6 @@ import dev.waybill.storage.table.TableSnapshot;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the filters above a scan on the partition values of each directory of its table. */
@@ -46,8 +44,8 @@ final class PartitionPruner {
     List<RowFilter> filters =
         stage.findNodes(Filter.class).stream()
             .filter(PartitionPruner::isDirectlyAboveScan)
-            .flatMap(filter -> streamConjuncts(filter.condition()))
-            .filter(conjunct -> referencesOnly(conjunct, columns))
+            .flatMap(filter -> Expressions.splitConjuncts(filter.condition()).stream())
+            .filter(conjunct -> columns.containsAll(Expressions.findColumns(conjunct)))
             .map(conjunct -> ExpressionCompiler.compileFilter(conjunct, columns))
             .toList();
     return values -> {
@@ -77,17 +75,5 @@ final class PartitionPruner {
     return input instanceof Scan
         || ((input instanceof Filter || input instanceof RuntimeFilter)
             && isDirectlyAboveScan(input));
-  }
-
-  private static Stream<Expression> streamConjuncts(Expression expression) {
-    return expression instanceof SpecialForm form && form.form() == SpecialForm.Form.AND
-        ? form.arguments().stream().flatMap(PartitionPruner::streamConjuncts)
-        : Stream.of(expression);
-  }
-
-  private static boolean referencesOnly(Expression expression, List<Column> columns) {
-    return expression instanceof Column column
-        ? columns.contains(column)
-        : expression.arguments().stream().allMatch(argument -> referencesOnly(argument, columns));
   }
 }

@@ -74,7 +74,7 @@ public final class SqlPlanner implements Planner {
       return explain.isAnalyze()
           ? plan.withExplainAnalyze()
           : createTextPlan(
-              TextStages.PLAN_COLUMN, PlanPrinter.formatPlan(plan.getQueryPlan()), settings);
+              TextStages.PLAN_COLUMN, PlanPrinter.formatPlan(plan.queryPlan()), settings);
     }
     return plan;
   }
@@ -86,9 +86,8 @@ public final class SqlPlanner implements Planner {
       Map<Integer, StageStatistics> statistics,
       ClusterShape shape) {
     QueryPlan revisedPlan =
-        QueryPlanner.replan(
-            plan.getQueryPlan(), startedStageIds, statistics, plan.settings(), shape);
-    return revisedPlan.equals(plan.getQueryPlan())
+        QueryPlanner.replan(plan.queryPlan(), startedStageIds, statistics, plan.settings(), shape);
+    return revisedPlan.equals(plan.queryPlan())
         ? plan
         : plan.revise(revisedPlan, startedStageIds, shape.slotCount());
   }

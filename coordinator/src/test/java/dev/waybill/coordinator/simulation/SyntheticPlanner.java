@@ -57,7 +57,7 @@ final class SyntheticPlanner implements Planner {
     UnaryOperator<Integer> reviseId =
         stageId -> startedStageIds.contains(stageId) ? stageId : stageId + REVISED_ID_OFFSET;
     List<Stage> stages = new ArrayList<>();
-    for (Stage stage : plan.getQueryPlan().stages()) {
+    for (Stage stage : plan.queryPlan().stages()) {
       List<PlanNode> sources =
           stage.root().inputs().stream()
               .map(source ->
