@@ -14,5 +14,11 @@
       <groupId>dev.waybill</groupId>
       <artifactId>waybill-benchmark</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
