@@ -1,29 +1,31 @@
 package dev.waybill.testing.batch;
 
-import org.junit.jupiter.api.AfterAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.waybill.cli.batch.BatchReport;
-import org.junit.jupiter.api.BeforeAll;
-import dev.waybill.testing.CommandProcess;
+import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.support.DirectoryLock;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import dev.waybill.cli.support.LocalFiles;
-import java.nio.file.Path;
+import dev.waybill.coordinator.query.QueryState;
+import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.Polling;
 import dev.waybill.testing.ProcessCluster;
-import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.testing.ResultFiles;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import dev.waybill.testing.TestData;
-import dev.waybill.cli.client.WaybillClient;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RunCommandTest {
-  private static final String ENDLESS_QUERY = "SELECT count(*) FROM shipment_events a, shipment_events b WHERE (a.event_id * b.event_id) % 7 = 3";
+  private static final String ENDLESS_QUERY =
+      "SELECT count(*) FROM shipment_events a, shipment_events b WHERE (a.event_id * b.event_id) % 7 = 3";
 
   @TempDir static Path clusterDirectory;
   private static ProcessCluster cluster;
@@ -32,10 +34,14 @@ class RunCommandTest {
   @TempDir Path output;
 
   @BeforeAll
-  static void startCluster() { cluster = new ProcessCluster(clusterDirectory, TestData.NIGHTLY.getDataDirectory(), 1); }
+  static void startCluster() {
+    cluster = new ProcessCluster(clusterDirectory, TestData.NIGHTLY.getDataDirectory(), 1);
+  }
 
   @AfterAll
-  static void stopCluster() { cluster.close(); }
+  static void stopCluster() {
+    cluster.close();
+  }
 
   @Test
   void continuesAfterAFailureAndMovesItsEarlierOutput() {
@@ -47,17 +53,21 @@ class RunCommandTest {
     CommandProcess.Result result = runBatch();
 
     assertThat(result.exitStatus()).isEqualTo(1);
-    assertThat(result.errorOutput()).contains("first.sql", "line 2, column 3").doesNotContain("\tat ");
+    assertThat(result.errorOutput())
+        .contains("first.sql", "line 2, column 3")
+        .doesNotContain("\tat ");
     assertThat(output.resolve("_SUCCESS")).doesNotExist();
     assertThat(output.resolve("first.parquet")).doesNotExist();
     assertThat(readRows("_previous/first")).containsExactly(List.of(1L));
     assertThat(readRows("second")).isEmpty();
-    assertThat(LocalFiles.readText(output.resolve("_report.json"))).contains("\"is_retryable\": false", "\"makespan_seconds\"", "\"task_count\"");
+    assertThat(LocalFiles.readText(output.resolve("_report.json")))
+        .contains("\"is_retryable\": false", "\"makespan_seconds\"", "\"task_count\"");
   }
 
   @Test
   void readsFilesAsEditorsSaveThem() {
-    writeQuery("saved", "\uFEFF-- comment\r\nSeLeCt COUNT(*) /* all */\r\nFROM Carriers ;\r\n-- end\r\n");
+    writeQuery(
+        "saved", "\uFEFF-- comment\r\nSeLeCt COUNT(*) /* all */\r\nFROM Carriers ;\r\n-- end\r\n");
 
     runBatch().assertSuccess();
 
@@ -75,13 +85,21 @@ class RunCommandTest {
 
   @Test
   void readsExtraTablesAndNamesCorruptFiles(@TempDir Path corruptTable) throws IOException {
-    Path corruptFile = Files.writeString(corruptTable.resolve("part-0.parquet"), "This is not a Parquet file");
+    Path corruptFile =
+        Files.writeString(corruptTable.resolve("part-0.parquet"), "This is not a Parquet file");
     writeQuery("extra", "SELECT count(*) FROM archive.companies");
     writeQuery("corrupt", "SELECT * FROM corrupt");
 
-    CommandProcess.Result result = runBatch("--table", "archive.companies=" + TestData.NIGHTLY.getDataDirectory().resolve("carriers"), "--table", "corrupt=" + corruptTable);
+    CommandProcess.Result result =
+        runBatch(
+            "--table",
+            "archive.companies=" + TestData.NIGHTLY.getDataDirectory().resolve("carriers"),
+            "--table",
+            "corrupt=" + corruptTable);
 
-    assertThat(result.errorOutput()).contains("CORRUPT_FILE", corruptFile.toString()).doesNotContain("\tat ");
+    assertThat(result.errorOutput())
+        .contains("CORRUPT_FILE", corruptFile.toString())
+        .doesNotContain("\tat ");
     assertThat(readRows("extra")).containsExactly(List.of(120L));
   }
 
@@ -89,9 +107,12 @@ class RunCommandTest {
   void reportsUsageErrors(@TempDir Path otherQueries) throws IOException {
     assertUsageError(runBatch(), "No SQL files");
     writeQuery("same", "SELECT 1");
-    assertUsageError(runBatch(Files.writeString(otherQueries.resolve("same.sql"), "SELECT 2")), "same name");
+    assertUsageError(
+        runBatch(Files.writeString(otherQueries.resolve("same.sql"), "SELECT 2")), "same name");
     assertUsageError(runBatch("--set", "shuffle.partition=3"), "Unknown setting");
-    assertUsageError(runBatch("--output", TestData.NIGHTLY.getDataDirectory().resolve("carriers/results")), "overlaps");
+    assertUsageError(
+        runBatch("--output", TestData.NIGHTLY.getDataDirectory().resolve("carriers/results")),
+        "overlaps");
     try (var _ = DirectoryLock.acquire(output, "the test")) {
       assertUsageError(runBatch(), "locked by another run");
     }
@@ -103,7 +124,9 @@ class RunCommandTest {
   @Test
   void ordersStatementsAndCancelsTheDependentsOfAFailure() {
     writeQuery("a_report", "SELECT count(*) FROM first_carriers");
-    writeQuery("b_view", "CREATE VIEW first_carriers AS SELECT * FROM copied_carriers WHERE carrier_id < 5");
+    writeQuery(
+        "b_view",
+        "CREATE VIEW first_carriers AS SELECT * FROM copied_carriers WHERE carrier_id < 5");
     writeQuery("c_table", "CREATE TABLE copied_carriers AS SELECT * FROM carriers");
     writeQuery("d_drop", "DROP TABLE copied_carriers");
     writeQuery("e_dependent", "SELECT * FROM invalid_table");
@@ -112,8 +135,15 @@ class RunCommandTest {
     assertThat(runBatch().exitStatus()).isEqualTo(1);
 
     assertThat(readRows("a_report")).containsExactly(List.of(5L));
-    assertThat(readReport().queries()).extracting(query -> query.name() + " " + query.state()).containsExactly(
-        "c_table SUCCEEDED", "b_view SUCCEEDED", "a_report SUCCEEDED", "d_drop SUCCEEDED", "f_invalid FAILED", "e_dependent CANCELED");
+    assertThat(readReport().queries())
+        .extracting(query -> query.name() + " " + query.state())
+        .containsExactly(
+            "c_table SUCCEEDED",
+            "b_view SUCCEEDED",
+            "a_report SUCCEEDED",
+            "d_drop SUCCEEDED",
+            "f_invalid FAILED",
+            "e_dependent CANCELED");
   }
 
   @Test
@@ -136,8 +166,12 @@ class RunCommandTest {
   void cancelsItsQueriesOnSigterm() {
     writeQuery("endless", ENDLESS_QUERY);
     WaybillClient client = cluster.createClient();
-    try (CommandProcess run = CommandProcess.start("run", "--cluster", clusterDirectory, "--output", output, queries)) {
-      Polling.waitUntil("the query runs", () -> client.listQueries().stream().anyMatch(query -> query.state() == QueryState.RUNNING));
+    try (CommandProcess run =
+        CommandProcess.start("run", "--cluster", clusterDirectory, "--output", output, queries)) {
+      Polling.waitUntil(
+          "the query runs",
+          () ->
+              client.listQueries().stream().anyMatch(query -> query.state() == QueryState.RUNNING));
 
       run.getHandle().destroy();
 
@@ -151,13 +185,15 @@ class RunCommandTest {
     writeQuery("a_first", "SELECT 1");
     writeQuery("endless", ENDLESS_QUERY);
     try (CommandProcess run = startTemporaryRun()) {
-      Polling.waitUntil("the cluster runs queries", () -> Files.exists(output.resolve("a_first.parquet")));
+      Polling.waitUntil(
+          "the cluster runs queries", () -> Files.exists(output.resolve("a_first.parquet")));
       List<Long> processIds = run.getHandle().descendants().map(ProcessHandle::pid).toList();
       assertThat(processIds).hasSize(3);
 
       run.getHandle().destroyForcibly();
 
-      Polling.waitUntil("all processes end", () -> processIds.stream().noneMatch(ProcessCluster::isRunning));
+      Polling.waitUntil(
+          "all processes end", () -> processIds.stream().noneMatch(ProcessCluster::isRunning));
     }
   }
 
@@ -180,40 +216,85 @@ class RunCommandTest {
     runBatch().assertSuccess();
     String queryId = readReport().queries().getFirst().queryId();
 
-    CommandProcess.run("result", queryId, "--output", output.resolve("copy.parquet"), "--cluster", clusterDirectory).assertSuccess();
+    CommandProcess.run(
+            "result",
+            queryId,
+            "--output",
+            output.resolve("copy.parquet"),
+            "--cluster",
+            clusterDirectory)
+        .assertSuccess();
     CommandProcess.run("query", "delete", queryId, "--cluster", clusterDirectory).assertSuccess();
 
     assertThat(readRows("copy")).containsExactly(List.of(42L));
-    assertThat(CommandProcess.run("query", "show", queryId, "--cluster", clusterDirectory).exitStatus()).isEqualTo(1);
+    assertThat(
+            CommandProcess.run("query", "show", queryId, "--cluster", clusterDirectory)
+                .exitStatus())
+        .isEqualTo(1);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-      "table\n    n | text   | missing\n------+--------+--------\n-0.50 | =a,\"b\" |    NULL\n(1 row)\n",
-      "csv\nn,text,missing\n-0.50,\"=a,\"\"b\"\"\",\n",
-      "spreadsheet\nn,text,missing\n-0.50,\"'=a,\"\"b\"\"\",\n",
-      "json\n{\"n\":-0.50,\"text\":\"=a,\\\"b\\\"\",\"missing\":null}\n"})
+  @ValueSource(
+      strings = {
+        "table\n    n | text   | missing\n------+--------+--------\n-0.50 | =a,\"b\" |    NULL\n(1 row)\n",
+        "csv\nn,text,missing\n-0.50,\"=a,\"\"b\"\"\",\n",
+        "spreadsheet\nn,text,missing\n-0.50,\"'=a,\"\"b\"\"\",\n",
+        "json\n{\"n\":-0.50,\"text\":\"=a,\\\"b\\\"\",\"missing\":null}\n"
+      })
   void printsRowsInEachFormat(String formatAndOutput) {
     String[] parts = formatAndOutput.split("\n", 2);
 
-    CommandProcess.Result result = CommandProcess.run("sql", "--cluster", clusterDirectory, "--format", parts[0], "-c", "SELECT -0.50 AS n, '=a,\"b\"' AS text, NULL AS missing");
+    CommandProcess.Result result =
+        CommandProcess.run(
+            "sql",
+            "--cluster",
+            clusterDirectory,
+            "--format",
+            parts[0],
+            "-c",
+            "SELECT -0.50 AS n, '=a,\"b\"' AS text, NULL AS missing");
 
     assertThat(result.assertSuccess().output()).isEqualTo(parts[1]);
   }
 
-  private void writeQuery(String name, String sql) { LocalFiles.writeTextAtomically(queries.resolve(name + ".sql"), sql); }
+  private void writeQuery(String name, String sql) {
+    LocalFiles.writeTextAtomically(queries.resolve(name + ".sql"), sql);
+  }
 
   private CommandProcess.Result runBatch(Object... options) {
-    return CommandProcess.run("run", "--cluster", clusterDirectory, "--output", output, "--report", output.resolve("_report.json"), List.of(options), queries);
+    return CommandProcess.run(
+        "run",
+        "--cluster",
+        clusterDirectory,
+        "--output",
+        output,
+        "--report",
+        output.resolve("_report.json"),
+        List.of(options),
+        queries);
   }
 
   private CommandProcess startTemporaryRun() {
-    return CommandProcess.start("run", "--data", TestData.NIGHTLY.getDataDirectory(), "--output", output, "--concurrency=1", "--workers=2", "--worker-threads=1", "--worker-memory=512m", queries);
+    return CommandProcess.start(
+        "run",
+        "--data",
+        TestData.NIGHTLY.getDataDirectory(),
+        "--output",
+        output,
+        "--concurrency=1",
+        "--workers=2",
+        "--worker-threads=1",
+        "--worker-memory=512m",
+        queries);
   }
 
-  private BatchReport readReport() { return BatchReport.readFrom(output.resolve("_report.json")); }
+  private BatchReport readReport() {
+    return BatchReport.readFrom(output.resolve("_report.json"));
+  }
 
-  private List<List<Object>> readRows(String name) { return ResultFiles.readRows(List.of(output.resolve(name + ".parquet"))); }
+  private List<List<Object>> readRows(String name) {
+    return ResultFiles.readRows(List.of(output.resolve(name + ".parquet")));
+  }
 
   private static void assertUsageError(CommandProcess.Result result, String expectedText) {
     assertThat(result.errorOutput()).contains(expectedText);

@@ -1,34 +1,45 @@
 package dev.waybill.testing.fault;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.benchmark.data.Workload;
 import dev.waybill.benchmark.reference.DuckDbReference;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
+import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.cluster.LocalClusterStatus;
-import java.util.Map;
+import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.cluster.Metric;
-import java.nio.file.Path;
-import dev.waybill.testing.Polling;
-import dev.waybill.testing.ProcessCluster;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryRequest;
-import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.query.StageInfo;
-import java.nio.file.StandardCopyOption;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import dev.waybill.testing.Polling;
+import dev.waybill.testing.ProcessCluster;
 import dev.waybill.testing.TestData;
-import dev.waybill.cli.client.WaybillClient;
-import dev.waybill.benchmark.data.Workload;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Kills real processes during and after a query. */
 class ProcessCrashTest {
   private static final String SQL = Workload.WIDE.loadQueries().firstEntry().getValue();
-  private static final QuerySettings MANY_TASKS = new QuerySettings(Map.of("shuffle.partitions", "20000", "shuffle.coalesce", "false", "scan.coalesce", "false", "join.broadcast", "false"));
+  private static final QuerySettings MANY_TASKS =
+      new QuerySettings(
+          Map.of(
+              "shuffle.partitions",
+              "20000",
+              "shuffle.coalesce",
+              "false",
+              "scan.coalesce",
+              "false",
+              "join.broadcast",
+              "false"));
 
   @TempDir Path directory;
   private ProcessCluster cluster;
@@ -36,12 +47,20 @@ class ProcessCrashTest {
 
   @BeforeEach
   void startCluster() {
-    cluster = new ProcessCluster(directory.resolve("cluster"), TestData.WIDE.getDataDirectory(), 3, "--worker-memory=160m", "--worker-threads=1");
+    cluster =
+        new ProcessCluster(
+            directory.resolve("cluster"),
+            TestData.WIDE.getDataDirectory(),
+            3,
+            "--worker-memory=160m",
+            "--worker-threads=1");
     client = cluster.createClient();
   }
 
   @AfterEach
-  void stopCluster() { cluster.close(); }
+  void stopCluster() {
+    cluster.close();
+  }
 
   @Test
   void recomputesOnlyTheOutputsOfAKilledWorker() {
@@ -50,7 +69,11 @@ class ProcessCrashTest {
 
     ProcessCluster.killProcess(worker.pid());
 
-    StageInfo eventScan = finishAndVerifyQuery(request).stages().stream().filter(stage -> stage.taskCount() == 200).findFirst().orElseThrow();
+    StageInfo eventScan =
+        finishAndVerifyQuery(request).stages().stream()
+            .filter(stage -> stage.taskCount() == 200)
+            .findFirst()
+            .orElseThrow();
     assertThat(eventScan.attemptCount()).isGreaterThan(200).isLessThan(400);
     assertThat(client.getMetrics().get(Metric.OUTPUTS_LOST)).isPositive();
   }
@@ -69,7 +92,10 @@ class ProcessCrashTest {
     assertThat(foreignFiles).isNotEmpty();
     assertThat(oldFiles).isNotEmpty();
     for (int index = 0; index < oldFiles.size(); index++) {
-      Files.copy(foreignFiles.get(index % foreignFiles.size()), oldFiles.get(index), StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(
+          foreignFiles.get(index % foreignFiles.size()),
+          oldFiles.get(index),
+          StandardCopyOption.REPLACE_EXISTING);
     }
     ProcessCluster.sendSignal("CONT", workers.get(1).pid());
 
@@ -79,13 +105,15 @@ class ProcessCrashTest {
     LocalClusterStatus.Worker restarted = cluster.getStatus().workers().getFirst();
     assertThat(restarted.shufflePort()).isEqualTo(killed.shufflePort());
     assertThat(restarted.incarnation()).isNotEqualTo(killed.incarnation());
-    assertThat(restarted.workerId()).isNotIn(workers.stream().map(LocalClusterStatus.Worker::workerId).toList());
+    assertThat(restarted.workerId())
+        .isNotIn(workers.stream().map(LocalClusterStatus.Worker::workerId).toList());
     assertThat(oldFiles).noneMatch(Files::exists);
   }
 
   @Test
   void keepsAnAcknowledgedResultAfterEveryProcessIsKilled() {
-    String queryId = client.runQuery(QueryRequest.of(SQL, QuerySettings.DEFAULTS), _ -> {}).queryId();
+    String queryId =
+        client.runQuery(QueryRequest.of(SQL, QuerySettings.DEFAULTS), _ -> {}).queryId();
     LocalClusterStatus status = cluster.getStatus();
 
     ProcessCluster.killProcess(status.coordinators().getFirst().pid());
@@ -98,8 +126,11 @@ class ProcessCrashTest {
   private QueryRequest startQueryAndWaitForJoin() {
     QueryRequest request = QueryRequest.of(SQL, MANY_TASKS);
     String queryId = client.submitQuery(request).queryId();
-    Polling.waitUntil("a join task completes", () -> client.getQuery(queryId).stages().stream()
-        .anyMatch(stage -> stage.taskCount() == 20_000 && stage.completedTaskCount() > 0));
+    Polling.waitUntil(
+        "a join task completes",
+        () ->
+            client.getQuery(queryId).stages().stream()
+                .anyMatch(stage -> stage.taskCount() == 20_000 && stage.completedTaskCount() > 0));
     return request;
   }
 
@@ -120,7 +151,10 @@ class ProcessCrashTest {
 
   private static List<Path> listShuffleFiles(LocalClusterStatus.Worker worker) throws IOException {
     try (Stream<Path> paths = Files.walk(Path.of(worker.dataDirectory()))) {
-      return paths.filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0).sorted().toList();
+      return paths
+          .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+          .sorted()
+          .toList();
     }
   }
 }
