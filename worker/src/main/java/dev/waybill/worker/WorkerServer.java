@@ -20,7 +20,7 @@ public final class WorkerServer implements AutoCloseable {
   private final ShuffleService shuffle;
   private final CoordinatorClient coordinator;
 
-  private WorkerServer(WorkerConfig config) {
+  private WorkerServer(WorkerConfig config, MemoryPool operatorPool) {
     try {
       var memory = new WorkerMemory(config.memoryBytes(), config.threadCount());
       ObjectStore store = ObjectStores.open(config.storeUri());
@@ -28,9 +28,10 @@ public final class WorkerServer implements AutoCloseable {
           resources.addResource(
               DataDirectory.open(config.dataDirectory(), config.diskLimitBytes()));
       shuffle = startShuffle(config, memory, directory);
-      var memoryPool = new MemoryPool(memory.getOperatorBytes(), config.threadCount());
+
       var environment =
-          new TaskEnvironment(store, shuffle, directory, memoryPool, memory.getWriterBufferBytes());
+          new TaskEnvironment(
+              store, shuffle, directory, operatorPool, memory.getWriterBufferBytes());
       TaskRunner runner = resources.addResource(new TaskRunner(environment, config.threadCount()));
       var properties =
           new WorkerProperties(
@@ -53,7 +54,15 @@ public final class WorkerServer implements AutoCloseable {
 
   /** Binds the shuffle port and starts connecting to the coordinators. All threads are daemons. */
   public static WorkerServer start(WorkerConfig config) {
-    return new WorkerServer(config);
+    var memory = new WorkerMemory(config.memoryBytes(), config.threadCount());
+    return start(config, new MemoryPool(memory.getOperatorBytes(), config.threadCount()));
+  }
+
+  /**
+   * Starts a worker whose operators use {@code operatorPool} instead of their share of the budget.
+   */
+  public static WorkerServer start(WorkerConfig config, MemoryPool operatorPool) {
+    return new WorkerServer(config, operatorPool);
   }
 
   public int getShufflePort() {

@@ -35,9 +35,7 @@ abstract class ColumnDecoder {
 
   /** Selects the encoded column {@code pageData[offset, end)}, which has {@code rowCount} rows. */
   final void openColumn(byte[] pageData, int offset, int end, int rowCount) {
-    if (data != pageData) {
-      data = pageData;
-    }
+    data = pageData;
     flags = pageData[offset];
     pageRowCount = rowCount;
     nullsOffset = offset + 1;

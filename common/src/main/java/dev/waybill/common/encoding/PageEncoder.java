@@ -150,7 +150,8 @@ public final class PageEncoder {
       BytesVector vector, int start, int count, ByteOutput output) {
     int[] offsets = vector.offsets();
     for (int index = 0; index < count; index++) {
-      scratchValues[index] = offsets[start + index + 1] - offsets[start + index];
+      int length = offsets[start + index + 1] - offsets[start + index];
+      scratchValues[index] = length;
     }
     BitPacking.packValues(scratchValues, 0, count, output);
     output.writeBytes(vector.data(), offsets[start], offsets[start + count] - offsets[start]);

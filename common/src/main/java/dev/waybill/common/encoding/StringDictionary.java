@@ -71,7 +71,7 @@ public final class StringDictionary {
   }
 
   private static int hashBytes(byte[] data, int start, int end) {
-    long hash = end - start;
+    long hash = (long) end - start;
     if (end - start < Long.BYTES) {
       for (int offset = start; offset < end; offset++) {
         hash = (hash << 8) ^ data[offset];

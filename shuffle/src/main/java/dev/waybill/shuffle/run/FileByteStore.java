@@ -1,6 +1,5 @@
 package dev.waybill.shuffle.run;
 
-import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -68,11 +67,7 @@ public final class FileByteStore implements ByteStore {
       }
       return address;
     } catch (IOException e) {
-      boolean isDiskFull = String.valueOf(e.getMessage()).contains("No space left");
-      throw new WaybillException(
-          isDiskFull ? ErrorCode.DISK_FULL : ErrorCode.IO_ERROR,
-          "Cannot write shuffle file %s: %s".formatted(file, e),
-          e);
+      throw WaybillException.fromIoFailure("Cannot write shuffle file " + file, e);
     }
   }
 

@@ -1,0 +1,68 @@
+package dev.waybill.benchmark.shuffle;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.BytesVectorBuilder;
+import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.Vector;
+import java.util.SplittableRandom;
+
+/** The kinds of column that the shuffle benchmark generates. */
+enum GeneratedColumn {
+  /** 25-bit integers. */
+  KEY,
+  /** 25-bit integers, of which 1% are NULL. */
+  NULLABLE_KEY,
+  /** 45-bit integers. */
+  TIMESTAMP,
+  /** 8-bit integers. */
+  SMALL,
+  /** Eight distinct strings, dictionary-encoded. */
+  CATEGORY,
+  /** Nearly unique strings of 12 to 16 bytes. */
+  TEXT;
+
+  private static final int ROW_COUNT = Batch.MAX_ROW_COUNT;
+  private static final int CATEGORY_COUNT = 8;
+
+  Type getType() {
+    return this == CATEGORY || this == TEXT ? Type.VARCHAR : Type.BIGINT;
+  }
+
+  Vector createVector(SplittableRandom random) {
+    return switch (this) {
+      case KEY -> new LongVector(createLongs(random, 25), null);
+      case NULLABLE_KEY -> new LongVector(createLongs(random, 25), createNulls(random));
+      case TIMESTAMP -> new LongVector(createLongs(random, 45), null);
+      case SMALL -> new LongVector(createLongs(random, 8), null);
+      case CATEGORY ->
+          new DictionaryVector(
+              createStrings(new SplittableRandom(0), CATEGORY_COUNT),
+              CATEGORY_COUNT,
+              random.ints(ROW_COUNT, 0, CATEGORY_COUNT).toArray(),
+              null);
+      case TEXT -> createStrings(random, ROW_COUNT);
+    };
+  }
+
+  private static long[] createLongs(SplittableRandom random, int bitCount) {
+    return random.longs(ROW_COUNT, 0, 1L << bitCount).toArray();
+  }
+
+  private static boolean[] createNulls(SplittableRandom random) {
+    boolean[] nulls = new boolean[ROW_COUNT];
+    random.ints(ROW_COUNT / 100, 0, ROW_COUNT).forEach(rowIndex -> nulls[rowIndex] = true);
+    return nulls;
+  }
+
+  private static BytesVector createStrings(SplittableRandom random, int count) {
+    var builder = new BytesVectorBuilder();
+    for (int index = 0; index < count; index++) {
+      builder.appendString(
+          ("text-" + random.nextLong(1L << 40, 1L << 41)).substring(0, random.nextInt(12, 17)));
+    }
+    return builder.build();
+  }
+}

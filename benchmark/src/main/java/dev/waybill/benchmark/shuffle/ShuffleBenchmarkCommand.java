@@ -1,0 +1,238 @@
+package dev.waybill.benchmark.shuffle;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.metadata.LocationTable;
+import dev.waybill.metadata.WorkerEntry;
+import dev.waybill.protocol.transport.TransportSecurity;
+import dev.waybill.shuffle.ShuffleInput;
+import dev.waybill.shuffle.ShuffleLimits;
+import dev.waybill.shuffle.ShuffleService;
+import dev.waybill.shuffle.output.FetchListener;
+import dev.waybill.shuffle.output.ShuffleOutputs;
+import dev.waybill.shuffle.page.PartitionRange;
+import dev.waybill.shuffle.page.Projection;
+import dev.waybill.shuffle.read.ShuffleReader;
+import dev.waybill.shuffle.read.StagedInput;
+import dev.waybill.shuffle.run.DiskQuota;
+import dev.waybill.shuffle.transport.ChannelSecurity;
+import dev.waybill.shuffle.write.ShuffleWriter;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Shuffles generated rows between two services in one process, over a loopback connection. */
+@Command(
+    name = "shuffle",
+    description = "Measures the CPU time to write and read a shuffle.",
+    showDefaultValues = true)
+public final class ShuffleBenchmarkCommand implements Runnable {
+  private static final long MIB = 1024 * 1024;
+  private static final int DISTINCT_BATCH_COUNT = 8;
+  private static final int DISTINCT_PARTITIONING_COUNT = 61;
+
+  private final String secret = UUID.randomUUID().toString();
+
+  @Option(
+      names = "--columns",
+      split = ",",
+      description = "Any of ${COMPLETION-CANDIDATES}.",
+      defaultValue = "KEY,TIMESTAMP,SMALL")
+  private List<GeneratedColumn> columns = new ArrayList<>();
+
+  @Option(names = "--maps")
+  private int mapCount = 16;
+
+  @Option(names = "--batches-per-map")
+  private int batchesPerMap = 1024;
+
+  @Option(names = "--partitions")
+  private int partitionCount = 1024;
+
+  @Option(names = "--partitions-per-task")
+  private int partitionsPerTask = 64;
+
+  @Option(names = "--staged", description = "Read each task's range through a staged input.")
+  private boolean isStaged;
+
+  @Option(names = "--output-memory-mib", description = "0 writes all outputs to files.")
+  private long outputMemoryMib = 1024;
+
+  @Option(names = "--writer-buffer-mib")
+  private long writerBufferMib = 48;
+
+  @Option(names = "--fetch-window-mib")
+  private long fetchWindowMib = 16;
+
+  @Option(names = "--merge-threshold-bytes", description = "0 disables merging.")
+  private long mergeThresholdBytes = ShuffleLimits.DEFAULT_MERGE_THRESHOLD_BYTES;
+
+  @Option(names = "--rounds")
+  private int roundCount = 7;
+
+  @Option(names = "--directory", description = "Receives the temporary shuffle files.")
+  private Path directory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Override
+  public void run() {
+    long rowCount = (long) mapCount * batchesPerMap * Batch.MAX_ROW_COUNT;
+    double[] writeNanos = new double[roundCount];
+    double[] readNanos = new double[roundCount];
+    long byteCount = 0;
+    try (ShuffleService reader = startService();
+        ShuffleService remote = startService()) {
+      List<ShuffleService> services = List.of(reader, remote);
+      for (int shuffleId = 0; shuffleId < roundCount; shuffleId++) {
+        long startNanos = getThreadCpuNanos();
+        byteCount = writeShuffle(shuffleId, services);
+        long writtenNanos = getThreadCpuNanos();
+        long readRowCount = readShuffle(reader, createTable(shuffleId, services));
+        readNanos[shuffleId] = (double) (getThreadCpuNanos() - writtenNanos) / rowCount;
+        writeNanos[shuffleId] = (double) (writtenNanos - startNanos) / rowCount;
+        if (readRowCount != rowCount) {
+          throw new IllegalStateException(
+              "Read %d rows; expected %d".formatted(readRowCount, rowCount));
+        }
+        for (ShuffleService service : services) {
+          service.getStore().releaseShuffle(shuffleId);
+        }
+      }
+    }
+    double writeMedian = computeMedian(writeNanos);
+    double readMedian = computeMedian(readNanos);
+    System.out.printf(
+        Locale.ROOT,
+        "%.1f B/row, %d B/block; median CPU ns/row: write %.2f, read %.2f; %.2f ns/value%n",
+        (double) byteCount / rowCount,
+        byteCount / mapCount / partitionCount,
+        writeMedian,
+        readMedian,
+        (writeMedian + readMedian) / columns.size());
+  }
+
+  private ShuffleService startService() {
+    var limits =
+        new ShuffleLimits(
+            outputMemoryMib * MIB,
+            writerBufferMib * MIB,
+            fetchWindowMib * MIB,
+            (writerBufferMib + fetchWindowMib) * MIB,
+            1,
+            mergeThresholdBytes,
+            ShuffleLimits.DEFAULT_FETCH_TIMEOUT);
+    TransportSecurity security = TransportSecurity.createPlaintext(secret);
+    return new ShuffleService(
+        directory,
+        new DiskQuota(Long.MAX_VALUE),
+        limits,
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+        new ChannelSecurity(security::secureServerChannel, security::secureClientChannel),
+        FetchListener.NONE);
+  }
+
+  private long writeShuffle(int shuffleId, List<ShuffleService> services) {
+    var random = new SplittableRandom(shuffleId);
+    List<Batch> batches =
+        Stream.generate(() -> createBatch(random)).limit(DISTINCT_BATCH_COUNT).toList();
+    List<int[]> partitionings =
+        Stream.generate(() -> random.ints(Batch.MAX_ROW_COUNT, 0, partitionCount).toArray())
+            .limit(DISTINCT_PARTITIONING_COUNT)
+            .toList();
+    long byteCount = 0;
+    for (int mapIndex = 0; mapIndex < mapCount; mapIndex++) {
+      ShuffleOutputs outputs =
+          services
+              .get(mapIndex % services.size())
+              .getStore()
+              .openShuffle(shuffleId, getTypes(), partitionCount);
+      try (ShuffleWriter writer = outputs.createWriter()) {
+        for (int index = mapIndex * batchesPerMap;
+            index < (mapIndex + 1) * batchesPerMap;
+            index++) {
+          writer.writeBatch(
+              batches.get(index % batches.size()), partitionings.get(index % partitionings.size()));
+        }
+        byteCount += outputs.commitOutput(mapIndex, 0, writer.finishRuns()).getByteCount();
+      }
+    }
+    return byteCount;
+  }
+
+  private long readShuffle(ShuffleService service, LocationTable table) {
+    ShuffleInput input = service.createInput(table, 0, mapCount);
+    Projection projection = Projection.ofAllColumns(getTypes());
+    long rowCount = 0;
+    for (int start = 0; start < partitionCount; start += partitionsPerTask) {
+      var range = new PartitionRange(start, Math.min(partitionCount, start + partitionsPerTask), 1);
+      if (isStaged) {
+        try (StagedInput staged =
+            service.stageInput(input, projection, start, range.end(), () -> {})) {
+          rowCount += countRows(staged.openReader(range, () -> {}), range);
+        }
+      } else {
+        rowCount += countRows(service.openReader(input, projection, range, () -> {}), range);
+      }
+    }
+    return rowCount;
+  }
+
+  private LocationTable createTable(int shuffleId, List<ShuffleService> services) {
+    List<WorkerEntry> workers = new ArrayList<>();
+    for (ShuffleService service : services) {
+      String host = InetAddress.getLoopbackAddress().getHostAddress();
+      workers.add(
+          new WorkerEntry(
+              workers.size() + 1, service.getStore().getIncarnation(), host, service.getPort(), 1));
+    }
+    return LocationTable.build(
+        shuffleId,
+        1,
+        partitionCount,
+        mapCount,
+        index -> workers.get(index % workers.size()),
+        _ -> 0);
+  }
+
+  private Batch createBatch(SplittableRandom random) {
+    return new Batch(
+        Batch.MAX_ROW_COUNT,
+        columns.stream().map(column -> column.createVector(random)).toArray(Vector[]::new));
+  }
+
+  private List<Type> getTypes() {
+    return columns.stream().map(GeneratedColumn::getType).toList();
+  }
+
+  private static long countRows(ShuffleReader reader, PartitionRange range) {
+    var rowCount = new AtomicLong();
+    try (reader) {
+      for (int sliceIndex = 0; sliceIndex < range.getSliceCount(); sliceIndex++) {
+        reader.readSlice(sliceIndex, batch -> rowCount.addAndGet(batch.rowCount()));
+      }
+    }
+    return rowCount.get();
+  }
+
+  private static double computeMedian(double[] values) {
+    return Arrays.stream(values).sorted().toArray()[values.length / 2];
+  }
+
+  /** Returns the user and system time of all Java threads, which excludes the JIT compiler. */
+  private static long getThreadCpuNanos() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return Arrays.stream(threads.getAllThreadIds()).map(threads::getThreadCpuTime).sum();
+  }
+}

@@ -1,0 +1,50 @@
+package dev.waybill.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+  @TempDir private Path root;
+
+  @Test
+  void deletesOnlyTemporaryFilesOfPredecessor() throws IOException {
+    Path shuffleFile =
+        Files.createFile(Files.createDirectory(root.resolve("shuffle")).resolve("old.pages"));
+    Path userFile = Files.createFile(root.resolve("shuffle/notes.txt"));
+
+    try (var _ = DataDirectory.open(root, 1000)) {
+      assertThat(shuffleFile).doesNotExist();
+      assertThat(userFile).exists();
+    }
+  }
+
+  @Test
+  void refusesDirectoryOfRunningWorker() {
+    try (var _ = DataDirectory.open(root, 1000)) {
+      assertThatThrownBy(() -> DataDirectory.open(root, 1000))
+          .hasMessage("Another worker uses the data directory " + root);
+    }
+  }
+
+  @Test
+  void chargesSpillFilesToDiskLimitUntilAttemptEnds() throws IOException {
+    try (var directory = DataDirectory.open(root, 1000)) {
+      var spillFiles = new SpillFiles(directory);
+      Path file = Files.createFile(spillFiles.createPath());
+      spillFiles.recordBytes(600);
+      assertThat(directory.isSpaceLow()).isTrue();
+      assertThatThrownBy(() -> spillFiles.recordBytes(401)).hasMessageContaining("1001 bytes");
+
+      spillFiles.close();
+
+      assertThat(file).doesNotExist();
+      assertThat(directory.getQuota().getUsedBytes()).isZero();
+    }
+  }
+}
