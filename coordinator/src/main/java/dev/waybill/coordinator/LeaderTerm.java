@@ -48,7 +48,7 @@ final class LeaderTerm implements ConnectionListener {
 
   private final BlockingQueue<Consumer<Scheduler>> events = new LinkedBlockingQueue<>();
   private final Semaphore framePermits = new Semaphore(MAX_QUEUED_FRAMES);
-  private final Set<CompletableFuture<?>> pendingCalls = ConcurrentHashMap.newKeySet();
+  private final Set<Runnable> endListeners = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isEnded = new AtomicBoolean();
   private volatile @Nullable FencedLog servingLog;
 
@@ -71,7 +71,8 @@ final class LeaderTerm implements ConnectionListener {
 
   /** Throws NOT_LEADER if the store shows a later leader. */
   void verifyLeadership() {
-    if (servingLog instanceof FencedLog log) {
+    FencedLog log = servingLog;
+    if (log != null) {
       log.verifyLeadership();
     }
   }
@@ -82,17 +83,22 @@ final class LeaderTerm implements ConnectionListener {
       LOGGER.info("Leadership ends: {}", reason);
       events.add(_ -> {});
       framePermits.release(MAX_QUEUED_FRAMES);
-      pendingCalls.forEach(LeaderTerm::failCall);
+      endListeners.forEach(Runnable::run);
     }
   }
 
   /** Runs {@code request} on the scheduler's thread. The caller may cancel the result. */
   <T> CompletableFuture<T> callScheduler(Function<Scheduler, CompletableFuture<T>> request) {
     var result = new CompletableFuture<T>();
-    pendingCalls.add(result);
-    var _ = result.whenComplete((_, _) -> pendingCalls.remove(result));
+    Runnable failCall =
+        () ->
+            result.completeExceptionally(
+                new WaybillException(
+                    ErrorCode.NOT_LEADER, "This coordinator is no longer the leader"));
+    endListeners.add(failCall);
+    var _ = result.whenComplete((_, _) -> endListeners.remove(failCall));
     if (isEnded()) {
-      failCall(result);
+      failCall.run();
     }
     addEvent(scheduler -> {
       try {
@@ -132,11 +138,6 @@ final class LeaderTerm implements ConnectionListener {
   @Override
   public void onClosed(Connection connection) {
     addEvent(scheduler -> scheduler.onClosed(connection));
-  }
-
-  private static void failCall(CompletableFuture<?> call) {
-    call.completeExceptionally(
-        new WaybillException(ErrorCode.NOT_LEADER, "This coordinator is no longer the leader"));
   }
 
   private void addEvent(Consumer<Scheduler> event) {

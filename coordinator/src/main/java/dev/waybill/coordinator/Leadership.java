@@ -66,14 +66,16 @@ final class Leadership implements ConnectionListener, AutoCloseable {
   @Override
   public synchronized void onConnected(Connection connection) {
     connections.add(connection);
-    if (term instanceof LeaderTerm current) {
+    LeaderTerm current = term;
+    if (current != null) {
       current.onConnected(connection);
     }
   }
 
   @Override
   public void onFrame(Connection connection, byte[] frame) {
-    if (term instanceof LeaderTerm current) {
+    LeaderTerm current = term;
+    if (current != null) {
       current.onFrame(connection, frame);
     }
   }
@@ -81,7 +83,8 @@ final class Leadership implements ConnectionListener, AutoCloseable {
   @Override
   public synchronized void onClosed(Connection connection) {
     connections.remove(connection);
-    if (term instanceof LeaderTerm current) {
+    LeaderTerm current = term;
+    if (current != null) {
       current.onClosed(connection);
     }
   }
@@ -89,7 +92,8 @@ final class Leadership implements ConnectionListener, AutoCloseable {
   @Override
   public void close() {
     leaseThread.close();
-    if (term instanceof LeaderTerm current) {
+    LeaderTerm current = term;
+    if (current != null) {
       stopTerm(current, "the coordinator is shutting down");
       try {
         lease.releaseLease();

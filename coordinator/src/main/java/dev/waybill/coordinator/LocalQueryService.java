@@ -153,9 +153,8 @@ final class LocalQueryService implements QueryService {
 
   private <T> Optional<T> readIfLeading(Function<Scheduler, T> reader) {
     try {
-      return leadership.findTerm() instanceof LeaderTerm term && term.isServing()
-          ? Optional.of(readState(reader))
-          : Optional.empty();
+      LeaderTerm term = leadership.findTerm();
+      return term != null && term.isServing() ? Optional.of(readState(reader)) : Optional.empty();
     } catch (WaybillException e) {
       if (e.getCode() == ErrorCode.NOT_LEADER) {
         return Optional.empty();

@@ -33,6 +33,9 @@ public record ExecutablePlan(
     Map<String, InputTable> tables,
     QuerySettings settings,
     PlanRecord record) {
+  /** The totals of one partition, and the range, location and logged copy of one task. */
+  private static final long METADATA_BYTES_PER_ENTRY = 56;
+
   /** Plans the splits of {@code plan} for a cluster with {@code slotCount} slots. */
   public static ExecutablePlan create(
       QueryPlan plan, Map<String, InputTable> tables, QuerySettings settings, int slotCount) {
@@ -99,6 +102,16 @@ public record ExecutablePlan(
         tables,
         settings,
         record.toBuilder().setIsExplainAnalyze(false).build());
+  }
+
+  /** Returns an upper bound on the scheduler's memory for the tasks and partitions of this plan. */
+  public long estimateMetadataBytes() {
+    return METADATA_BYTES_PER_ENTRY
+        * stages.stream()
+            .mapToLong(stage ->
+                stage.stage().output().partitionCount()
+                    + (stage.scanLayout() == null ? 0L : stage.scanLayout().getTaskCount()))
+            .sum();
   }
 
   public List<Field> getResultFields() {

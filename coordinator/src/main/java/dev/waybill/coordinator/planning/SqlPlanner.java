@@ -56,7 +56,8 @@ public final class SqlPlanner implements Planner {
     QueryCatalog tables = openCatalog(submission, catalog);
     AnalyzedStatement statement = analyzeStatement(submission, tables, catalog);
     AnalyzedStatement.Query query = findQuery(statement);
-    if (findCatalogChange(statement) instanceof CatalogChange change) {
+    CatalogChange change = findCatalogChange(statement);
+    if (change != null) {
       boolean hasEffect =
           tables.isSourceTable(change.getName())
               ? validateSourceTableChange(change)
@@ -117,7 +118,8 @@ public final class SqlPlanner implements Planner {
     Set<String> viewTexts = new TreeSet<>();
     collectViewTexts(submission.getSql(), catalog.getViews(), viewTexts);
     parts.addAll(viewTexts);
-    if (findQuery(statement) instanceof AnalyzedStatement.Query query) {
+    AnalyzedStatement.Query query = findQuery(statement);
+    if (query != null) {
       Map<String, TableSnapshot> tables = new TreeMap<>(query.tables());
       if (statement instanceof AnalyzedStatement.CreateTable create) {
         // A statement that replaces its own input must not run a second time on its own output.
@@ -192,9 +194,9 @@ public final class SqlPlanner implements Planner {
 
   private InputTable shareInput(TableSnapshot snapshot) {
     sharedInputs.values().removeIf(reference -> reference.refersTo(null));
-    if (sharedInputs.get(snapshot.uri()) instanceof WeakReference<InputTable> reference
-        && reference.get() instanceof InputTable shared
-        && shared.hasContentOf(snapshot)) {
+    WeakReference<InputTable> latest = sharedInputs.get(snapshot.uri());
+    InputTable shared = latest == null ? null : latest.get();
+    if (shared != null && shared.hasContentOf(snapshot)) {
       return shared;
     }
     InputTable input = InputTable.encodeSnapshot(snapshot);
@@ -214,7 +216,8 @@ public final class SqlPlanner implements Planner {
   private static void collectViewTexts(
       String sql, Map<String, String> views, Set<String> viewTexts) {
     for (String name : SqlFrontend.findNames(sql).readNames()) {
-      if (views.get(name) instanceof String text && viewTexts.add(name + "=" + text)) {
+      String text = views.get(name);
+      if (text != null && viewTexts.add(name + "=" + text)) {
         collectViewTexts(text, views, viewTexts);
       }
     }

@@ -43,12 +43,14 @@ public final class ClientRequests {
    * request} has a run key and the existing query cannot be reused, so that it needs another id.
    */
   public CompletableFuture<Optional<QueryInfo>> submitQuery(String queryId, QueryRequest request) {
-    if (pendingSubmissions.get(queryId) instanceof CompletableFuture<Optional<QueryInfo>> pending) {
+    CompletableFuture<Optional<QueryInfo>> pending = pendingSubmissions.get(queryId);
+    if (pending != null) {
       return pending
           .handle((_, _) -> queryId)
           .thenComposeAsync(_ -> submitQuery(queryId, request), context.environment.eventLoop());
     }
-    if (queries.findQuery(queryId) instanceof ActiveQuery query) {
+    ActiveQuery query = queries.findQuery(queryId);
+    if (query != null) {
       return describeWhenDurable(query).thenApply(Optional::of);
     }
     Submission submission =
@@ -68,14 +70,14 @@ public final class ClientRequests {
   }
 
   public CompletableFuture<QueryInfo> getQuery(String queryId) {
-    return queries.findQuery(queryId) instanceof ActiveQuery query
-        ? describeWhenDurable(query)
-        : getCompletion(queryId);
+    ActiveQuery query = queries.findQuery(queryId);
+    return query != null ? describeWhenDurable(query) : getCompletion(queryId);
   }
 
   /** Returns the terminal state of the query. Callers share the future and must not complete it. */
   public CompletableFuture<QueryInfo> getCompletion(String queryId) {
-    return queries.findQuery(queryId) instanceof ActiveQuery query
+    ActiveQuery query = queries.findQuery(queryId);
+    return query != null
         ? query.completion
         : findSummary(queryId)
             .thenApply(summary ->
@@ -84,7 +86,8 @@ public final class ClientRequests {
   }
 
   public CompletableFuture<QueryInfo> cancelQuery(String queryId) {
-    if (queries.findQuery(queryId) instanceof ActiveQuery query) {
+    ActiveQuery query = queries.findQuery(queryId);
+    if (query != null) {
       queries.failQuery(query, new WaybillException(ErrorCode.CANCELED, "The query was canceled"));
     }
     return getCompletion(queryId);
@@ -95,8 +98,8 @@ public final class ClientRequests {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT, "Query " + queryId + " has not finished; cancel it first");
     }
-    if (context.state.getCatalog().findTableOwnedBy(queryId).orElse(null)
-        instanceof String tableName) {
+    String tableName = context.state.getCatalog().findTableOwnedBy(queryId).orElse(null);
+    if (tableName != null) {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT,
           "The result of query %s is the table %s; use DROP TABLE".formatted(queryId, tableName));

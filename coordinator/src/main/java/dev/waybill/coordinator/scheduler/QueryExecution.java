@@ -172,7 +172,8 @@ final class QueryExecution {
     if (plan.record().getIsExplainAnalyze() && findResult() != null) {
       plan = plan.withAnalysisStage(createSummaries());
     }
-    if (isReplanDue && !isReplanning) {
+    // After a failover, the memory of the workers is unknown until one reattaches.
+    if (isReplanDue && !isReplanning && workers.hasUsableWorker()) {
       startReplanning();
     }
     Set<Integer> neededStageIds = findNeededStageIds();
@@ -183,10 +184,8 @@ final class QueryExecution {
     }
     List<StageState> runnable = new ArrayList<>();
     for (PlannedStage planned : plan.stages()) {
-      if (neededStageIds.contains(planned.getId())
-          && advanceStage(planned) instanceof StageState stage
-          && stage.isRunnable()
-          && !stage.outputs.isComplete()) {
+      StageState stage = neededStageIds.contains(planned.getId()) ? advanceStage(planned) : null;
+      if (stage != null && stage.isRunnable() && !stage.outputs.isComplete()) {
         runnable.add(stage);
       }
     }
@@ -257,21 +256,21 @@ final class QueryExecution {
   }
 
   private boolean hasCompletedOnce(int planStageId) {
-    return stages.get(planStageId) instanceof StageState stage
-        && stage.outputs.hasPublishedVersion();
+    StageState stage = stages.get(planStageId);
+    return stage != null && stage.outputs.hasPublishedVersion();
   }
 
   private boolean isSealed(int planStageId) {
-    return stages.get(planStageId) instanceof StageState stage
-        && stage.seal != null
-        && stage.seal.isComplete();
+    StageState stage = stages.get(planStageId);
+    return stage != null && stage.seal != null && stage.seal.isComplete();
   }
 
   /** Starts or seals a needed stage. Returns null if it cannot start yet. */
   private @Nullable StageState advanceStage(PlannedStage planned) {
     StageState stage = stages.get(planned.getId());
     if (stage == null) {
-      if (isReplanning
+      if (isReplanDue
+          || isReplanning
           || !planned.inputStageIds().stream().allMatch(this::isSealed)
           || !planned.stage().awaitedStageIds().stream().allMatch(this::hasCompletedOnce)) {
         return null;

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -46,7 +47,8 @@ final class QueryHistory {
       String queryId,
       Consumer<Optional<QuerySummary>> onResult,
       Consumer<WaybillException> onFailure) {
-    if (summaries.get(queryId) instanceof QuerySummary summary) {
+    QuerySummary summary = summaries.get(queryId);
+    if (summary != null) {
       onResult.accept(Optional.of(summary));
     } else {
       context.runInBackground(
@@ -98,7 +100,7 @@ final class QueryHistory {
     for (QuerySummary summary : batch) {
       String queryId = summary.getSubmission().getQueryId();
       // A tombstone that was appended meanwhile stays in the log until it is archived too.
-      if (summary.equals(context.state.getFinishedQueries().get(queryId))) {
+      if (Objects.equals(summary, context.state.getFinishedQueries().get(queryId))) {
         summaries.remove(queryId);
         context.appendRecord(LogRecord.newBuilder().setArchivedQueryId(queryId));
       }

@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 final class QueryManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryManager.class);
   private static final long MAX_SUBMISSION_BYTES = 32 << 20;
+  private static final long MAX_METADATA_BYTES = Runtime.getRuntime().maxMemory() / 2;
   private static final Duration NO_WORKER_TIMEOUT = Duration.ofMinutes(2);
 
   private final SchedulerContext context;
@@ -253,7 +254,20 @@ final class QueryManager {
   }
 
   private void startExecution(ActiveQuery query, ExecutablePlan plan) {
-    if (!query.isFinishing) {
+    long metadataBytes =
+        plan.estimateMetadataBytes()
+            + admittedQueries.stream()
+                .mapToLong(other ->
+                    other.execution == null ? 0 : other.execution.getPlan().estimateMetadataBytes())
+                .sum();
+    if (metadataBytes > MAX_METADATA_BYTES) {
+      failQuery(
+          query,
+          new WaybillException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "The running queries would need %d bytes of task and partition metadata; the limit is %d. Lower shuffle.partitions"
+                  .formatted(metadataBytes, MAX_METADATA_BYTES)));
+    } else if (!query.isFinishing) {
       query.state = QueryState.RUNNING;
       query.execution = new QueryExecution(query.getId(), plan, context, workers, launcher);
       query.execution.logPlan();
@@ -264,13 +278,15 @@ final class QueryManager {
     QuerySummary outcome = null;
     try {
       execution.update();
-      if (execution.findResult() instanceof SavedResult result) {
+      SavedResult result = execution.findResult();
+      if (result != null) {
         outcome = createSuccess(query, execution.getPlan().record(), result);
       }
     } catch (RuntimeException e) {
       execution.fail(WaybillException.from(e));
     }
-    if (execution.getFailure() instanceof WaybillException failure) {
+    WaybillException failure = execution.getFailure();
+    if (failure != null) {
       failQuery(query, failure);
     } else if (outcome != null) {
       finishQuery(query, outcome);

@@ -106,7 +106,8 @@ public final class Scheduler implements ConnectionListener {
 
   @Override
   public void onClosed(Connection connection) {
-    if (channels.remove(connection) instanceof WorkerChannel channel) {
+    WorkerChannel channel = channels.remove(connection);
+    if (channel != null) {
       if (channel.worker != null) {
         channel.worker.hasClosedConnection = true;
       }

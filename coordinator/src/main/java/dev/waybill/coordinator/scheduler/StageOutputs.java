@@ -61,8 +61,7 @@ final class StageOutputs {
   /** Returns the tasks whose output is on {@code workerId}. */
   IntStream findOutputsOn(int workerId) {
     return IntStream.range(0, writers.length)
-        .filter(
-            index -> writers[index] instanceof WorkerEntry writer && writer.workerId() == workerId);
+        .filter(index -> writers[index] != null && writers[index].workerId() == workerId);
   }
 
   /** Returns whether version {@code tableVersion} contained the task's current output. */

@@ -51,8 +51,9 @@ final class StageSeal {
   static void requestMerge(
       LocationTable table, StageStatistics statistics, WorkerRegistry workers) {
     for (OutputSource source : selectSources(table, statistics)) {
-      if (workers.findWorker(source.worker().workerId()) instanceof WorkerState worker
-          && worker.findAttachedChannel() instanceof WorkerChannel channel) {
+      WorkerState worker = workers.findWorker(source.worker().workerId());
+      WorkerChannel channel = worker == null ? null : worker.findAttachedChannel();
+      if (channel != null) {
         sendRequest(channel, table.getShuffleId(), source, false);
       }
     }
@@ -73,9 +74,10 @@ final class StageSeal {
         remaining--) {
       OutputSource source = unsentSources.removeFirst();
       WorkerState worker = workers.findWorker(source.worker().workerId());
-      if (worker != null && worker.findAttachedChannel() instanceof WorkerChannel channel) {
+      WorkerChannel channel = worker == null ? null : worker.findAttachedChannel();
+      if (channel != null) {
         sendRequest(channel, shuffleId, source, true);
-        requestsByWorkerId.put(worker.getId(), new Request(source, channel));
+        requestsByWorkerId.put(source.worker().workerId(), new Request(source, channel));
       } else if (worker != null) {
         unsentSources.addLast(source);
       }

@@ -79,10 +79,10 @@ final class TaskDispatcher {
       }
       StageState stage = retry.failedAttempt().stage();
       int taskIndex = retry.failedAttempt().getTaskIndex();
+      WorkerState worker = pool.findLeastLoaded(retry.failedAttempt().worker());
       if (!stage.isDeferred(taskIndex)) {
         iterator.remove();
-      } else if (stage.isRunnable()
-          && pool.findLeastLoaded(retry.failedAttempt().worker()) instanceof WorkerState worker) {
+      } else if (worker != null && stage.isRunnable()) {
         if (retry.isExclusive() ? worker.load == 0 : WorkerPool.hasQueueCapacity(worker)) {
           iterator.remove();
           launcher.launchTasks(
@@ -100,9 +100,15 @@ final class TaskDispatcher {
   }
 
   private void launchPendingTasks(Collection<QueryExecution> queries) {
-    while (pool.findLeastLoaded(null) instanceof WorkerState worker
-        && WorkerPool.hasQueueCapacity(worker)
-        && policy.selectStage(queries) instanceof StageState stage) {
+    while (true) {
+      WorkerState worker = pool.findLeastLoaded(null);
+      if (worker == null || !WorkerPool.hasQueueCapacity(worker)) {
+        return;
+      }
+      StageState stage = policy.selectStage(queries);
+      if (stage == null) {
+        return;
+      }
       launcher.launchTasks(stage, stage.selectPendingTasks(), worker, getTaskWeight(stage));
     }
   }
@@ -141,10 +147,11 @@ final class TaskDispatcher {
   }
 
   private void speculateTask(Attempt attempt) {
-    if (isStraggler(attempt)
-        && allowsOptionalAttempt(attempt)
-        && findIdleWorker(attempt.worker()) instanceof WorkerState worker
-        && worker != attempt.worker()) {
+    WorkerState worker = findIdleWorker(attempt.worker());
+    if (worker != null
+        && worker != attempt.worker()
+        && isStraggler(attempt)
+        && allowsOptionalAttempt(attempt)) {
       context.addToCounter(Metric.TASKS_SPECULATED, 1);
       launcher.launchTasks(
           attempt.stage(), new int[] {attempt.getTaskIndex()}, worker, attempt.weight());

@@ -76,7 +76,8 @@ final class TaskLauncher {
 
   void cancelAttempt(Attempt attempt) {
     endAttempt(attempt);
-    if (attempt.worker().findAttachedChannel() instanceof WorkerChannel channel) {
+    WorkerChannel channel = attempt.worker().findAttachedChannel();
+    if (channel != null) {
       channel.sendMessage(
           CoordinatorMessage.newBuilder()
               .setCancelTask(

@@ -82,7 +82,8 @@ final class WorkerRegistry {
 
   void forEachChannel(Consumer<WorkerChannel> action) {
     for (WorkerState worker : workersById.values()) {
-      if (worker.findAttachedChannel() instanceof WorkerChannel channel) {
+      WorkerChannel channel = worker.findAttachedChannel();
+      if (channel != null) {
         action.accept(channel);
       }
     }
@@ -129,7 +130,8 @@ final class WorkerRegistry {
   void handleRegistration(WorkerChannel channel, Registration registration) {
     WorkerState known =
         workersByIncarnation.get(MetadataMessages.decodeIncarnation(registration.getWorker()));
-    if (findRefusalReason(registration) instanceof String reason) {
+    String reason = findRefusalReason(registration);
+    if (reason != null) {
       LOGGER.warn("Refused the worker on {}: {}", registration.getWorker().getHost(), reason);
       sendReply(
           channel,
@@ -186,7 +188,8 @@ final class WorkerRegistry {
   void closeChannel(WorkerChannel channel) {
     channel.isClosed = true;
     channel.connection.close();
-    if (channel.worker instanceof WorkerState worker) {
+    WorkerState worker = channel.worker;
+    if (worker != null) {
       channel.worker = null;
       worker.channel = null;
       worker.removalDeadlineMillis = context.getTickMillis() + RECONNECT_TIMEOUT_MILLIS;

@@ -49,6 +49,7 @@ final class EventQueue {
   }
 
   /** Ends the run after the current event, even if production code catches every exception. */
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.
   void checkInvariant(boolean condition, String format, Object... arguments) {
     if (!condition && violation == null) {
       violation = new AssertionError("At " + nowMillis + " ms: " + format.formatted(arguments));

@@ -10,7 +10,6 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 
 /** Runs a {@link WorkerSession} on its own thread, over connections to all coordinators. */
 public final class CoordinatorClient implements AutoCloseable {
@@ -52,8 +51,7 @@ public final class CoordinatorClient implements AutoCloseable {
 
   /** Stops receiving tasks. The result completes when no query needs this worker's outputs. */
   public CompletableFuture<Void> startDraining() {
-    return CompletableFuture.supplyAsync(session::startDraining, eventLoop)
-        .thenCompose(Function.identity());
+    return session.getRegistration().thenComposeAsync(_ -> session.startDraining(), eventLoop);
   }
 
   @Override

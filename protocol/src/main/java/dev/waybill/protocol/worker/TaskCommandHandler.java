@@ -1,5 +1,6 @@
 package dev.waybill.protocol.worker;
 
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.MetadataCache;
@@ -35,7 +36,32 @@ final class TaskCommandHandler implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskCommandHandler.class);
   private static final int MAX_ERROR_LENGTH = 4096;
 
-  private record DefinedStage(StageDefinition definition, StageContext context) {}
+  /** A stage whose plan is decoded at its first launch, where a failure can be reported. */
+  private static final class DefinedStage {
+    final StageDefinition definition;
+    private @Nullable StageContext context;
+
+    DefinedStage(StageDefinition definition) {
+      this.definition = definition;
+    }
+
+    StageContext getContext() {
+      if (context == null) {
+        context =
+            new StageContext(
+                definition.getStageId(),
+                definition.getQueryId(),
+                PlanCodec.decodeStage(definition.getPlan().toByteArray()),
+                new QuerySettings(definition.getSettingsMap()),
+                definition.getInputsList().stream()
+                    .collect(
+                        Collectors.toMap(
+                            StageDefinition.Input::getPlanStageId,
+                            StageDefinition.Input::getTotalBytes)));
+      }
+      return context;
+    }
+  }
 
   private final WorkerBackend backend;
   private final MetadataCache metadata;
@@ -58,21 +84,7 @@ final class TaskCommandHandler implements AutoCloseable {
   }
 
   void defineStage(StageDefinition definition) {
-    stages.computeIfAbsent(
-        definition.getStageId(),
-        stageId ->
-            new DefinedStage(
-                definition,
-                new StageContext(
-                    stageId,
-                    definition.getQueryId(),
-                    PlanCodec.decodeStage(definition.getPlan().toByteArray()),
-                    new QuerySettings(definition.getSettingsMap()),
-                    definition.getInputsList().stream()
-                        .collect(
-                            Collectors.toMap(
-                                StageDefinition.Input::getPlanStageId,
-                                StageDefinition.Input::getTotalBytes)))));
+    stages.putIfAbsent(definition.getStageId(), new DefinedStage(definition));
   }
 
   void launchTasks(LaunchTasks launch) {
@@ -82,7 +94,7 @@ final class TaskCommandHandler implements AutoCloseable {
     lastLaunchSequence = launch.getSequence();
     DefinedStage stage = stages.get(launch.getStageId());
     Map<Integer, LocationTable> tables =
-        stage == null ? null : findTables(stage.definition(), launch);
+        stage == null ? null : findTables(stage.definition, launch);
     if (stage == null || tables == null) {
       for (TaskLaunch task : launch.getTasksList()) {
         sendReport(getAttemptId(launch, task), TaskReport.newBuilder().setIsMetadataMissing(true));
@@ -99,7 +111,13 @@ final class TaskCommandHandler implements AutoCloseable {
               TaskMessages.decodeInput(task),
               outcome -> runOnControlThread(() -> reportOutcome(id, outcome, tables.values()))));
     }
-    backend.launchTasks(stage.context(), tables, assignments);
+    try {
+      backend.launchTasks(stage.getContext(), tables, assignments);
+    } catch (RuntimeException | StackOverflowError e) {
+      // Closing the connection instead would abandon the tasks of every other query.
+      assignments.forEach(
+          task -> task.outcomeListener().accept(new TaskOutcome.Failed(WaybillException.from(e))));
+    }
   }
 
   void cancelTask(CancelTask command) {
