@@ -57,7 +57,7 @@ public final class RandomRows {
           random.nextBoolean()
               ? new Interval(index / 2 - 1, 0, index % 2)
               : new Interval(0, (index / 2 - 1) * 30 - 1, Interval.MICROS_PER_DAY + index % 2);
-      default -> index == 0 ? "" : index / 40 + "\0".repeat(index % 40);
+      default -> index == 0 ? "" : index / 20 + "\0".repeat(index % 20);
     };
   }
 

@@ -20,6 +20,7 @@ final class KeyDecoder {
   private final KeyFields fields;
   private final boolean[][] nulls;
   private final VectorSelector[] stringSelectors;
+  private final StringWords[] stringDecoders;
   private int[] stringIds = new int[0];
 
   KeyDecoder(Type[] keyTypes, @Nullable StringTable[] stringTables) {
@@ -27,6 +28,8 @@ final class KeyDecoder {
     this.stringTables = stringTables;
     this.fields = new KeyFields(keyTypes.length);
     this.nulls = new boolean[keyTypes.length][0];
+    this.stringDecoders = new StringWords[keyTypes.length];
+    Arrays.setAll(stringDecoders, _ -> new StringWords());
     this.stringSelectors = new VectorSelector[keyTypes.length];
     Arrays.setAll(stringSelectors, columnIndex -> new VectorSelector(keyTypes[columnIndex]));
   }
@@ -71,7 +74,17 @@ final class KeyDecoder {
     boolean[] columnNulls = fields.ignoredRows[fieldIndex];
     return switch (keyTypes[columnIndex].getPhysicalType()) {
       case LONG -> new LongVector(values, columnNulls);
-      case BYTES -> decodeStrings(columnIndex, values, columnNulls, count);
+      case BYTES -> {
+        StringTable strings = Objects.requireNonNull(stringTables[columnIndex]);
+        yield strings.inlinesShortStrings()
+            ? stringDecoders[columnIndex].decodeStrings(
+                values,
+                materializeField(highIndex, count),
+                columnNulls,
+                count,
+                strings.getStrings())
+            : decodeStringIds(columnIndex, count);
+      }
       case INT128 ->
           keyTypes[columnIndex].isDecimal()
               ? decodeDecimals(fields.values[highIndex], values, columnNulls, count)
@@ -88,8 +101,11 @@ final class KeyDecoder {
     return values;
   }
 
-  private Vector decodeStrings(
-      int columnIndex, long[] codes, boolean @Nullable [] columnNulls, int count) {
+  /** Returns the strings whose ids the last {@link #readFields} returned for a column. */
+  BytesVector decodeStringIds(int columnIndex, int count) {
+    int fieldIndex = columnIndex * KeyFields.FIELDS_PER_COLUMN;
+    long[] codes = materializeField(fieldIndex, count);
+    boolean[] columnNulls = fields.ignoredRows[fieldIndex];
     if (stringIds.length < count) {
       stringIds = new int[Batch.getScratchLength(count)];
     }

@@ -63,6 +63,19 @@ final class KeyEncoder {
     return fields;
   }
 
+  /** Sets the value fields of one string column of {@code target}. */
+  void encodeStrings(int columnIndex, StringVector strings, int rowCount, KeyFields target) {
+    StringEncoder encoder = Objects.requireNonNull(stringEncoders[columnIndex]);
+    int fieldIndex = columnIndex * KeyFields.FIELDS_PER_COLUMN;
+    long[] values = target.allocateValues(fieldIndex, rowCount);
+    if (encoder.inlinesShortStrings()) {
+      long[] highWords = target.allocateValues(fieldIndex + KeyFields.HIGH_WORD_OFFSET, rowCount);
+      encoder.encodeWords(strings, rowCount, values, highWords);
+    } else {
+      encoder.encodeStrings(strings, rowCount, values);
+    }
+  }
+
   private void encodeValues(int columnIndex, Vector key, int rowCount) {
     int fieldIndex = columnIndex * KeyFields.FIELDS_PER_COLUMN;
     Type type = keyTypes[columnIndex];
@@ -74,9 +87,7 @@ final class KeyEncoder {
       case Int128Vector decimals when type.isDecimal() ->
           encodeDecimals(decimals, fieldIndex, rowCount);
       case Int128Vector intervals -> encodeIntervals(intervals, fieldIndex, rowCount);
-      case StringVector strings ->
-          Objects.requireNonNull(stringEncoders[columnIndex])
-              .encodeStrings(strings, rowCount, fields.allocateValues(fieldIndex, rowCount));
+      case StringVector strings -> encodeStrings(columnIndex, strings, rowCount, fields);
     }
   }
 

@@ -14,6 +14,7 @@ final class KeyLayout {
   private final int[] shifts;
   private final int[] wordWidths;
   private final int wordCount;
+  private final int requiredBits;
   private final boolean isDirect;
 
   /** Creates a direct layout if {@code ranges} fit in {@code maxDirectBits}. */
@@ -25,7 +26,8 @@ final class KeyLayout {
     shifts = new int[fieldCount];
     wordWidths = new int[fieldCount + 1];
     wordCount = assignWords(ranges);
-    isDirect = wordCount == 1 && wordWidths[0] <= maxDirectBits;
+    requiredBits = Arrays.stream(widths).sum();
+    isDirect = requiredBits <= maxDirectBits;
     if (!isDirect) {
       distributeUnusedBits();
     }
@@ -46,8 +48,9 @@ final class KeyLayout {
     return isDirect;
   }
 
-  int getDirectBits() {
-    return wordWidths[0];
+  /** Returns the total width of the ranges that the layout was created for. */
+  int getRequiredBits() {
+    return requiredBits;
   }
 
   /** Packs the rows into {@code batch}, and returns false if any field is out of its range. */

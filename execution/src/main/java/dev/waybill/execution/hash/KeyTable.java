@@ -5,15 +5,17 @@ import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Vector;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Maps keys of any number of columns to dense ids, assigned in order of first occurrence. NULL
  * equals NULL, NaN equals NaN, -0.0 equals 0.0, and intervals are equal if their lengths are.
  *
- * <p>Strings are first replaced by dense ids of their own, once per dictionary entry. The columns
- * are then bit-packed by their observed ranges, usually into one word, which indexes an array if it
- * is small and a hash table otherwise. A key outside the ranges causes repacking; ids never change.
+ * <p>Strings are first replaced by dense ids of their own, once per dictionary entry, or by their
+ * bytes if they are short and numerous. The columns are then bit-packed by their observed ranges,
+ * usually into one word, which indexes an array if it is small and a hash table otherwise. A key
+ * outside the ranges causes repacking; ids never change.
  *
  * <p>Each call takes at most {@link Batch#MAX_ROW_COUNT} rows. While the table is not modified,
  * several threads may search it, each with its own {@link Finder}.
@@ -35,6 +37,9 @@ public final class KeyTable {
   private KeyLayout layout;
   private WordTable table = new WordTable(1);
   private int modificationCount;
+
+  /** The base-2 logarithm of the slot count whenever the table hashes. It never decreases. */
+  private int slotBits;
 
   public KeyTable(List<Type> keyTypes) {
     this.keyTypes = keyTypes.toArray(Type[]::new);
@@ -66,9 +71,18 @@ public final class KeyTable {
   /** Adds the absent keys, and writes the id of each row to {@code ids}. */
   public void addKeys(Vector[] keys, int rowCount, int[] ids) {
     modificationCount++;
+    for (int columnIndex = 0; columnIndex < keyTypes.length; columnIndex++) {
+      inlineShortStrings(columnIndex);
+    }
+    if (!table.hasCapacity(rowCount)) {
+      growTable(rowCount);
+    }
     KeyFields fields = encoder.encodeKeys(keys, rowCount);
-    if (!table.hasCapacity(rowCount) || !layout.packFields(fields, rowCount, words)) {
-      rebuildTable(fields, rowCount);
+    if (!layout.packFields(fields, rowCount, words)) {
+      FieldRanges ranges = createRanges();
+      ranges.addFields(fields, rowCount);
+      slotBits = Math.max(slotBits, WordTable.computeSlotBits(table.getKeyCount() + rowCount));
+      repackKeys(ranges, (_, _) -> {});
       layout.packFields(fields, rowCount, words);
     }
     table.addKeys(words, rowCount, ids);
@@ -102,27 +116,53 @@ public final class KeyTable {
     return new FieldRanges(keyTypes.length * KeyFields.FIELDS_PER_COLUMN);
   }
 
-  /** Chooses the layout and the capacity for the stored keys and {@code newFields}. */
-  private void rebuildTable(KeyFields newFields, int rowCount) {
-    int keyCount = table.getKeyCount();
-    FieldRanges ranges = createRanges();
-    ranges.addFields(newFields, rowCount);
-    for (int startId = 0; startId < keyCount; startId += Batch.MAX_ROW_COUNT) {
-      int count = Math.min(Batch.MAX_ROW_COUNT, keyCount - startId);
-      ranges.addFields(decoder.readFields(table, layout, startId, count), count);
+  /** Replaces the ids of a column's short strings by their bytes if it has become worthwhile. */
+  private void inlineShortStrings(int columnIndex) {
+    StringTable strings = stringTables[columnIndex];
+    if (strings != null && strings.tryStartInlining()) {
+      repackKeys(
+          createRanges(),
+          (fields, count) ->
+              encoder.encodeStrings(
+                  columnIndex, decoder.decodeStringIds(columnIndex, count), count, fields));
     }
-    int slotBits = WordTable.computeSlotBits(keyCount + rowCount);
+  }
+
+  private void growTable(int rowCount) {
+    slotBits = WordTable.computeSlotBits(table.getKeyCount() + rowCount);
+    if (layout.getRequiredBits() <= computeMaxDirectBits(slotBits)) {
+      repackKeys(createRanges(), (_, _) -> {});
+    } else {
+      table.rebuildSlots(false, slotBits);
+    }
+  }
+
+  /** Chooses a layout for {@code ranges} and the stored keys, as modified by {@code converter}. */
+  private void repackKeys(FieldRanges ranges, ObjIntConsumer<KeyFields> converter) {
+    slotBits = Math.max(slotBits, WordTable.computeSlotBits(table.getKeyCount()));
+    readStoredFields(converter, ranges::addFields);
     var newLayout = new KeyLayout(ranges, computeMaxDirectBits(slotBits));
     var newTable = new WordTable(newLayout.getWordCount());
-    newTable.reserveKeys(keyCount + Math.max(keyCount, rowCount) + rowCount);
-    for (int startId = 0; startId < keyCount; startId += Batch.MAX_ROW_COUNT) {
-      int count = Math.min(Batch.MAX_ROW_COUNT, keyCount - startId);
-      newLayout.packFields(decoder.readFields(table, layout, startId, count), count, words);
-      newTable.appendKeys(words, count);
-    }
+    newTable.reserveKeys(2 * table.getKeyCount());
+    readStoredFields(
+        converter,
+        (fields, count) -> {
+          newLayout.packFields(fields, count, words);
+          newTable.appendKeys(words, count);
+        });
     layout = newLayout;
     table = newTable;
-    table.rebuildSlots(layout.isDirect(), layout.isDirect() ? layout.getDirectBits() : slotBits);
+    table.rebuildSlots(layout.isDirect(), layout.isDirect() ? layout.getRequiredBits() : slotBits);
+  }
+
+  private void readStoredFields(
+      ObjIntConsumer<KeyFields> converter, ObjIntConsumer<KeyFields> consumer) {
+    for (int startId = 0; startId < table.getKeyCount(); startId += Batch.MAX_ROW_COUNT) {
+      int count = Math.min(Batch.MAX_ROW_COUNT, table.getKeyCount() - startId);
+      KeyFields fields = decoder.readFields(table, layout, startId, count);
+      converter.accept(fields, count);
+      consumer.accept(fields, count);
+    }
   }
 
   /** Permits twice the slots of the hash table, or 16 times as many within the cache. */

@@ -46,10 +46,7 @@ final class StringEncoder {
    * Writes the id of each row, or -1 if absent, to {@code codes}. NULL rows get arbitrary codes.
    */
   void encodeStrings(StringVector strings, int rowCount, long[] codes) {
-    if (ids.length < rowCount) {
-      ids = new int[Batch.getScratchLength(rowCount)];
-      rows = new int[ids.length];
-    }
+    reserveRows(rowCount);
     switch (strings) {
       case BytesVector flat -> encodeRows(flat, Selections.getAllRows(), rowCount, codes);
       case DictionaryVector encoded -> {
@@ -59,6 +56,47 @@ final class StringEncoder {
           encodeRows(encoded.dictionary(), encoded.ids(), rowCount, codes);
         }
       }
+    }
+  }
+
+  boolean inlinesShortStrings() {
+    return table.inlinesShortStrings();
+  }
+
+  /** Writes the {@link StringWords} of each row, with long strings as references to the table. */
+  void encodeWords(StringVector strings, int rowCount, long[] firstWords, long[] secondWords) {
+    reserveRows(rowCount);
+    switch (strings) {
+      case BytesVector flat ->
+          encodeRowWords(flat, Selections.getAllRows(), rowCount, firstWords, secondWords);
+      case DictionaryVector encoded ->
+          encodeRowWords(encoded.dictionary(), encoded.ids(), rowCount, firstWords, secondWords);
+    }
+  }
+
+  private void encodeRowWords(
+      BytesVector source, int[] sourceRows, int rowCount, long[] firstWords, long[] secondWords) {
+    if (!StringWords.encodeStrings(source, sourceRows, rowCount, firstWords, secondWords)) {
+      return;
+    }
+    int longCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      rows[longCount] = sourceRows[row];
+      longCount += (int) (secondWords[row] >>> 63);
+    }
+    table.mapStrings(source, rows, longCount, addsKeys, batch, ids);
+    for (int row = 0, index = 0; index < longCount; row++) {
+      if (secondWords[row] < 0) {
+        firstWords[row] = ids[index++];
+        secondWords[row] = StringWords.REFERENCE_MARKER;
+      }
+    }
+  }
+
+  private void reserveRows(int rowCount) {
+    if (ids.length < rowCount) {
+      ids = new int[Batch.getScratchLength(rowCount)];
+      rows = new int[ids.length];
     }
   }
 

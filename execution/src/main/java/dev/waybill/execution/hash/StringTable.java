@@ -1,6 +1,5 @@
 package dev.waybill.execution.hash;
 
-import dev.waybill.common.encoding.LittleEndian;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.BytesVectorBuilder;
 import java.util.Arrays;
@@ -12,12 +11,32 @@ import java.util.Arrays;
  */
 final class StringTable {
   private static final int WORD_COUNT = 2;
-  private static final int MAX_INLINE_LENGTH = 15;
-  private static final long LONG_STRING_FLAG = Long.MIN_VALUE;
   private static final long COLLISION_INCREMENT = 1L << Integer.SIZE;
+
+  /** With more strings, the cache misses of this table cost more than its narrow ids save. */
+  private static final int MAX_CACHED_STRING_COUNT = 2048;
 
   private final WordTable table = new WordTable(WORD_COUNT);
   private final BytesVectorBuilder strings = new BytesVectorBuilder();
+
+  private boolean inlinesShortStrings;
+
+  /** Returns whether keys contain the {@link StringWords} of short strings instead of their ids. */
+  boolean inlinesShortStrings() {
+    return inlinesShortStrings;
+  }
+
+  /** Starts inlining, and returns true, once the strings are numerous and mostly short. */
+  boolean tryStartInlining() {
+    int count = getStringCount();
+    if (inlinesShortStrings
+        || count <= MAX_CACHED_STRING_COUNT
+        || getStrings().offsets()[count] > (long) StringWords.MAX_SHORT_LENGTH * count) {
+      return false;
+    }
+    inlinesShortStrings = true;
+    return true;
+  }
 
   /** Returns the strings by id. */
   BytesVector getStrings() {
@@ -44,36 +63,12 @@ final class StringTable {
   void mapStrings(
       BytesVector source, int[] rows, int count, boolean addsKeys, WordBatch batch, int[] ids) {
     batch.ensureCapacity(WORD_COUNT, count);
-    boolean hasLongStrings = encodeStrings(source, rows, count, batch.words[0], batch.words[1]);
+    boolean hasLongStrings =
+        StringWords.encodeStrings(source, rows, count, batch.words[0], batch.words[1]);
     mapWords(source, rows, count, addsKeys, batch, ids);
     if (hasLongStrings) {
       verifyLongStrings(source, rows, count, addsKeys, batch, ids);
     }
-  }
-
-  private static boolean encodeStrings(
-      BytesVector source, int[] rows, int count, long[] firstWords, long[] secondWords) {
-    byte[] data = source.data();
-    int[] offsets = source.offsets();
-    boolean hasLongStrings = false;
-    for (int index = 0; index < count; index++) {
-      int start = offsets[rows[index]];
-      int length = offsets[rows[index] + 1] - start;
-      if (length < Long.BYTES) {
-        firstWords[index] = Hashes.readPartialWord(data, start, length);
-        secondWords[index] = (long) length << 56;
-      } else if (length <= MAX_INLINE_LENGTH) {
-        firstWords[index] = LittleEndian.getLong(data, start);
-        secondWords[index] =
-            Hashes.readPartialWord(data, start + Long.BYTES, length - Long.BYTES)
-                | (long) length << 56;
-      } else {
-        firstWords[index] = Hashes.hashBytes(data, start, length);
-        secondWords[index] = LONG_STRING_FLAG | length;
-        hasLongStrings = true;
-      }
-    }
-    return hasLongStrings;
   }
 
   private void mapWords(

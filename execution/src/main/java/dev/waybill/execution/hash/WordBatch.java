@@ -16,7 +16,7 @@ final class WordBatch {
       int length = Math.max(hashes.length, Batch.getScratchLength(rowCount));
       words = new long[wordCount][length];
       hashes = new long[length];
-      differences = new long[wordCount > 1 ? length : 0];
+      differences = new long[length];
       pendingRows = new int[length];
     }
   }

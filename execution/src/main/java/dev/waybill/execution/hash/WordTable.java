@@ -213,30 +213,42 @@ final class WordTable {
    * whose first slot is empty.
    */
   private int selectPendingRows(WordBatch batch, int rowCount, int[] ids, int emptyMask) {
-    if (wordCount == 1) {
-      return selectMismatches(keys, batch.words[0], ids, rowCount, emptyMask, batch.pendingRows);
-    }
     long[] differences = batch.differences;
-    Arrays.fill(differences, 0, rowCount, 0);
-    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+    if (wordCount == 1) {
+      compareOneWord(keys, batch.words[0], ids, rowCount, differences);
+    } else {
+      compareTwoWords(batch.words[0], batch.words[1], ids, rowCount, differences);
+    }
+    for (int wordIndex = 2; wordIndex < wordCount; wordIndex++) {
       addDifferences(wordIndex, batch.words[wordIndex], ids, rowCount, differences);
     }
-    int[] pendingRows = batch.pendingRows;
+    return selectMismatches(differences, ids, rowCount, emptyMask, batch.pendingRows);
+  }
+
+  private static void compareOneWord(
+      long[] keys, long[] words, int[] ids, int rowCount, long[] differences) {
+    for (int row = 0; row < rowCount; row++) {
+      differences[row] = keys[ids[row] + 1] ^ words[row];
+    }
+  }
+
+  private void compareTwoWords(
+      long[] firstWords, long[] secondWords, int[] ids, int rowCount, long[] differences) {
+    long[] storedKeys = keys;
+    int stride = wordCount;
+    for (int row = 0; row < rowCount; row++) {
+      int offset = (ids[row] + 1) * stride;
+      differences[row] =
+          (storedKeys[offset] ^ firstWords[row]) | (storedKeys[offset + 1] ^ secondWords[row]);
+    }
+  }
+
+  private static int selectMismatches(
+      long[] differences, int[] ids, int rowCount, int emptyMask, int[] pendingRows) {
     int pendingCount = 0;
     for (int row = 0; row < rowCount; row++) {
       pendingRows[pendingCount] = row;
       pendingCount += computePendingFlag(ids[row], differences[row], emptyMask);
-    }
-    return pendingCount;
-  }
-
-  private static int selectMismatches(
-      long[] keys, long[] words, int[] ids, int rowCount, int emptyMask, int[] pendingRows) {
-    int pendingCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int id = ids[row];
-      pendingRows[pendingCount] = row;
-      pendingCount += computePendingFlag(id, keys[id + 1] ^ words[row], emptyMask);
     }
     return pendingCount;
   }

@@ -83,6 +83,7 @@ final class SideColumns {
     }
   }
 
+  @SuppressWarnings("ShortCircuitBoolean") // The loop has no branch, so it is vectorized.
   private boolean[] mergeNulls(int index, boolean[] first, boolean[] second, int count) {
     if (nullFlags[index].length < count) {
       nullFlags[index] = new boolean[Batch.getScratchLength(count)];

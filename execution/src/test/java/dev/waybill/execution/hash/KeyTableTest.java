@@ -37,7 +37,7 @@ class KeyTableTest {
       KeyTable.Finder finder = table.createFinder();
       for (int round = 0; round < 2; round++) {
         Map<List<@Nullable Object>, Integer> expectedIds = new LinkedHashMap<>();
-        for (int distinctCount : new int[] {1, 4, 30, 5000}) {
+        for (int distinctCount : new int[] {1, 4, 30, 5000, 50_000}) {
           for (Batch batch : createBatches(types, random, distinctCount)) {
             finder.findKeys(batch.columns(), batch.rowCount(), ids);
             assertIds(types, batch, key -> expectedIds.getOrDefault(key, KeyTable.ABSENT));

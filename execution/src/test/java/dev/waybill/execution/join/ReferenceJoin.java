@@ -72,7 +72,7 @@ final class ReferenceJoin {
       }
     }
     rightRow = null;
-    mark = isUnknown && !isMatched ? null : Boolean.valueOf(isMatched);
+    mark = (isUnknown && !isMatched) ? null : Boolean.valueOf(isMatched);
     if (isMatched) {
       emitRow(JoinType.MARK, JoinType.LEFT_SEMI);
     } else {
