@@ -89,7 +89,7 @@ public final class WorkerSession implements ConnectionListener {
     return drainCompletion;
   }
 
-  public void sendHeartbeat() {
+  public void sendHeartbeat() { if (isDraining && leader == null && heldStageIds.isEmpty()) { drainCompletion.complete(null); }
     if (leader != null) {
       ResourceUsage usage = backend.getResourceUsage();
       leader.send(
