@@ -157,19 +157,15 @@ final class QueryManager {
       lastUsableWorkerTickMillis = context.getTickMillis();
     }
     long millisWithoutWorker = context.getTickMillis() - lastUsableWorkerTickMillis;
-    long workerTimeoutMillis = context.options.workerTimeout().toMillis();
     long nowMillis = context.getWallClockMillis();
     for (ActiveQuery query : List.copyOf(queries.values())) {
-      long ageMillis = nowMillis - query.submission.getTimeMillis();
-      if (ageMillis >= query.timeoutMillis) {
+      if (nowMillis - query.submission.getTimeMillis() >= query.timeoutMillis) {
         failQuery(
             query,
             new WaybillException(
                 ErrorCode.QUERY_TIMEOUT,
                 "The query exceeded query.timeout of " + query.timeoutMillis + " ms"));
-      } else if (millisWithoutWorker > workerTimeoutMillis
-          && Math.min(ageMillis, nowMillis - context.state.getLastRemovalTimeMillis())
-              >= NO_WORKER_TIMEOUT.toMillis()) {
+      } else if (millisWithoutWorker >= NO_WORKER_TIMEOUT.toMillis()) {
         failQuery(
             query,
             new WaybillException(
@@ -177,9 +173,8 @@ final class QueryManager {
                 "No worker has been available for " + NO_WORKER_TIMEOUT.toSeconds() + " s"));
       }
     }
-    if (millisWithoutWorker > 2 * workerTimeoutMillis) {
-      // The workers may be able to reach only the standby.
-      boolean _ = context.environment.resignToStandby().getAsBoolean();
+    if (millisWithoutWorker > 2 * context.options.workerTimeout().toMillis()) {
+      resignWithoutWorkers(nowMillis);
     }
   }
 
@@ -201,6 +196,20 @@ final class QueryManager {
                     .setErrorCode(error.getCode().name())
                     .setMessage(error.getMessage()))
             .build());
+  }
+
+  /**
+   * Resigns, because the workers may reach only the standby. Each leader counts its own time
+   * without workers, so resignations stop after a period that is measured on the wall clock.
+   */
+  private void resignWithoutWorkers(long nowMillis) {
+    long waitStartMillis =
+        Math.max(
+            context.state.getLastRemovalTimeMillis(),
+            queries.values().iterator().next().submission.getTimeMillis());
+    if (nowMillis - waitStartMillis < NO_WORKER_TIMEOUT.toMillis()) {
+      boolean _ = context.environment.resignToStandby().getAsBoolean();
+    }
   }
 
   private ActiveQuery enqueueQuery(Submission submission) {

@@ -51,7 +51,8 @@ public final class CoordinatorClient implements AutoCloseable {
 
   /** Stops receiving tasks. The result completes when no query needs this worker's outputs. */
   public CompletableFuture<Void> startDraining() {
-    return CompletableFuture.completedFuture(session).thenComposeAsync(WorkerSession::startDraining, eventLoop);
+    return CompletableFuture.completedFuture(session)
+        .thenComposeAsync(WorkerSession::startDraining, eventLoop);
   }
 
   @Override

@@ -89,7 +89,10 @@ public final class WorkerSession implements ConnectionListener {
     return drainCompletion;
   }
 
-  public void sendHeartbeat() { if (isDraining && leader == null && heldStageIds.isEmpty()) { drainCompletion.complete(null); }
+  public void sendHeartbeat() {
+    if (isDraining && leader == null && heldStageIds.isEmpty()) {
+      drainCompletion.complete(null);
+    }
     if (leader != null) {
       ResourceUsage usage = backend.getResourceUsage();
       leader.send(
