@@ -179,7 +179,7 @@ final class JoinEnumerator {
     Join attachment = graph.getAttachment(right.mask());
     // The strategy of an inner join covers both orders of its inputs.
     if (graph.getAttachment(left.mask()) != null
-        || (attachment == null && left.mask() > right.mask())) {
+        || (attachment == null && left.mask() >= right.mask())) {
       return null;
     }
     List<Expression> predicates = graph.getConnectingPredicates(left.mask(), right.mask());

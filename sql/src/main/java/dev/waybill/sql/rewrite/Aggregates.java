@@ -97,7 +97,7 @@ public final class Aggregates {
     return new Aggregate(lower.input(), step, upper.keys(), calls);
   }
 
-  private static AggregateCall replaceOutputs(AggregateCall call, List<Column> outputs) {
+  public static AggregateCall replaceOutputs(AggregateCall call, List<Column> outputs) {
     return new AggregateCall(
         call.name(),
         call.argumentTypes(),

@@ -13,6 +13,11 @@ public final class ColumnAllocator {
   public ColumnAllocator() {}
 
   public ColumnAllocator(PlanNode root) {
+    reserveColumns(root);
+  }
+
+  /** Also avoids the ids of the columns in {@code root}. */
+  public void reserveColumns(PlanNode root) {
     for (PlanNode node : root.findNodes(PlanNode.class)) {
       for (Column column : node.outputs()) {
         nextId = Math.max(nextId, column.id() + 1);

@@ -72,7 +72,7 @@ public final class ColumnPruner {
   }
 
   /** Removes the outputs that {@code node} itself defines, and leaves its inputs unchanged. */
-  private static PlanNode removeOutputs(PlanNode node, Set<Column> required) {
+  public static PlanNode removeOutputs(PlanNode node, Set<Column> required) {
     List<Column> outputs = Lists.filter(node.outputs(), required::contains);
     return switch (node) {
       case Scan scan ->

@@ -7,10 +7,14 @@ import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.cost.Estimator;
+import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** Ends pipelines in stages, and returns the fragments that read those stages. */
 final class Exchanges {
@@ -22,14 +26,25 @@ final class Exchanges {
 
   private final StageGraph graph;
   private final Estimator estimator;
+  private final PlanFuser fuser;
   private final int partitionCount;
   private final int singleTaskRowCount;
+  private final double maxSharedRowCount;
 
-  Exchanges(StageGraph graph, Estimator estimator, int partitionCount, int singleTaskRowCount) {
+  /** Equivalent pipelines of at most {@code maxSharedRowCount} rows share a stage. */
+  Exchanges(
+      StageGraph graph,
+      Estimator estimator,
+      ColumnAllocator allocator,
+      int partitionCount,
+      int singleTaskRowCount,
+      double maxSharedRowCount) {
     this.graph = graph;
     this.estimator = estimator;
+    this.fuser = new PlanFuser(allocator);
     this.partitionCount = partitionCount;
     this.singleTaskRowCount = singleTaskRowCount;
+    this.maxSharedRowCount = maxSharedRowCount;
   }
 
   int getPartitionCount() {
@@ -110,14 +125,57 @@ final class Exchanges {
 
   /** Writes each branch of {@code input} to {@code output}, and reads {@code columns} of it. */
   Fragment writeStages(Fragment input, StageOutput output, List<Column> columns) {
-    List<Integer> columnIndexes = Lists.map(columns, input.getOutputs()::indexOf);
     List<Pipeline> reads = new ArrayList<>();
     for (Pipeline branch : input.branches()) {
-      var read =
-          new ShuffleRead(
-              graph.addStage(branch, output), ShuffleRead.Mode.PARTITIONED, columnIndexes, columns);
+      ShuffleRead read =
+          reuseStage(branch, output, columns)
+              .orElseGet(() -> createRead(graph.addStage(branch, output), columns, columns));
       reads.addAll(readStage(read).branches());
     }
     return Fragment.of(new Fragment(reads).getRoot(), reads.getFirst().distribution());
+  }
+
+  /**
+   * Finds a stage that writes the same rows, and adds any missing columns unless it has started.
+   */
+  private Optional<ShuffleRead> reuseStage(
+      Pipeline pipeline, StageOutput output, List<Column> columns) {
+    if (!(output instanceof StageOutput.Hash hash)
+        || estimator.estimateRowCount(pipeline.root()) > maxSharedRowCount) {
+      return Optional.empty();
+    }
+    for (Stage stage : graph.getStages().values()) {
+      // A limit or an aggregate has another meaning in a single task than in each of several.
+      boolean hasSameTasks = stage.isSingleTask() == pipeline.isSingleTaskScan();
+      PlanFuser.Fusion fusion =
+          hasSameTasks ? fuser.fusePlans(stage.root(), pipeline.root()) : null;
+      if (fusion == null
+          || !stage
+              .output()
+              .equals(
+                  new StageOutput.Hash(
+                      fusion.translateColumns(hash.keys()), hash.partitionCount()))) {
+        continue;
+      }
+      List<Column> sources = fusion.translateColumns(columns);
+      List<Column> shuffled = stage.root().outputs();
+      boolean addsColumns = !shuffled.containsAll(sources);
+      if ((addsColumns && graph.isStarted(stage.id()))
+          || Set.copyOf(sources).size() < sources.size()) {
+        continue;
+      }
+      if (addsColumns) {
+        graph.replaceStage(
+            stage.withRoot(PlanNodes.selectColumns(fusion.root(), Lists.union(shuffled, sources))));
+      }
+      return Optional.of(createRead(stage.id(), sources, columns));
+    }
+    return Optional.empty();
+  }
+
+  private ShuffleRead createRead(int stageId, List<Column> sources, List<Column> outputs) {
+    List<Integer> columnIndexes =
+        Lists.map(sources, graph.getStage(stageId).root().outputs()::indexOf);
+    return new ShuffleRead(stageId, ShuffleRead.Mode.PARTITIONED, columnIndexes, outputs);
   }
 }

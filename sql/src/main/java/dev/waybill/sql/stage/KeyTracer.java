@@ -22,21 +22,19 @@ import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Window;
-import dev.waybill.plan.stage.Stage;
 import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Follows a join key down through operators and stages, to where its values originate. */
 final class KeyTracer {
   private final StageGraph graph;
-  private final Map<Integer, Integer> readCountsByStage = new HashMap<>();
+  private final Set<Integer> sharedStageIds;
 
   /**
    * A scan or shuffle read whose rows matter only if {@code column} has a match in the join.
@@ -49,11 +47,7 @@ final class KeyTracer {
 
   KeyTracer(StageGraph graph) {
     this.graph = graph;
-    for (Stage stage : graph.listUnstartedStages()) {
-      stage
-          .findNodes(ShuffleRead.class)
-          .forEach(read -> readCountsByStage.merge(read.stageId(), 1, Integer::sum));
-    }
+    sharedStageIds = graph.findSharedStageIds();
   }
 
   /**
@@ -112,8 +106,7 @@ final class KeyTracer {
 
   /** Returns whether the stage behind {@code read} can still change and has no other reader. */
   private boolean isExclusive(ShuffleRead read) {
-    return !graph.isStarted(read.stageId())
-        && readCountsByStage.getOrDefault(read.stageId(), 0) == 1;
+    return !graph.isStarted(read.stageId()) && !sharedStageIds.contains(read.stageId());
   }
 
   private static boolean canFilterInputs(PlanNode node, Column column) {

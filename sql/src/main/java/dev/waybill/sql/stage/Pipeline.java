@@ -34,8 +34,8 @@ record Pipeline(PlanNode root, Distribution distribution) {
     return !root.findNodes(Scan.class).isEmpty();
   }
 
-  boolean isSingleTask() {
-    return distribution == Distribution.Basic.SINGLE;
+  boolean isSingleTaskScan() {
+    return distribution == Distribution.Basic.SINGLE && hasScan();
   }
 
   /** Folds a selection of distinct columns into a shuffle read, which then stays reusable. */

@@ -1,13 +1,11 @@
 package dev.waybill.sql.stage;
 
-import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
-import dev.waybill.sql.rewrite.ColumnRenamer;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,27 +18,12 @@ import java.util.TreeSet;
 final class StageGraph {
   private final Map<Integer, Stage> stages = new TreeMap<>();
   private final Set<Integer> startedStageIds = new TreeSet<>();
-  private final Map<Signature, Integer> stageIdsBySignature = new HashMap<>();
-  private final boolean reusesStages;
   private int nextStageId;
 
-  /** Equal for stages that write the same rows to the same partitions. */
-  private record Signature(PlanNode canonicalRoot, List<Integer> keyIndexes, int partitionCount) {
-    static Signature of(PlanNode root, StageOutput output) {
-      List<Column> keys = output instanceof StageOutput.Hash hash ? hash.keys() : List.of();
-      return new Signature(
-          ColumnRenamer.canonicalizePlan(root),
-          Lists.map(keys, root.outputs()::indexOf),
-          output.partitionCount());
-    }
-  }
-
-  StageGraph(List<Stage> startedStages, boolean reusesStages) {
-    this.reusesStages = reusesStages;
+  StageGraph(List<Stage> startedStages) {
     for (Stage stage : startedStages) {
       stages.put(stage.id(), stage);
       startedStageIds.add(stage.id());
-      stageIdsBySignature.put(Signature.of(stage.root(), stage.output()), stage.id());
     }
   }
 
@@ -61,21 +44,31 @@ final class StageGraph {
     return Lists.filter(stages.values(), stage -> !isStarted(stage.id()));
   }
 
-  /** Returns the id of a stage that writes {@code pipeline}: an equivalent one or a new one. */
-  int addStage(Pipeline pipeline, StageOutput output) {
-    Signature signature = Signature.of(pipeline.root(), output);
-    Integer existingId = reusesStages ? stageIdsBySignature.get(signature) : null;
-    if (existingId != null) {
-      return existingId;
+  /** Returns the stages that more than one read of the unstarted stages refers to. */
+  Set<Integer> findSharedStageIds() {
+    Set<Integer> readStageIds = new HashSet<>();
+    Set<Integer> sharedStageIds = new HashSet<>();
+    for (Stage stage : listUnstartedStages()) {
+      for (ShuffleRead read : stage.findNodes(ShuffleRead.class)) {
+        if (!readStageIds.add(read.stageId())) {
+          sharedStageIds.add(read.stageId());
+        }
+      }
     }
+    return sharedStageIds;
+  }
+
+  /** Adds a stage that writes {@code pipeline}, and returns its id. */
+  int addStage(Pipeline pipeline, StageOutput output) {
     while (stages.containsKey(nextStageId)) {
       nextStageId++;
     }
-    boolean isSingleTask = pipeline.isSingleTask() && pipeline.hasScan();
+
     stages.put(
         nextStageId,
-        new Stage(nextStageId, pipeline.root(), output, List.of(), false, isSingleTask));
-    stageIdsBySignature.put(signature, nextStageId);
+        new Stage(
+            nextStageId, pipeline.root(), output, List.of(), false, pipeline.isSingleTaskScan()));
+
     return nextStageId;
   }
 

@@ -9,6 +9,7 @@ import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.plan.stage.StageStatistics;
 import dev.waybill.sql.cost.CostModel;
+import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.Lists;
@@ -22,6 +23,16 @@ public final class StagePlanner {
   private final QuerySettings settings;
   private final CostModel costModel;
 
+  /** The logical plan to distribute, whose shuffle reads refer to {@code startedStages}. */
+  private record Request(
+      PlanNode root,
+      StageOutput result,
+      int partitionCount,
+      List<Stage> startedStages,
+      Map<Integer, StageStatistics> sealedStages) {}
+
+  private record Candidate(QueryPlan plan, double cost, boolean sharesLargeStage) {}
+
   public StagePlanner(List<TableEstimate> tables, QuerySettings settings, CostModel costModel) {
     this.tables = tables;
     this.settings = settings;
@@ -29,19 +40,21 @@ public final class StagePlanner {
   }
 
   public QueryPlan planStages(PlanNode root, List<Field> fields) {
-    return createPlan(
-        root, new StageOutput.Result(fields), choosePartitionCount(root), List.of(), Map.of());
+    return choosePlan(
+        new Request(
+            root, new StageOutput.Result(fields), choosePartitionCount(root), List.of(), Map.of()));
   }
 
   /** Returns a plan with the same started stages as {@code plan}, whose result has not started. */
   public QueryPlan replanStages(
       QueryPlan plan, Set<Integer> startedStageIds, Map<Integer, StageStatistics> sealedStages) {
-    return createPlan(
-        StageInliner.inlineStages(plan, startedStageIds),
-        plan.stages().getLast().output(),
-        plan.partitionCount(),
-        Lists.filter(plan.stages(), stage -> startedStageIds.contains(stage.id())),
-        sealedStages);
+    return choosePlan(
+        new Request(
+            StageInliner.inlineStages(plan, startedStageIds),
+            plan.stages().getLast().output(),
+            plan.partitionCount(),
+            Lists.filter(plan.stages(), stage -> startedStageIds.contains(stage.id())),
+            sealedStages));
   }
 
   /**
@@ -62,31 +75,72 @@ public final class StagePlanner {
     return costModel.choosePartitionCount(largestByteCount);
   }
 
-  private QueryPlan createPlan(
-      PlanNode root,
-      StageOutput result,
-      int partitionCount,
-      List<Stage> startedStages,
-      Map<Integer, StageStatistics> sealedStages) {
-    var graph = new StageGraph(startedStages, settings.get(QuerySettings.STAGE_REUSE));
-    var estimator = new Estimator(tables, costModel, graph.getStages(), sealedStages);
-    var allocator = new ColumnAllocator(root);
+  /**
+   * A stage with several readers cannot apply the runtime filters of one of them. A plan that
+   * shares a large stage therefore competes with one that shares only small stages.
+   */
+  private QueryPlan choosePlan(Request request) {
+    Candidate shared =
+        createCandidate(
+            request, settings.get(QuerySettings.STAGE_REUSE) ? Double.POSITIVE_INFINITY : 0);
+    if (!shared.sharesLargeStage()) {
+      return shared.plan();
+    }
+    Candidate separate = createCandidate(request, CostModel.SINGLE_TASK_ROW_COUNT);
+    return (separate.cost() < shared.cost() ? separate : shared).plan();
+  }
+
+  private Candidate createCandidate(Request request, double maxSharedRowCount) {
+    var graph = new StageGraph(request.startedStages());
+    var estimator = new Estimator(tables, costModel, graph.getStages(), request.sealedStages());
+    var allocator = new ColumnAllocator(request.root());
+    request.startedStages().forEach(stage -> allocator.reserveColumns(stage.root()));
     int singleTaskRowCount = settings.get(QuerySettings.SINGLE_TASK_ROWS);
-    var exchanges = new Exchanges(graph, estimator, partitionCount, singleTaskRowCount);
-    int resultStageId =
-        graph.addStage(
-            new FragmentPlanner(exchanges, estimator, costModel, allocator, settings)
-                .planRoot(root),
-            result);
+    var exchanges =
+        new Exchanges(
+            graph,
+            estimator,
+            allocator,
+            request.partitionCount(),
+            singleTaskRowCount,
+            maxSharedRowCount);
+    Pipeline resultPipeline =
+        new FragmentPlanner(exchanges, estimator, costModel, allocator, settings)
+            .planRoot(request.root());
+    int resultStageId = graph.addStage(resultPipeline, request.result());
+    boolean sharesLargeStage =
+        graph.findSharedStageIds().stream()
+            .anyMatch(stageId ->
+                !graph.isStarted(stageId)
+                    && estimator.estimateRowCount(graph.getStage(stageId).root())
+                        > CostModel.SINGLE_TASK_ROW_COUNT);
     if (settings.get(QuerySettings.RUNTIME_FILTERS)) {
       new RuntimeFilterPlanner(graph, estimator, costModel, allocator).addFilters();
     }
+    double cost =
+        graph.listUnstartedStages().stream()
+            .mapToDouble(stage -> estimateCost(stage, estimator))
+            .sum();
     if (settings.get(QuerySettings.REPLANNING)) {
       new ReplanMarker(graph, estimator, costModel, singleTaskRowCount).markStages();
     }
     if (settings.get(QuerySettings.SKEW_SPLITTING)) {
       SkewSplitMarker.markSplittableReads(graph);
     }
-    return new QueryPlan(graph.listInDependencyOrder(resultStageId), tables, partitionCount);
+    return new Candidate(
+        new QueryPlan(graph.listInDependencyOrder(resultStageId), tables, request.partitionCount()),
+        cost,
+        sharesLargeStage);
+  }
+
+  /** Prices the rows that each operator of {@code stage} produces, and their shuffle. */
+  private static double estimateCost(Stage stage, Estimator estimator) {
+    Estimate output = estimator.estimateNode(stage.root());
+    return CostModel.getShuffleCost(output.rowCount(), output.getRowWidth())
+        + stage.findNodes(PlanNode.class).stream()
+            .map(estimator::estimateNode)
+            .mapToDouble(
+                estimate -> CostModel.getProbeCost(estimate.rowCount(), estimate.getRowWidth()))
+            .sum();
   }
 }

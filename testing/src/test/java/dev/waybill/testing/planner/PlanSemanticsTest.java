@@ -1,0 +1,192 @@
+package dev.waybill.testing.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.plan.node.Window;
+import dev.waybill.plan.stage.QueryPlan;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.sql.QueryPlanner;
+import dev.waybill.sql.frontend.AnalyzedStatement;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Covers the queries for which distributed planners are known to return wrong rows. */
+class PlanSemanticsTest {
+  private static final int PLAN_COUNT = 8;
+
+  /**
+   * The middle of three stages numbers rows that tie, and the last is partitioned by the number.
+   */
+  private static final String TIED_NUMBERING =
+      """
+      SELECT n, string_agg(id::VARCHAR, ',' ORDER BY id) ids
+      FROM (SELECT id, row_number() OVER (PARTITION BY k ORDER BY tie) n FROM events) GROUP BY n\
+      """;
+
+  private static PlannerFixture fixture;
+
+  @BeforeAll
+  static void createTables(@TempDir Path directory) throws IOException {
+    fixture = new PlannerFixture(directory);
+    fixture.createTable(
+        "events", 200, "i id, 199 - i reversed_id, i % 10 k, i % 2 tie, (i % 3 - 1) * 0e0 zero");
+    fixture.createTable(
+        "numbers",
+        41,
+        """
+        (i - 20)::INT narrow, i - 20 wide, ((i - 20) / 2)::DECIMAL(5, 1) short_decimal,
+        ((i - 20) / 4)::DECIMAL(20, 3) long_decimal, (i - 20) / 2 fraction\
+        """);
+    fixture.createTable("a", 20, "i + 1 k");
+    fixture.createTable("b", 5, "i + 1 k");
+    fixture.createTable("b_with_null", 6, "nullif(i, 0) k");
+    fixture.createTable(
+        "attributes",
+        40,
+        "i % 10 k, CASE WHEN i % 10 BETWEEN 1 AND 5 THEN i::VARCHAR ELSE 'none' END payload");
+  }
+
+  @AfterAll
+  static void closeFixture() {
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        TIED_NUMBERING,
+        "SELECT k, sum(id) FROM (SELECT * FROM events WHERE tie = 1 LIMIT 70 OFFSET 5) GROUP BY k",
+        "SELECT k, sum(id) FROM (SELECT id, k FROM events JOIN a USING (k) LIMIT 70) GROUP BY k",
+        "SELECT k, sum(id) FROM (SELECT id, k FROM events ORDER BY tie LIMIT 70) GROUP BY k",
+        "SELECT id, lag(id) OVER (PARTITION BY k), ntile(3) OVER (PARTITION BY tie ORDER BY k) FROM events",
+        "SELECT id, sum(id) OVER (PARTITION BY k ORDER BY tie ROWS 2 PRECEDING) FROM events",
+        "SELECT zero, row_number() OVER (PARTITION BY zero) FROM events",
+        "SELECT id, zero FROM events ORDER BY tie",
+        "SELECT id FROM (SELECT id FROM events UNION ALL SELECT k FROM a) LIMIT 30"
+      })
+  void choosesSameRowsInEveryAttemptAndPlan(String sql) {
+    assertThat(fixture.assertPlansAgree(sql, PLAN_COUNT)).isNotEmpty();
+  }
+
+  @Test
+  void losesRowsAfterRecomputationOnlyWithoutTieBreakers() {
+    AnalyzedStatement.Query query = fixture.analyzeQuery(TIED_NUMBERING);
+    var settings = new QuerySettings(Map.of("shuffle.partitions", "16"));
+    QueryPlan plan = QueryPlanner.planQuery(query, settings, PlannerFixture.SHAPE);
+    var unsafePlan =
+        new QueryPlan(
+            plan.stages().stream().map(PlanSemanticsTest::removeTieBreakers).toList(),
+            plan.tables(),
+            plan.partitionCount());
+
+    assertThat(countDistinctIds(query, settings, plan)).containsOnly(200L);
+    assertThat(countDistinctIds(query, settings, unsafePlan)).anyMatch(count -> count < 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        WITH numbered AS (SELECT row_number() OVER () n, id, reversed_id FROM events)
+        SELECT count(*) FROM numbered x JOIN numbered y USING (n) WHERE x.id + y.reversed_id <> 199\
+        """,
+        """
+        WITH chosen AS (SELECT id, reversed_id FROM events ORDER BY tie LIMIT 10)
+        SELECT ((SELECT sum(id) FROM chosen) + (SELECT sum(reversed_id) FROM chosen) - 1990)::BIGINT\
+        """
+      })
+  void choosesSameRowsInEveryReferenceToCte(String sql) {
+    assertThat(fixture.assertPlansAgree(sql, PLAN_COUNT)).containsExactly(List.of(0L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"narrow, wide, 41", "short_decimal, long_decimal, 21", "narrow, fraction, 21"})
+  void matchesKeysOfDifferentTypesAtEveryPartitionCount(
+      String leftKey, String rightKey, int expectedRowCount) {
+    // Both inputs are already partitioned by their keys, in the original types.
+    String sql =
+        "SELECT * FROM (SELECT DISTINCT %s x FROM numbers) JOIN (SELECT DISTINCT %s y FROM numbers) ON x = y"
+            .formatted(leftKey, rightKey);
+    for (String partitionCount : List.of("1", "7", "1000")) {
+      assertThat(
+              fixture.runQuery(
+                  sql, Map.of("shuffle.partitions", partitionCount, "join.broadcast", "false"), 1))
+          .hasSize(expectedRowCount);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT * FROM a LEFT JOIN b USING (k)                          | 20
+          SELECT * FROM b RIGHT JOIN a USING (k)                         | 20
+          SELECT * FROM a FULL JOIN b USING (k)                          | 20
+          SELECT * FROM a WHERE k NOT IN (SELECT k FROM b)               | 15
+          SELECT * FROM a LEFT JOIN b_with_null USING (k)                | 20
+          SELECT * FROM a FULL JOIN b_with_null USING (k)                | 21
+          SELECT * FROM a WHERE k NOT IN (SELECT k FROM b_with_null)     | 0
+          SELECT * FROM a FULL JOIN b ON a.k < b.k                       | 27
+          SELECT * FROM b_with_null WHERE k NOT IN (SELECT k FROM a WHERE k > 20) | 6
+          """)
+  void emitsUnmatchedRowsOnceUnderEveryJoinStrategy(String sql, int expectedRowCount) {
+    assertThat(fixture.assertPlansAgree(sql, PLAN_COUNT)).hasSize(expectedRowCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT payload FROM attributes JOIN b USING (k) WHERE payload::INT > 30",
+        "SELECT payload FROM a, attributes t, b WHERE t.k = b.k AND a.k = t.k AND payload::INT > 30",
+        "SELECT v FROM (SELECT payload::INT v FROM attributes WHERE payload <> 'none') WHERE v > 30",
+        "SELECT payload FROM attributes WHERE k IN (SELECT k FROM b) AND payload::INT > 30",
+        "SELECT payload FROM attributes GROUP BY payload HAVING count(*) = 1 AND payload::INT > 30",
+        "SELECT k FROM attributes WHERE (k IN (1, 2) AND payload::INT > 30) OR (k IN (3, 4, 5) AND payload::INT > 30)",
+        "SELECT k, sum(payload::INT) FROM attributes JOIN b USING (k) GROUP BY k"
+      })
+  void neverEvaluatesCastBeforeItsGuard(String sql) {
+    assertThat(fixture.assertPlansAgree(sql, PLAN_COUNT)).hasSize(5);
+  }
+
+  private static List<Long> countDistinctIds(
+      AnalyzedStatement.Query query, QuerySettings settings, QueryPlan plan) {
+    return IntStream.range(0, PLAN_COUNT)
+        .mapToObj(seed ->
+            new RandomizedPlanRunner(query, settings, PlannerFixture.SHAPE, seed).runPlan(plan))
+        .map(rows ->
+            rows.stream()
+                .flatMap(row -> Stream.of(row.getLast().toString().split(",")))
+                .distinct()
+                .count())
+        .toList();
+  }
+
+  private static Stage removeTieBreakers(Stage stage) {
+    return stage.withRoot(
+        PlanNodes.rewriteBottomUp(
+            stage.root(),
+            node ->
+                node instanceof Window window
+                    ? new Window(
+                        window.input(),
+                        window.partitionBy(),
+                        window.orderBy(),
+                        List.of(),
+                        window.calls())
+                    : node));
+  }
+}

@@ -1,0 +1,170 @@
+package dev.waybill.testing.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.benchmark.reference.DuckDbReference;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.setting.Setting;
+import dev.waybill.common.type.Field;
+import dev.waybill.plan.stage.QueryPlan;
+import dev.waybill.sql.ClusterShape;
+import dev.waybill.sql.QueryPlanner;
+import dev.waybill.sql.frontend.AnalysisContext;
+import dev.waybill.sql.frontend.AnalyzedStatement;
+import dev.waybill.sql.frontend.SqlFrontend;
+import dev.waybill.storage.table.DataFile;
+import dev.waybill.storage.table.FileCatalog;
+import dev.waybill.storage.table.FileList;
+import dev.waybill.storage.table.TableSnapshot;
+import dev.waybill.storage.writer.ParquetWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Small multi-file tables, and assertions that every plan of a query has the same result. */
+final class PlannerFixture implements AutoCloseable {
+  static final ClusterShape SHAPE = new ClusterShape(2, 2, 1L << 30);
+
+  private static final int FILE_COUNT = 4;
+  private static final List<String> OPTIMIZER_SWITCHES =
+      QuerySettings.listSettings().stream()
+          .filter(setting ->
+              setting.key().startsWith("optimizer.") && setting.defaultText().equals("true"))
+          .map(Setting::key)
+          .toList();
+
+  private final Path directory;
+  private final FileCatalog catalog;
+  private final DuckDbReference reference = new DuckDbReference(1);
+
+  PlannerFixture(Path directory) {
+    this.directory = directory;
+    catalog = new FileCatalog(List.of(directory.resolve("data").toString()));
+  }
+
+  /**
+   * Creates a table with the columns {@code selectList}, an expression list over the row index i.
+   */
+  void createTable(String name, int rowCount, String selectList) throws IOException {
+    Path tableDirectory = Files.createDirectories(directory.resolve("data").resolve(name));
+    for (int fileIndex = 0; fileIndex < FILE_COUNT; fileIndex++) {
+      reference
+          .getDatabase()
+          .writeParquet(
+              "SELECT %s FROM range(%d, %d, %d) t(i)"
+                  .formatted(selectList, fileIndex, rowCount, FILE_COUNT),
+              tableDirectory.resolve(fileIndex + ".parquet"));
+    }
+    reference.getDatabase().registerTables(directory.resolve("data"));
+  }
+
+  AnalyzedStatement.Query analyzeQuery(String sql) {
+    return (AnalyzedStatement.Query)
+        SqlFrontend.analyzeStatement(
+            sql, AnalysisContext.of(catalog.openQueryCatalog(Map.of()), Instant.EPOCH));
+  }
+
+  /** Plans as if each table had a random multiple of its rows, so that cost-based rules apply. */
+  List<List<Object>> runQuery(String sql, Map<String, String> overrides, long seed) {
+    var settings = new QuerySettings(overrides);
+    AnalyzedStatement.Query query = analyzeQuery(sql);
+    var random = new SplittableRandom(seed);
+    Map<String, TableSnapshot> inflatedTables = new TreeMap<>(query.tables());
+    inflatedTables.replaceAll(
+        (_, table) -> inflateTable(table, (long) Math.pow(10, random.nextInt(7))));
+    QueryPlan plan =
+        QueryPlanner.planQuery(
+            new AnalyzedStatement.Query(query.root(), query.fields(), inflatedTables),
+            settings,
+            SHAPE);
+    return new RandomizedPlanRunner(query, settings, SHAPE, seed).runPlan(plan);
+  }
+
+  /** Returns the rows without optional rules, after checking that random plans return the same. */
+  List<List<Object>> assertPlansAgree(String sql, int planCount) {
+    Map<String, String> noRules =
+        OPTIMIZER_SWITCHES.stream().collect(Collectors.toMap(key -> key, _ -> "false"));
+    List<List<Object>> expected = runAndDescribeFailure(sql, noRules, 0);
+    boolean isOrdered = sql.matches("(?s).*ORDER BY [^()]*");
+    for (int planIndex = 0; planIndex < planCount; planIndex++) {
+      long seed = 1000L * sql.hashCode() + planIndex;
+      Map<String, String> settings = createRandomSettings(new SplittableRandom(seed));
+      assertThat(formatRows(runAndDescribeFailure(sql, settings, seed), isOrdered))
+          .as("%s%nwith seed %d and %s", sql, seed, settings)
+          .isEqualTo(formatRows(expected, isOrdered));
+    }
+    return expected;
+  }
+
+  void assertPlansEqualReference(String sql, int planCount) throws IOException {
+    List<List<Object>> rows = assertPlansAgree(sql, planCount);
+    List<Field> fields = analyzeQuery(sql).fields();
+    Path resultFile = Files.createTempFile(directory, "result", ".parquet");
+    try (OutputStream output = Files.newOutputStream(resultFile)) {
+      var writer = new ParquetWriter(fields, output);
+      rows.forEach(row ->
+          writer.addBatch(
+              RandomizedPlanRunner.createBatch(
+                  fields.stream().map(Field::type).toList(), List.of(row))));
+      writer.finishFile();
+    }
+    reference.assertResult(sql, List.of(resultFile));
+    Files.delete(resultFile);
+  }
+
+  @Override
+  public void close() {
+    reference.close();
+  }
+
+  private List<List<Object>> runAndDescribeFailure(
+      String sql, Map<String, String> settings, long seed) {
+    try {
+      return runQuery(sql, settings, seed);
+    } catch (RuntimeException e) {
+      throw new AssertionError(
+          "%s%nfailed with seed %d and %s: %s".formatted(sql, seed, settings, e), e);
+    }
+  }
+
+  private static List<String> formatRows(List<List<Object>> rows, boolean isOrdered) {
+    Stream<String> lines = rows.stream().map(List::toString);
+    return (isOrdered ? lines : lines.sorted()).toList();
+  }
+
+  private static Map<String, String> createRandomSettings(SplittableRandom random) {
+    Map<String, String> settings = new TreeMap<>();
+    OPTIMIZER_SWITCHES.stream()
+        .filter(_ -> random.nextInt(10) == 0)
+        .forEach(key -> settings.put(key, "false"));
+    settings.put("join.broadcast", String.valueOf(random.nextInt(3) > 0));
+    settings.put("shuffle.partitions", List.of("auto", "1", "3", "7").get(random.nextInt(4)));
+    settings.put("optimizer.single_task_rows", random.nextBoolean() ? "0" : "100000");
+    return settings;
+  }
+
+  private static TableSnapshot inflateTable(TableSnapshot table, long factor) {
+    List<DataFile> files = new ArrayList<>();
+    table
+        .files()
+        .forEach(file ->
+            files.add(
+                new DataFile(
+                    file.path(),
+                    file.size(),
+                    file.version(),
+                    file.rowCount() * factor,
+                    file.schemaId())));
+    return new TableSnapshot(
+        table.name(), table.uri(), table.schema(), FileList.of(files), table.statistics());
+  }
+}
