@@ -124,6 +124,7 @@ public final class FencedLog {
       verifyLeadership();
       entries.deleteBelow(index + 1);
       snapshots.deleteBelow(index);
+      snapshots.deleteUnfinishedWrites();
     };
   }
 

@@ -41,6 +41,10 @@ record NumberedObjects(ObjectStore store, String directory) {
         .forEach(number -> store.deleteObject(getKey(number)));
   }
 
+  void deleteUnfinishedWrites() {
+    store.deleteUnfinishedWrites(directory);
+  }
+
   private LongStream listNumbers() {
     return store.listObjects(directory).stream()
         .map(object -> object.key().substring(directory.length() + 1))

@@ -72,6 +72,7 @@ public final class QueryArchive {
         store.deleteObject(object.key());
       }
     }
+    store.deleteUnfinishedWrites(directory);
   }
 
   /** Returns the ids of the queries that have a result directory. */

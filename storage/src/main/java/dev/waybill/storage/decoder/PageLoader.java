@@ -48,6 +48,8 @@ final class PageLoader {
     }
   }
 
+  private static final long PLAUSIBLE_COMPRESSION_RATIO = 1024;
+
   private final ParquetColumn column;
   private final ValueConverter converter;
   private final ValueDecoder decoder;
@@ -55,6 +57,7 @@ final class PageLoader {
   private final PageReader pages;
   private final CompressionCodec codec;
   private final long chunkRowCount;
+  private final long chunkBytes;
   private long pageStartRow;
   private long pageEndRow;
   private @Nullable RleDecoder definitionLevels;
@@ -73,6 +76,7 @@ final class PageLoader {
     ColumnMetaData chunk = file.getFooter().getChunk(rowGroup, column);
     pages = new PageReader(file, file.getFooter().getChunkRange(chunk), buffers.stored());
     codec = chunk.getCodec();
+    chunkBytes = chunk.getTotal_uncompressed_size();
     chunkRowCount = rowGroup.getNum_rows();
     decoder.startChunk(converter.getOutputWidth());
     if (column.layout() == ValueLayout.BOOLEAN) {
@@ -100,6 +104,7 @@ final class PageLoader {
     PageHeader header;
     do {
       header = pages.readHeader();
+      validatePageSize(header);
       if (header.getType() == PageType.DICTIONARY_PAGE) {
         loadDictionary(header);
       }
@@ -110,6 +115,17 @@ final class PageLoader {
       loadVersion1Page(header.getData_page_header(), readDecompressedBody(header));
     } else {
       loadVersion2Page(header);
+    }
+  }
+
+  /** Refuses to allocate a size that neither the footer nor the stored size corroborates. */
+  private void validatePageSize(PageHeader header) {
+    int size = header.getUncompressed_page_size();
+    if (size > chunkBytes
+        && size > PLAUSIBLE_COMPRESSION_RATIO * header.getCompressed_page_size()) {
+      throw ParquetErrors.createCorruptionError(
+          "a page of column %s has %d bytes, but its chunk has %d",
+          column.name(), size, chunkBytes);
     }
   }
 

@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The top-level columns of one file.
@@ -48,14 +47,11 @@ public record ParquetSchema(
     return new ParquetSchema(columns, unsupportedColumns, leafCount);
   }
 
-  /** Returns the column with this name, ignoring letter case, or null. */
-  public @Nullable ParquetColumn findColumn(String name) {
-    for (ParquetColumn column : columns) {
-      if (column.name().equalsIgnoreCase(name)) {
-        return column;
-      }
-    }
-    return null;
+  /** Returns the columns by name, ignoring letter case. */
+  public Map<String, ParquetColumn> indexColumnsByName() {
+    Map<String, ParquetColumn> columnsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    columns.forEach(column -> columnsByName.put(column.name(), column));
+    return columnsByName;
   }
 
   /** Advances {@code iterator} past the subtree of {@code element} and returns its leaf count. */

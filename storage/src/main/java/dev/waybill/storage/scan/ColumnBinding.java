@@ -5,7 +5,6 @@ import dev.waybill.common.type.Type;
 import dev.waybill.storage.decoder.ChunkBounds;
 import dev.waybill.storage.parquet.ParquetColumn;
 import dev.waybill.storage.parquet.ParquetFooter;
-import dev.waybill.storage.parquet.ParquetSchema;
 import dev.waybill.storage.parquet.ValueLayout;
 import dev.waybill.storage.table.HivePartitions;
 import java.util.Map;
@@ -18,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 sealed interface ColumnBinding {
   /** Binds {@code field}. A partition value hides a stored column of the same name. */
   static ColumnBinding bindField(
-      Field field, ParquetSchema schema, Map<String, Optional<String>> partitionValues) {
+      Field field,
+      Map<String, ParquetColumn> storedColumns,
+      Map<String, Optional<String>> partitionValues) {
     if (field.name().equals(ScanCursor.ROW_POSITION_COLUMN)) {
       return new RowPosition();
     }
@@ -27,7 +28,7 @@ sealed interface ColumnBinding {
       return new Constant(
           partitionText.map(text -> HivePartitions.parseValue(text, field.type())).orElse(null));
     }
-    ParquetColumn column = schema.findColumn(field.name());
+    ParquetColumn column = storedColumns.get(field.name());
     return column == null || column.layout() == ValueLayout.ALWAYS_NULL
         ? new Constant(null)
         : new Stored(column, field.type());

@@ -3,6 +3,7 @@ package dev.waybill.storage.scan;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.type.Field;
+import dev.waybill.storage.parquet.ParquetColumn;
 import dev.waybill.storage.parquet.ParquetErrors;
 import dev.waybill.storage.parquet.ParquetFile;
 import dev.waybill.storage.parquet.ParquetFooter;
@@ -73,8 +74,9 @@ final class OpenSplit {
     Map<String, Optional<String>> partitionValues = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     partitionValues.putAll(
         HivePartitions.parseDirectory(HivePartitions.getDirectory(relativePath)));
+    Map<String, ParquetColumn> storedColumns = file.getFooter().schema().indexColumnsByName();
     for (Field field : fields) {
-      bindings.add(ColumnBinding.bindField(field, file.getFooter().schema(), partitionValues));
+      bindings.add(ColumnBinding.bindField(field, storedColumns, partitionValues));
     }
   }
 

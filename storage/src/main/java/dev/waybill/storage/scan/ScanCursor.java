@@ -23,7 +23,7 @@ public final class ScanCursor implements AutoCloseable {
 
   private static final int[] ALL_ROWS = IntStream.range(0, Batch.MAX_ROW_COUNT).toArray();
 
-  /** Batches of very wide rows are shortened to about this size. */
+  /** Batches of very wide rows are shortened to about this size, whichever columns are read. */
   private static final long TARGET_BATCH_BYTES = 4 << 20;
 
   private final SplitOpener splits;

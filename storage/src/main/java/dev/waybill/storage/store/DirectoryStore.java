@@ -149,6 +149,19 @@ final class DirectoryStore implements ObjectStore {
     deleteRecursively(resolvePath(directory));
   }
 
+  @Override
+  public void deleteUnfinishedWrites(String directory) {
+    visitChildren(resolvePath(directory), DirectoryStore::deleteTemporaryFiles);
+  }
+
+  private static void deleteTemporaryFiles(Path path) {
+    if (path.getFileName().toString().startsWith(TEMPORARY_PREFIX)) {
+      deleteRecursively(path);
+    } else if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      visitChildren(path, DirectoryStore::deleteTemporaryFiles);
+    }
+  }
+
   private static void deleteRecursively(Path path) {
     if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
       visitChildren(path, DirectoryStore::deleteRecursively);

@@ -88,7 +88,11 @@ public interface ObjectStore {
   /** Deletes every object and unfinished write below {@code directory}. */
   default void deleteDirectory(String directory) {
     visitObjects(directory, object -> deleteObject(object.key()));
+    deleteUnfinishedWrites(directory);
   }
+
+  /** Discards the data of uncommitted writes below {@code directory}, which then cannot commit. */
+  default void deleteUnfinishedWrites(String directory) {}
 
   private static boolean acceptsSegments(String path, Predicate<String> nameFilter) {
     int start = path.startsWith("/") ? 1 : 0;

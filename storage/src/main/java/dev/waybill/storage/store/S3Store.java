@@ -169,8 +169,7 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
-  public void deleteDirectory(String directory) {
-    ObjectStore.super.deleteDirectory(directory);
+  public void deleteUnfinishedWrites(String directory) {
     List<MultipartUpload> uploads =
         sendRequest(
             "list uploads in",

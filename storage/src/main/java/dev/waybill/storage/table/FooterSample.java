@@ -11,8 +11,10 @@ import dev.waybill.storage.parquet.ValueLayout;
 import dev.waybill.storage.store.ObjectStores;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,17 @@ final class FooterSample {
   /** The totals of one column in the sampled files. */
   static final class ColumnSummary {
     long storedBytes;
+    long maxChunkBytes;
+    long maxBytesPerRow;
     @Nullable Object minimum;
     @Nullable Object maximum;
+
+    private void addChunkSize(ColumnMetaData chunk) {
+      storedBytes += chunk.getTotal_compressed_size();
+      maxChunkBytes = Math.max(maxChunkBytes, chunk.getTotal_uncompressed_size());
+      maxBytesPerRow =
+          Math.max(maxBytesPerRow, chunk.getTotal_uncompressed_size() / chunk.getNum_values());
+    }
 
     private void addBounds(Object low, Object high) {
       minimum = minimum == null || ChunkBounds.compareValues(low, minimum) < 0 ? low : minimum;
@@ -90,16 +101,17 @@ final class FooterSample {
   }
 
   private void summarizeColumns(DataFile file, ParquetFooter footer, List<RowGroup> rowGroups) {
+    Map<String, ParquetColumn> storedColumns = footer.schema().indexColumnsByName();
     int fieldIndex = 0;
     for (; fieldIndex < columns.size() - schema.partitionFieldCount(); fieldIndex++) {
       Field field = schema.fields().get(fieldIndex);
-      ParquetColumn column = footer.schema().findColumn(field.name());
+      ParquetColumn column = storedColumns.get(field.name());
       if (column == null || column.layout() == ValueLayout.ALWAYS_NULL) {
         continue;
       }
       ColumnSummary summary = columns.get(fieldIndex);
       for (RowGroup rowGroup : rowGroups) {
-        summary.storedBytes += footer.getChunk(rowGroup, column).getTotal_compressed_size();
+        summary.addChunkSize(footer.getChunk(rowGroup, column));
         if (ChunkBounds.read(footer, rowGroup, column, field.type())
             instanceof ChunkBounds bounds) {
           summary.addBounds(bounds.minimum(), bounds.maximum());

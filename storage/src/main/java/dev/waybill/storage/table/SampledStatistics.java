@@ -30,6 +30,10 @@ final class SampledStatistics implements TableStatistics {
   private static final int TARGET_ROW_COUNT = 80_000;
   private static final int MAX_RETAINED_BYTES_PER_COLUMN = 1 << 20;
 
+  // A large chunk of long values can be one page, which the coordinator must not load.
+  private static final int LONG_VALUE_BYTES = 100;
+  private static final int LARGE_CHUNK_BYTES = 12 << 20;
+
   /** {@code rows} has {@code rowCount} of the sampled rows, or is null if they are too large. */
   private record ColumnSample(ColumnStatistics statistics, @Nullable Vector rows, int rowCount) {}
 
@@ -81,16 +85,30 @@ final class SampledStatistics implements TableStatistics {
       // The query may not require the unreadable page; if it does, its scan reports the error.
       LOGGER.warn("Column {} has no statistics: {}", columnName, e.getMessage());
     }
-    long storedBytes = files.getSizeBytes() / Math.max(1, schema.fields().size());
+    return createDefaultSample(
+        Long.BYTES, files.getSizeBytes() / Math.max(1, schema.fields().size()));
+  }
+
+  private ColumnSample createDefaultSample(long averageLength, long storedBytes) {
     return new ColumnSample(
-        new ColumnStatistics((double) files.getRowCount(), 0, null, null, Long.BYTES, storedBytes),
+        new ColumnStatistics(
+            (double) files.getRowCount(), 0, null, null, (double) averageLength, storedBytes),
         null,
         0);
+  }
+
+  private long estimateStoredBytes(FooterSample footerSample, FooterSample.ColumnSummary summary) {
+    double storedFraction = (double) summary.storedBytes / (double) footerSample.getFileBytes();
+    return Math.round(storedFraction * (double) files.getSizeBytes());
   }
 
   private ColumnSample sampleColumn(int fieldIndex) {
     if (footers == null) {
       footers = new FooterSample(tableUri, schema, files);
+    }
+    FooterSample.ColumnSummary summary = footers.getColumnSummary(fieldIndex);
+    if (summary.maxBytesPerRow > LONG_VALUE_BYTES && summary.maxChunkBytes > LARGE_CHUNK_BYTES) {
+      return createDefaultSample(summary.maxBytesPerRow, estimateStoredBytes(footers, summary));
     }
     var sampler = new ColumnSampler(footers, fieldIndex);
     sampler.readBatches();
@@ -140,7 +158,6 @@ final class SampledStatistics implements TableStatistics {
             case INT128 -> 2 * Long.BYTES;
             case BYTES -> (double) stringBytes / sampledRowCount;
           };
-      double storedFraction = (double) summary.storedBytes / (double) footerSample.getFileBytes();
       var statistics =
           new ColumnStatistics(
               estimateDistinctCount(),
@@ -148,7 +165,7 @@ final class SampledStatistics implements TableStatistics {
               boxBound(summary.minimum),
               boxBound(summary.maximum),
               averageLength,
-              Math.round(storedFraction * (double) files.getSizeBytes()));
+              estimateStoredBytes(footerSample, summary));
       return new ColumnSample(
           statistics, isRetainingRows() ? retainedRows.build() : null, retainedRows.getRowCount());
     }

@@ -77,6 +77,11 @@ final class ColumnWriter {
     }
   }
 
+  /** Returns the size of the values that are not yet part of a page. */
+  int getPendingBytes() {
+    return pageValues.getSize();
+  }
+
   /** Returns the size of the encoded data of the current chunk. */
   long getBufferedBytes() {
     return dataPages.getSize() + dictionary.getRetainedBytes();
@@ -104,7 +109,7 @@ final class ColumnWriter {
         .setType(element.getType())
         .setPath_in_schema(List.of(element.getName()))
         .setEncodings(List.copyOf(encodings))
-        .setCodec(PageCompressor.CODEC)
+        .setCodec(compressor.getCodec())
         .setNum_values(rowCount)
         .setTotal_uncompressed_size(uncompressedBytes)
         .setTotal_compressed_size(file.getPosition() - chunkOffset)

@@ -7,14 +7,29 @@ import io.airlift.compress.v3.snappy.SnappyCompressor;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
+import org.jspecify.annotations.Nullable;
 
 /** Compresses and checksums pages, with buffers that all columns of a writer share. */
 final class PageCompressor {
-  static final CompressionCodec CODEC = CompressionCodec.SNAPPY;
+  /** A smaller file is not compressed, which spares small results 0.2 s of loading the codec. */
+  private static final int MIN_COMPRESSED_FILE_BYTES = 256 << 10;
 
-  private final Compressor compressor = SnappyCompressor.create();
   private final ByteOutput body = new ByteOutput();
   private final ByteOutput compressed = new ByteOutput();
+
+  private CompressionCodec codec = CompressionCodec.SNAPPY;
+  private @Nullable Compressor compressor;
+
+  CompressionCodec getCodec() {
+    return codec;
+  }
+
+  /** Announces that the pages that remain to be written have about {@code remainingBytes}. */
+  void prepareLastPages(long remainingBytes) {
+    if (compressor == null && remainingBytes < MIN_COMPRESSED_FILE_BYTES) {
+      codec = CompressionCodec.UNCOMPRESSED;
+    }
+  }
 
   /** Returns an empty buffer in which the caller can assemble the body of a page. */
   ByteOutput startBody() {
@@ -24,20 +39,28 @@ final class PageCompressor {
 
   /** Completes {@code header}, appends the page and returns the size it has without compression. */
   int writePage(PageHeader header, ByteOutput pageBody, ByteOutput output) {
-    int bodySize = pageBody.getSize();
-    byte[] target = compressed.reserveBytes(compressor.maxCompressedLength(bodySize));
-    int compressedSize =
-        compressor.compress(pageBody.getArray(), 0, bodySize, target, 0, target.length);
+    ByteOutput stored = codec == CompressionCodec.UNCOMPRESSED ? pageBody : compressBody(pageBody);
     var checksum = new CRC32();
-    checksum.update(target, 0, compressedSize);
+    checksum.update(stored.getArray(), 0, stored.getSize());
     header
-        .setUncompressed_page_size(bodySize)
-        .setCompressed_page_size(compressedSize)
+        .setUncompressed_page_size(pageBody.getSize())
+        .setCompressed_page_size(stored.getSize())
         .setCrc((int) checksum.getValue());
     int start = output.getSize();
     ThriftCodec.writeStructure(header, output);
     int headerSize = output.getSize() - start;
-    output.writeBytes(target, 0, compressedSize);
-    return headerSize + bodySize;
+    output.writeBytes(stored.getArray(), 0, stored.getSize());
+    return headerSize + pageBody.getSize();
+  }
+
+  private ByteOutput compressBody(ByteOutput pageBody) {
+    if (compressor == null) {
+      compressor = SnappyCompressor.create();
+    }
+    compressed.setSize(0);
+    byte[] target = compressed.reserveBytes(compressor.maxCompressedLength(pageBody.getSize()));
+    compressed.setSize(
+        compressor.compress(pageBody.getArray(), 0, pageBody.getSize(), target, 0, target.length));
+    return compressed;
   }
 }

@@ -19,6 +19,7 @@ public final class ParquetWriter implements BatchSink {
   private static final int MAX_PAGE_BYTES = 256 << 10;
 
   private final FileAssembler file;
+  private final PageCompressor compressor = new PageCompressor();
   private final List<ColumnWriter> columns = new ArrayList<>();
   private final long rowGroupBytes;
   private long rowCount;
@@ -37,7 +38,7 @@ public final class ParquetWriter implements BatchSink {
     this.rowGroupBytes = rowGroupBytes;
     List<SchemaElement> elements = SchemaEncoder.encodeFields(fields);
     file = new FileAssembler(elements, output);
-    var compressor = new PageCompressor();
+
     int pageBytes =
         Math.clamp(rowGroupBytes / (2L * fields.size()), MIN_PAGE_BYTES, MAX_PAGE_BYTES);
     for (int index = 0; index < fields.size(); index++) {
@@ -66,6 +67,7 @@ public final class ParquetWriter implements BatchSink {
 
   /** Writes the buffered rows and the footer, and returns the size of the file. */
   public long finishFile() {
+    compressor.prepareLastPages(columns.stream().mapToLong(ColumnWriter::getPendingBytes).sum());
     writeRowGroup();
     return file.finishFile();
   }
