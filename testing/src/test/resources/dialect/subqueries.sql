@@ -22,3 +22,4 @@ SELECT id FROM t ORDER BY (SELECT count(*) FROM u WHERE u.w > t.v), id LIMIT 5;
 SELECT id, sum((SELECT count(*) FROM u WHERE u.k = t.k)) OVER (ORDER BY id) FROM t;
 SELECT id, (WITH c AS (SELECT w FROM u WHERE u.k = t.k) SELECT count(*) FROM c a, c b WHERE a.w < b.w) FROM t;
 SELECT id, (SELECT count(*) FROM (SELECT w FROM u WHERE u.k = t.k UNION SELECT t.v)) FROM t;
+SELECT id FROM t ORDER BY v, id LIMIT (SELECT count(*) FROM o) OFFSET (SELECT min(k) FROM o);

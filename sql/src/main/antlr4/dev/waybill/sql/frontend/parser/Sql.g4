@@ -136,7 +136,7 @@ value
     | (SUBSTRING | OVERLAY) '(' input=expression (PLACING placing=expression)?
       (FROM first=expression (FOR length=expression)? | FOR length=expression) ')' # substring
     | functionName '(' ('*' | (ALL | DISTINCT)? expressions)? orderBy? nullTreatment? ')'
-      withinGroup? filterClause? nullTreatment? over?                          # functionCall
+      withinGroup? filterClause? (nullTreatment? over)?                        # functionCall
     | name                                                                     # columnReference
     | value '::' dataType                                                      # postfixCast
     | operator=('-' | '+' | '~' | '@') value                                   # unary

@@ -7,6 +7,7 @@ import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.SpecialForms;
+import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
@@ -40,7 +41,8 @@ final class ConstantTableBinder {
     List<List<Expression>> rows =
         SetOperationBinder.coerceRows(
             syntax.expressions().stream().map(binder::bindExpressions).toList(),
-            "The rows of VALUES");
+            "The rows of VALUES",
+            TypeCoercion::resolveCommonType);
     List<List<Literal>> literalRows = new ArrayList<>();
     List<PlanNode> inputs = new ArrayList<>();
     for (List<Expression> row : rows) {
@@ -80,9 +82,10 @@ final class ConstantTableBinder {
     if (direction == 0) {
       throw createInvalid(syntax, "The step of %s must not be zero".formatted(name));
     }
-    int maxComparison = name.equals("range") ? -1 : 0;
+    long stop = arguments.get(1).low();
+    boolean includesStop = !name.equals("range");
     for (Literal value = start;
-        Long.compare(value.low(), arguments.get(1).low()) * direction <= maxComparison;
+        value.low() == stop ? includesStop : (value.low() < stop) == (direction > 0);
         value = addStep(value, step)) {
       rows.add(List.of(value));
       SqlLimits.checkLimit(

@@ -24,6 +24,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
 import dev.waybill.sql.frontend.parser.SqlParser.OrderByContext;
 import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,10 +34,13 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** Translates one call of a scalar, aggregate or window function. */
 final class FunctionBinder {
+  private static final Set<String> STRING_AGGREGATES =
+      Set.of("string_agg", "listagg", "group_concat");
   private static final Pattern NESTED_TYPE_FUNCTION =
       Pattern.compile("(\\w+_)?(array|list|struct|map|jsonb?)(_\\w+)?|unnest|explode|string_split");
 
@@ -161,14 +165,20 @@ final class FunctionBinder {
   private List<Expression> bindArguments(
       ExpressionBinder argumentBinder, List<SortExpression> orderBy) {
     List<Expression> arguments = new ArrayList<>();
-    if (call.expressions() != null) {
-      boolean takesText =
-          name.equals("string_agg") || name.equals("listagg") || name.equals("group_concat");
-      for (ExpressionContext argument : call.expressions().expression()) {
+    for (ExpressionContext argument :
+        call.expressions() == null
+            ? List.<ExpressionContext>of()
+            : call.expressions().expression()) {
+      List<? extends ParserRuleContext> fields = Syntax.getRowFields(argument);
+      if (name.equals("count") && fields.size() > 1) {
+        arguments.add(encodeRow(Lists.map(fields, argumentBinder::bindExpression)));
+      } else {
+        // Offsets and fractions are numbers; separators and default values are not.
+        boolean isNumeric = arguments.size() < 2 && !STRING_AGGREGATES.contains(name);
         arguments.add(
-            takesText || arguments.size() > 1
-                ? argumentBinder.bindExpression(argument)
-                : argumentBinder.bindNumericOperand(argument));
+            isNumeric
+                ? argumentBinder.bindNumericOperand(argument)
+                : argumentBinder.bindExpression(argument));
       }
     }
     if (isOrderedSetCall()) {
@@ -188,6 +198,24 @@ final class FunctionBinder {
             && arguments.getFirst() instanceof Literal literal
             && !literal.isNull();
     return countsAllRows ? List.of() : arguments;
+  }
+
+  /** Returns a string that is equal for two rows exactly if they are not distinct. */
+  private Expression encodeRow(List<Expression> fields) {
+    List<Expression> parts = new ArrayList<>();
+    for (Expression field : fields) {
+      if (field.type().equals(Type.INTERVAL)) {
+        throw createUnsupported(call, "Counting rows with an INTERVAL field");
+      }
+      // Adding zero turns -0.0 into 0.0.
+      Expression value =
+          field.type().isFloatingPoint()
+              ? resolveCall("+", field, Literal.of(field.type(), 0.0))
+              : field;
+      Expression text = TypeCoercion.coerce(value, Type.VARCHAR);
+      parts.addAll(List.of(resolveCall("strlen", text), Literal.of(Type.VARCHAR, ":"), text));
+    }
+    return resolveCall("concat", parts);
   }
 
   private boolean isOrderedSetCall() {

@@ -4,16 +4,11 @@ import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 
-import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.expression.Literal;
-import dev.waybill.plan.node.Limit;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.frontend.parser.SqlParser.CommonTableContext;
-import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionItemContext;
-import dev.waybill.sql.frontend.parser.SqlParser.LimitContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NestedQueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.OrderByContext;
@@ -21,7 +16,6 @@ import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryTermContext;
 import dev.waybill.sql.frontend.parser.SqlParser.SelectContext;
-import dev.waybill.sql.frontend.parser.SqlParser.SetOperatorContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ValuesQueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.WithContext;
@@ -64,7 +58,9 @@ final class QueryBinder {
           if (query.with() != null) {
             declareCommonTables(query.with(), outerScope);
           }
-          Relation result = applyLimit(bindOrderedBody(query, outerScope), query);
+          Relation result =
+              new LimitBinder(this)
+                  .applyLimit(bindOrderedBody(query, outerScope), query.limit(), query.offset());
           queryDepth--;
           return result;
         });
@@ -140,7 +136,7 @@ final class QueryBinder {
     var query = (QueryContext) term.getParent().getParent();
     if (!(term instanceof SelectContext select)
         || select.selectClause() == null
-        || query.setOperator(0) instanceof SetOperatorContext operator && operator.NAME() != null) {
+        || query.setOperator().stream().anyMatch(operator -> operator.NAME() != null)) {
       return;
     }
     List<ExpressionItemContext> items =
@@ -171,34 +167,5 @@ final class QueryBinder {
             ? Scope.createEmpty(outerScope)
             : new Scope(outerScope, new FromBinder(this).bindFrom(select.from(), outerScope));
     return new SelectBinder(this, select, scope).bindSelect(orderBy);
-  }
-
-  private Relation applyLimit(Relation input, QueryContext query) {
-    LimitContext limit = query.limit();
-    long count = Limit.UNLIMITED;
-    if (limit != null) {
-      if (limit.TIES() != null) {
-        throw createUnsupported(limit, "FETCH WITH TIES");
-      }
-      count = evaluateRowCount(limit.expression(), limit.FETCH() != null ? 1 : Limit.UNLIMITED);
-    }
-    long offset = query.offset() == null ? 0 : evaluateRowCount(query.offset().expression(), 0);
-    return count == Limit.UNLIMITED && offset == 0
-        ? input
-        : input.withPlan(new Limit(input.createSortedPlan(), offset, count));
-  }
-
-  private long evaluateRowCount(@Nullable ExpressionContext syntax, long defaultCount) {
-    if (syntax == null) {
-      return defaultCount;
-    }
-    Literal count =
-        attachPosition(
-            syntax,
-            () -> Constants.evaluateConstant(bindConstant(syntax), Type.BIGINT, "LIMIT or OFFSET"));
-    if (count.low() < 0) {
-      throw createInvalid(syntax, "LIMIT or OFFSET must not be negative: " + count.low());
-    }
-    return count.isNull() ? defaultCount : count.low();
   }
 }

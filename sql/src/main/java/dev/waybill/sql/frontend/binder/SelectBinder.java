@@ -18,6 +18,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.SelectClauseContext;
 import dev.waybill.sql.frontend.parser.SqlParser.SelectContext;
 import dev.waybill.sql.frontend.parser.SqlParser.StringLiteralContext;
 import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -55,21 +56,23 @@ final class SelectBinder {
   Relation bindSelect(@Nullable OrderByContext orderBy) {
     builder.addFilter(binder.withUngroupedInput().bindCondition(syntax.where));
     Expression having =
-        bindAfterGrouping(clauseBinder -> clauseBinder.bindCondition(syntax.having));
+        binder.withShadowedColumns(value -> !isGrouped(value)).bindCondition(syntax.having);
     Expression qualify =
         bindAfterGrouping(clauseBinder -> clauseBinder.bindCondition(syntax.qualify));
     List<Expression> distinctKeys = bindDistinctKeys();
     List<SortExpression> ordering = orderBy != null ? bindOrderBy(orderBy) : List.of();
+    // As in PostgreSQL and DuckDB, the order of a subquery survives a filter or projection.
+    List<SortExpression> inputOrder =
+        isAggregated() ? List.of() : Lists.map(scope.getInput().ordering(), SortExpression::of);
     if (isAggregated()) {
       new AggregationPlanner(columnFactory, scope, builder, groupingSets).addAggregation();
-    } else if (orderBy == null && (distinctKeys.isEmpty() || syntax.selectClause().ON() != null)) {
-      // As in PostgreSQL and DuckDB, the order of a subquery survives a filter or projection.
-      ordering = scope.getInput().ordering().stream().map(SortExpression::of).toList();
     }
     builder.addFilter(having);
-    new WindowPlanner(builder).addWindows(scope);
+    new WindowPlanner(builder).addWindows(scope, inputOrder);
     builder.addFilter(qualify);
-    return projectResult(distinctKeys, ordering);
+    boolean retainsInputOrder =
+        orderBy == null && (distinctKeys.isEmpty() || syntax.selectClause().ON() != null);
+    return projectResult(distinctKeys, retainsInputOrder ? inputOrder : ordering);
   }
 
   private boolean isAggregated() {

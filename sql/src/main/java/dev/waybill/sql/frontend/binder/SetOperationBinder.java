@@ -19,6 +19,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryTermContext;
 import dev.waybill.sql.frontend.parser.SqlParser.SetOperatorContext;
 import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -116,7 +117,9 @@ final class SetOperationBinder {
   private List<PlanNode> coerceOperands(List<Relation> operands) {
     List<List<Expression>> rows =
         coerceRows(
-            operands.stream().map(Relation::getValues).toList(), "The inputs of a set operation");
+            Lists.map(operands, Relation::getValues),
+            "The inputs of a set operation",
+            SetOperationBinder::resolveColumnType);
     return IntStream.range(0, operands.size())
         .<PlanNode>mapToObj(index ->
             new Project(
@@ -126,8 +129,18 @@ final class SetOperationBinder {
         .toList();
   }
 
+  /** Unlike other expressions, a set operation combines text with any type. */
+  private static Type resolveColumnType(List<Expression> values) {
+    return values.stream().anyMatch(value -> value.type().equals(Type.VARCHAR))
+        ? Type.VARCHAR
+        : TypeCoercion.resolveCommonType(values);
+  }
+
   /** Casts the values at each position of {@code rows} to their common type. */
-  static List<List<Expression>> coerceRows(List<List<Expression>> rows, String description) {
+  static List<List<Expression>> coerceRows(
+      List<List<Expression>> rows,
+      String description,
+      Function<List<Expression>, Type> typeResolver) {
     int columnCount = rows.getFirst().size();
     for (List<Expression> row : rows) {
       if (row.size() != columnCount) {
@@ -139,8 +152,8 @@ final class SetOperationBinder {
     }
     List<Type> types =
         IntStream.range(0, columnCount)
-            .mapToObj(index ->
-                TypeCoercion.resolveCommonType(rows.stream().map(row -> row.get(index)).toList()))
+            .mapToObj(
+                index -> typeResolver.apply(rows.stream().map(row -> row.get(index)).toList()))
             .toList();
     return rows.stream()
         .map(row ->

@@ -15,24 +15,35 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Adds the windows of a query block to its plan: one operator per partitioning and order. */
 final class WindowPlanner {
+  private static final Set<String> POSITIONAL_FUNCTIONS =
+      Set.of("row_number", "ntile", "lag", "lead");
+
   private final PlanBuilder builder;
 
   WindowPlanner(PlanBuilder builder) {
     this.builder = builder;
   }
 
-  void addWindows(Scope scope) {
+  /** {@code inputOrder} is the order of a sorted subquery that the block reads, if any. */
+  void addWindows(Scope scope, List<SortExpression> inputOrder) {
     Map<WindowOrder, Map<Column, WindowValue>> valuesByOrder = new LinkedHashMap<>();
     scope
         .getDeferredValues(WindowValue.class)
         .forEach((placeholder, value) ->
             valuesByOrder
-                .computeIfAbsent(value.order(), _ -> new LinkedHashMap<>())
+                .computeIfAbsent(getOrder(value, inputOrder), _ -> new LinkedHashMap<>())
                 .put(placeholder, value));
     valuesByOrder.forEach(this::addWindow);
+  }
+
+  private static WindowOrder getOrder(WindowValue value, List<SortExpression> inputOrder) {
+    return value.order().orderBy().isEmpty() && POSITIONAL_FUNCTIONS.contains(value.name())
+        ? new WindowOrder(value.order().partitionBy(), inputOrder)
+        : value.order();
   }
 
   private void addWindow(WindowOrder order, Map<Column, WindowValue> values) {
