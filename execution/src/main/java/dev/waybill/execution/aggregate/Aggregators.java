@@ -47,8 +47,10 @@ public final class Aggregators implements Aggregator {
     }
     distinctCalls.forEach((subset, sharedCalls) ->
         aggregators.add(new DistinctAggregator(context, subset, sharedCalls, inputs, outputs)));
-    sortedCalls.forEach((key, sharedCalls) ->
-        aggregators.add(new SortedAggregator(context, key.getKey(), sharedCalls, inputs, outputs)));
+    sortedCalls.forEach((key, sharedCalls) -> {
+  var sorted = new SortedAggregator(context, key.getKey(), sharedCalls, inputs, outputs);
+  aggregators.add(QuantileAggregator.supportsCalls(sorted.getCalls()) ? new QuantileAggregator(context, key.getKey(), inputs, sorted) : sorted);
+});
   }
 
   @Override

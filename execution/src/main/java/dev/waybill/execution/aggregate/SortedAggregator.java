@@ -1,5 +1,6 @@
 package dev.waybill.execution.aggregate;
 
+import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.memory.MemoryReservation;
@@ -27,38 +28,6 @@ import java.util.Objects;
  * memory.
  */
 final class SortedAggregator implements Aggregator {
-  /** One call and its position in the input, the sorted rows and the output. */
-  private static final class SortedCall {
-    final String name;
-    final SortedAccumulator accumulator;
-    final int[] argumentIndexes;
-    final int[] parameterIndexes;
-    final int outputIndex;
-    final VectorBuilder results;
-    Vector[] arguments = new Vector[0];
-
-    SortedCall(
-        AggregateCall call, List<Column> inputs, List<Column> sortedColumns, List<Column> outputs) {
-      AggregateFunction function = AggregateFunctions.resolve(call.name(), call.argumentTypes());
-      List<Column> variables = RowSubset.getVariableArguments(call, function);
-      name = call.name();
-      if (function.requiresValueOrder()
-          && !call.orderBy().isEmpty()
-          && !call.orderBy().getFirst().column().equals(variables.getFirst())) {
-        throw new WaybillException(
-            ErrorCode.UNSUPPORTED_FEATURE,
-            "ORDER BY in %s must start with its argument".formatted(name));
-      }
-      accumulator = function.createSortedAccumulator();
-      argumentIndexes = ColumnIndexes.findIndexes(variables, sortedColumns);
-      parameterIndexes =
-          ColumnIndexes.findIndexes(
-              call.inputs().subList(variables.size(), call.inputs().size()), inputs);
-      outputIndex = outputs.indexOf(call.outputs().getFirst());
-      results = VectorBuilder.create(function.resultType());
-    }
-  }
-
   private static final Batch NO_ROWS = new Batch(0);
 
   /** Results up to this size count as an ordinary batch, which has no reservation. */
@@ -95,22 +64,21 @@ final class SortedAggregator implements Aggregator {
     resultReservation = context.getMemoryPool().createReservation();
   }
 
-  @Override
+  List<SortedCall> getCalls() { return List.of(calls); }
+
+@Override
   public void addRows(Batch input, int[] groupIds, int groupCount) {
-    reserveGroups(groupCount);
-    Batch rows = reader.readGroupedRows(input, groupIds);
-    if (rows.rowCount() == 0) {
-      return;
-    }
-    if (!hasParameters) {
-      setParameters(input);
-    }
-    int[] selectedGroupIds = reader.getGroupIds();
-    for (int row = 0; row < rows.rowCount(); row++) {
-      groupSizes[selectedGroupIds[row]]++;
-    }
-    sorter.addBatch(rows);
-  }
+    setParameters(input);
+addGroupedRows(reader.readGroupedRows(input, groupIds), groupCount);
+}
+
+/** Adds rows that have the columns of {@link RowSubset#getGroupedColumns}. */
+void addGroupedRows(Batch rows, int groupCount) {
+  reserveGroups(groupCount);
+  long[] groupIds = ((LongVector) rows.getColumn(0)).values();
+  for (int row = 0; row < rows.rowCount(); row++) { groupSizes[(int) groupIds[row]]++; }
+  if (rows.rowCount() > 0) { sorter.addBatch(rows); }
+}
 
   @Override
   public void finishInput(int groupCount) {
@@ -121,14 +89,14 @@ final class SortedAggregator implements Aggregator {
   @Override
   public void readOutputs(int startGroupId, int count, Vector[] columns) {
     for (SortedCall call : calls) {
-      call.results.reset();
+      call.getResults().reset();
     }
     for (int groupId = startGroupId; groupId < startGroupId + count; groupId++) {
       evaluateGroup(groupSizes[groupId]);
       groupSizes[groupId] = 0;
     }
     for (SortedCall call : calls) {
-      columns[call.outputIndex] = call.results.build();
+      call.storeResults(columns);
     }
   }
 
@@ -155,18 +123,18 @@ final class SortedAggregator implements Aggregator {
     }
   }
 
-  private void setParameters(Batch input) {
+  /** Takes the constant arguments from the first row of the first non-empty {@code input}. */
+void setParameters(Batch input) {
+if (hasParameters || input.rowCount() == 0) { return; }
     for (SortedCall call : calls) {
-      for (int parameterIndex : call.parameterIndexes) {
-        call.accumulator.setParameter(input.getColumn(parameterIndex), 0);
-      }
+      call.setParameters(input);
     }
     hasParameters = true;
   }
 
   private void evaluateGroup(long groupSize) {
     for (SortedCall call : calls) {
-      call.accumulator.startGroup(groupSize);
+      call.getAccumulator().startGroup(groupSize);
     }
     long remainingCount = groupSize;
     while (remainingCount > 0) {
@@ -175,13 +143,13 @@ final class SortedAggregator implements Aggregator {
       }
       int count = (int) Math.min(remainingCount, batch.rowCount() - nextRow);
       for (SortedCall call : calls) {
-        call.accumulator.addRows(call.arguments, nextRow, nextRow + count);
+        call.addRows( nextRow, nextRow + count);
       }
       nextRow += count;
       remainingCount -= count;
     }
     for (SortedCall call : calls) {
-      call.accumulator.appendResult(call.results);
+      call.getAccumulator().appendResult(call.getResults());
     }
   }
 
@@ -190,14 +158,14 @@ final class SortedAggregator implements Aggregator {
     nextRow = 0;
     long resultBytes = 0;
     for (SortedCall call : calls) {
-      call.arguments = batch.selectColumns(call.argumentIndexes).columns();
-      resultBytes += call.accumulator.getRetainedBytes() + call.results.getRetainedBytes();
+      call.setSortedRows(batch);
+      resultBytes += call.getAccumulator().getRetainedBytes() + call.getResults().getRetainedBytes();
     }
     if (!resultReservation.tryResize(Math.max(0, resultBytes - MAX_UNRESERVED_BYTES))) {
       throw new WaybillException(
           ErrorCode.OUT_OF_MEMORY,
           "The results of %s require more than %d bytes, which exceeds the worker's free memory"
-              .formatted(calls[0].name, resultBytes));
+              .formatted(calls[0].getName(), resultBytes));
     }
   }
 }

@@ -135,8 +135,9 @@ final class GroupTopNOperator implements Operator {
   private int selectRetainedRows() {
     int rowCount = buffer.getRowCount();
     if (limit > 1) {
-      sorter.startGroupedSort(bufferedGroupIds, groups.getKeyCount(), rowCount);
-      sorter.breakTies(new Batch(rowCount, new LongVector(bufferedPrefixes, null)), PREFIX_ORDER);
+      var prefixes = new Batch(rowCount, new LongVector(bufferedPrefixes, null));
+sorter.startGroupedSort(prefixes, bufferedGroupIds, groups.getKeyCount(), PREFIX_ORDER);
+sorter.breakTies(prefixes, PREFIX_ORDER);
       int[] rows = sorter.getSortedRows();
       for (int index = limit - 1; index < rowCount; index++) {
         int groupId = bufferedGroupIds[rows[index]];

@@ -50,8 +50,8 @@ final class RadixSorter {
     if (isSorted(words, start, end)) {
       return;
     }
-    long minimum = findMinimum(words, start, end, 0);
-    long spread = ~findMinimum(words, start, end, -1) - minimum;
+    long minimum = OrderStatistics.findMinimum(words, start, end);
+    long spread = OrderStatistics.findMaximum(words, start, end) - minimum;
     int digitBits =
         Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(end - start) + 1);
     int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(spread) - digitBits);
@@ -125,13 +125,7 @@ final class RadixSorter {
     }
   }
 
-  private static long findMinimum(long[] words, int start, int end, long inversion) {
-    long minimum = Long.MAX_VALUE;
-    for (int index = start; index < end; index++) {
-      minimum = Math.min(minimum, words[index] ^ inversion);
-    }
-    return minimum;
-  }
+  
 
   private static boolean isSorted(long[] words, int start, int end) {
     for (int index = start + 1; index < end; index++) {

@@ -75,7 +75,7 @@ public record RowOrder(List<Column> columns, List<OrderKey> keys) {
       Arrays.fill(prefixes, 0, batch.rowCount(), 0);
     } else {
       OrderKey key = keys.getFirst();
-      KeyWords.computePrefixes(key, batch.getColumn(key.columnIndex()), batch.rowCount(), prefixes);
+      NormalizedKeys.computePrefixes(key, batch.getColumn(key.columnIndex()), batch.rowCount(), prefixes);
     }
   }
 

@@ -17,16 +17,24 @@ public final class RowSorter {
   static final int BYTES_PER_ROW = RadixSorter.BYTES_PER_ROW + 3 * Integer.BYTES;
 
   private final RadixSorter radixSorter = new RadixSorter();
-  private RangeList ties = new RangeList();
+  private final RowGrouper grouper = new RowGrouper();
+private RangeList ties = new RangeList();
   private RangeList pending = new RangeList();
   private RangeList nextPending = new RangeList();
-  private int[] groupOffsets = new int[0];
+  
   private int rowCount;
 
   /** Returns the indexes of the rows of {@code batch} in order, valid until the next call. */
   public int[] sortRows(Batch batch, RowOrder order) {
-    startSort(batch.rowCount());
-    breakTies(batch, order.keys());
+    List<OrderKey> keys = order.keys();
+int groupCount = keys.size() < 2 ? 0 : grouper.deriveGroupIds(batch, keys.getFirst());
+if (groupCount == 0) {
+  startSort(batch.rowCount());
+} else {
+  keys = keys.subList(1, keys.size());
+  startGroupedSort(batch, grouper.getDerivedGroupIds(), groupCount, keys);
+}
+breakTies(batch, keys);
     return getSortedRows();
   }
 
@@ -40,17 +48,18 @@ public final class RowSorter {
     ties.addRange(0, rowCount);
   }
 
-  /** Starts a sort whose first key is a group id below {@code groupCount}. */
-  public void startGroupedSort(int[] groupIds, int groupCount, int newRowCount) {
-    resetState(newRowCount);
-    if (groupOffsets.length <= groupCount) {
-      groupOffsets = new int[groupCount + groupCount / 8 + 1];
-    }
-    Selections.groupRows(groupIds, rowCount, groupCount, groupOffsets, getSortedRows());
-    for (int groupId = 0; groupId < groupCount; groupId++) {
-      ties.addRange(groupOffsets[groupId], groupOffsets[groupId + 1]);
-    }
-  }
+  /**
+ * Starts a sort whose first key is a group id below {@code groupCount}. The caller must continue
+ * with {@code nextKeys}, by which some ties may already be broken.
+ */
+public void startGroupedSort(Batch batch, int[] groupIds, int groupCount, List<OrderKey> nextKeys) {
+  startSort(batch.rowCount());
+  ties.clear();
+  grouper.groupRows(batch, groupIds, groupCount, nextKeys.isEmpty() ? null : nextKeys.getFirst(), radixSorter, ties);
+}
+
+/** Sets {@code isStart[i]} to whether sorted row {@code i} of a grouped sort starts its group. */
+public void markGroupStarts(boolean[] isStart) { grouper.markGroupStarts(isStart, rowCount); }
 
   /** Orders the tied rows by {@code keys}. */
   public void breakTies(Batch batch, List<OrderKey> keys) {
@@ -111,12 +120,12 @@ public final class RowSorter {
   private void extractWords(OrderKey key, Vector vector, int wordIndex) {
     // One loop over all rows is faster than a loop for each of many short ranges.
     if (pending.getTotalLength() > rowCount / 2) {
-      KeyWords.extractWords(
+      NormalizedKeys.extractWords(
           key, vector, wordIndex, getSortedRows(), 0, rowCount, radixSorter.getWords());
       return;
     }
     for (int range = 0; range < pending.getRangeCount(); range++) {
-      KeyWords.extractWords(
+      NormalizedKeys.extractWords(
           key,
           vector,
           wordIndex,
@@ -139,7 +148,7 @@ public final class RowSorter {
           do {
             index++;
           } while (index < end && words[index] == word);
-          (KeyWords.hasNextWord(key, vector, wordIndex, word) ? nextPending : ties)
+          (NormalizedKeys.hasNextWord(key, vector, wordIndex, word) ? nextPending : ties)
               .addRange(tieStart, index);
         }
       }

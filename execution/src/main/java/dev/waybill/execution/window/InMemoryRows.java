@@ -1,5 +1,6 @@
 package dev.waybill.execution.window;
 
+import dev.waybill.execution.sort.ExternalSorter;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorSelector;
@@ -14,15 +15,17 @@ final class InMemoryRows implements SortedRows {
   private boolean[] isPartitionStart = new boolean[0];
   private boolean[] isPeerGroupStart = new boolean[0];
 
-  /** Sorts {@code newRows} with {@code sorter}, in which the rows of each partition are tied. */
-  void sortPartitions(Batch newRows, RowSorter sorter, WindowOrder order, boolean marksPeers) {
-    rows = newRows;
+  /** Sorts the rows in {@code buffer}. {@code partitionIds} is unused for a single partition. */
+void sortPartitions(ExternalSorter buffer, int[] partitionIds, int partitionCount, WindowOrder order, boolean marksPeers) {
+rows = buffer.getBufferedRows();
+RowSorter sorter = buffer.getRowSorter();
+if (partitionCount > 1) { sorter.startGroupedSort(rows, partitionIds, partitionCount, order.getPeerKeys()); } else { sorter.startSort(rows.rowCount()); }
     sortedRows = sorter.getSortedRows();
     if (isPartitionStart.length < rows.rowCount()) {
       isPartitionStart = new boolean[sortedRows.length];
       isPeerGroupStart = new boolean[marksPeers ? sortedRows.length : 0];
     }
-    sorter.markTieStarts(isPartitionStart);
+    if (partitionCount > 1) { sorter.markGroupStarts(isPartitionStart); } else { sorter.markTieStarts(isPartitionStart); }
     sorter.breakTies(rows, order.getPeerKeys());
     if (marksPeers) {
       sorter.markTieStarts(isPeerGroupStart);

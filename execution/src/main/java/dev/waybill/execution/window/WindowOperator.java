@@ -113,20 +113,14 @@ final class WindowOperator implements Operator {
   }
 
   private void sortInMemory() {
-    Batch rows = sorter.getBufferedRows();
-    RowSorter rowSorter = sorter.getRowSorter();
-    if (keyIndexes.length == 0) {
-      rowSorter.startSort(rows.rowCount());
-    } else {
-      rowSorter.startGroupedSort(partitionIds, partitions.getKeyCount(), rows.rowCount());
-    }
-    if (getPartitionBytes() > MAX_REUSED_BYTES) {
+    inMemoryRows.sortPartitions(sorter, partitionIds, partitions.getKeyCount(), order, readsPeerGroups);
+if (getPartitionBytes() > MAX_REUSED_BYTES) {
       releasePartitions();
     } else {
       partitions.reset();
       hashedRowCount = 0;
     }
-    inMemoryRows.sortPartitions(rows, rowSorter, order, readsPeerGroups);
+    
   }
 
   private void emitResults(SortedRows rows) {

@@ -151,8 +151,7 @@ final class LongReductionAccumulator extends Accumulator {
   private static long[] encodeDoubles(long[] values, long[] target, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       target[row] =
-          ValueOrder.invertNegativeMagnitude(
-              Double.doubleToLongBits(Double.longBitsToDouble(values[row])));
+          ValueOrder.encodeDouble(values[row]);
     }
     return target;
   }

@@ -30,8 +30,11 @@ public enum ValueOrder {
     return invertNegativeMagnitude(Double.doubleToLongBits(Double.longBitsToDouble(bits) + 0.0));
   }
 
-  /** Converts between sign-magnitude bits and a long of the same order, in either direction. */
-  static long invertNegativeMagnitude(long bits) {
+  /** Like {@link #normalizeDouble}, but keeps -0.0, below 0.0, so that the value can be restored. */
+public static long encodeDouble(long bits) { return invertNegativeMagnitude(Double.doubleToLongBits(Double.longBitsToDouble(bits))); }
+
+/** Converts between sign-magnitude bits and a long of the same order, in either direction. */
+  public static long invertNegativeMagnitude(long bits) {
     return bits ^ ((bits >> 63) >>> 1);
   }
 

@@ -14,13 +14,13 @@ import java.nio.ByteOrder;
  * Normalizes a value to a sequence of longs whose signed lexicographic order is the order of a key.
  * Each word of a string holds 7 bytes, then the number of remaining bytes up to 8.
  */
-final class KeyWords {
+final class NormalizedKeys {
   private static final VarHandle BIG_ENDIAN_LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final int STRING_BYTES_PER_WORD = Long.BYTES - 1;
   private static final long LENGTH_MASK = 0xFF;
 
-  private KeyWords() {}
+  private NormalizedKeys() {}
 
   /** Sets {@code words[i]} to word {@code wordIndex} of {@code rows[i]}, for i in [start, end). */
   static void extractWords(
