@@ -32,12 +32,10 @@ public final class Aggregators implements Aggregator {
       AggregateFunction function = AggregateFunctions.resolve(call.name(), call.argumentTypes());
       if (call.isDistinct() && !function.ignoresDuplicates()) {
         distinctCalls
-            .computeIfAbsent(RowSubset.of(call, function, call.inputs()), _ -> new ArrayList<>())
+            .computeIfAbsent(RowSubset.of(call, call.inputs().size()), _ -> new ArrayList<>())
             .add(call);
-      } else if (!function.isDecomposable()
-          || (function.isOrderSensitive() && !call.orderBy().isEmpty())) {
-        RowSubset subset =
-            RowSubset.of(call, function, RowSubset.getVariableArguments(call, function));
+      } else if (!function.isDecomposable()) {
+        RowSubset subset = RowSubset.of(call, 1);
         sortedCalls
             .computeIfAbsent(Map.entry(subset, call.orderBy()), _ -> new ArrayList<>())
             .add(call);
@@ -48,9 +46,12 @@ public final class Aggregators implements Aggregator {
     distinctCalls.forEach((subset, sharedCalls) ->
         aggregators.add(new DistinctAggregator(context, subset, sharedCalls, inputs, outputs)));
     sortedCalls.forEach((key, sharedCalls) -> {
-  var sorted = new SortedAggregator(context, key.getKey(), sharedCalls, inputs, outputs);
-  aggregators.add(QuantileAggregator.supportsCalls(sorted.getCalls()) ? new QuantileAggregator(context, key.getKey(), inputs, sorted) : sorted);
-});
+      var sorted = new SortedAggregator(context, key.getKey(), sharedCalls, inputs, outputs);
+      aggregators.add(
+          QuantileAggregator.supportsCalls(sorted.getCalls())
+              ? new QuantileAggregator(context, key.getKey(), inputs, sorted)
+              : sorted);
+    });
   }
 
   @Override

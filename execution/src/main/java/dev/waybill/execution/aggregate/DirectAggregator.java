@@ -3,15 +3,18 @@ package dev.waybill.execution.aggregate;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.function.aggregate.Accumulator;
+import dev.waybill.function.aggregate.AggregateFunction;
 import dev.waybill.function.aggregate.AggregateFunctions;
 import dev.waybill.function.aggregate.NullCombiner;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.AggregateCall;
+import dev.waybill.plan.node.SortKey;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Evaluates a decomposable call without DISTINCT and ORDER BY, in any step. */
+/** Evaluates a decomposable call without DISTINCT, in any step. */
 final class DirectAggregator implements Aggregator {
   private final Aggregate.Step step;
   private final Accumulator accumulator;
@@ -22,8 +25,12 @@ final class DirectAggregator implements Aggregator {
   DirectAggregator(
       Aggregate.Step step, AggregateCall call, List<Column> inputs, List<Column> outputs) {
     this.step = step;
-    accumulator = AggregateFunctions.resolve(call.name(), call.argumentTypes()).createAccumulator();
-    reader = new RowSubsetReader(new RowSubset(call.inputs(), call.filter(), List.of()), inputs);
+    AggregateFunction function = AggregateFunctions.resolve(call.name(), call.argumentTypes());
+    List<SortKey> orderBy = function.isOrderSensitive() ? call.orderBy() : List.of();
+    List<Column> columns = new ArrayList<>(call.inputs());
+    orderBy.forEach(key -> columns.add(key.column()));
+    accumulator = function.createAccumulator(orderBy);
+    reader = new RowSubsetReader(new RowSubset(columns, call.filter(), List.of()), inputs);
     firstOutputIndex = outputs.indexOf(call.outputs().getFirst());
     stateNullCombiners = new NullCombiner[call.outputs().size()];
     Arrays.setAll(stateNullCombiners, _ -> new NullCombiner());

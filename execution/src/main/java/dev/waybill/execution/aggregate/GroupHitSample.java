@@ -15,9 +15,6 @@ final class GroupHitSample {
    */
   private static final double MIN_HOT_KEY_FRACTION = 0.05;
 
-  /** The fraction of rows that a doubled table must absorb to pay for its cache misses. */
-  private static final double MIN_MARGINAL_HIT_FRACTION = 0.03;
-
   private final int groupCount;
   private final int[] candidateHitCounts = new int[HOT_CANDIDATE_COUNT];
   private int marginalHitCount;
@@ -44,9 +41,11 @@ final class GroupHitSample {
     return rowCount >= SAMPLE_SIZE;
   }
 
-  /** Estimates the gain of doubling the table from the hits in its second half. */
-  boolean justifiesGrowth() {
-    return marginalHitCount >= MIN_MARGINAL_HIT_FRACTION * rowCount;
+  /**
+   * Estimates the fraction of rows that doubling the table absorbs, from hits in its second half.
+   */
+  double getMarginalHitFraction() {
+    return (double) marginalHitCount / rowCount;
   }
 
   boolean hasHotKey() {

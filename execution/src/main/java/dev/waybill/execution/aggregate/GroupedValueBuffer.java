@@ -1,11 +1,11 @@
 package dev.waybill.execution.aggregate;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
-import java.util.List;
 import dev.waybill.common.vector.LongVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /** Collects pairs of group id and long in chunks, and then arranges the longs by group. */
 final class GroupedValueBuffer {
@@ -21,7 +21,9 @@ final class GroupedValueBuffer {
   private int[] groupOffsets = new int[0];
   private long[] arrangedValues = new long[0];
 
-  int getValueCount() { return valueCount; }
+  int getValueCount() {
+    return valueCount;
+  }
 
   void addValues(int[] groupIds, long[] values, int count) {
     int copiedCount = 0;
@@ -44,7 +46,11 @@ final class GroupedValueBuffer {
     for (int start = 0; start < valueCount; start += CHUNK_SIZE) {
       Chunk chunk = chunks.get(start / CHUNK_SIZE);
       long[] groupIds = Arrays.stream(chunk.groupIds()).asLongStream().toArray();
-      sink.addBatch(new Batch(getChunkLength(start), new LongVector(groupIds, null), new LongVector(chunk.values(), null)));
+      sink.addBatch(
+          new Batch(
+              getChunkLength(start),
+              new LongVector(groupIds, null),
+              new LongVector(chunk.values(), null)));
     }
   }
 
@@ -70,12 +76,18 @@ final class GroupedValueBuffer {
   }
 
   /** Returns the start of a group, which is also the end of the previous group. */
-  int getGroupStart(int groupId) { return groupOffsets[groupId]; }
+  int getGroupStart(int groupId) {
+    return groupOffsets[groupId];
+  }
 
   /** Removes all values and keeps the arrays. */
-  void clear() { valueCount = 0; }
+  void clear() {
+    valueCount = 0;
+  }
 
-  private int getChunkLength(int start) { return Math.min(CHUNK_SIZE, valueCount - start); }
+  private int getChunkLength(int start) {
+    return Math.min(CHUNK_SIZE, valueCount - start);
+  }
 
   private void countValues(int[] groupIds, int length) {
     for (int index = 0; index < length; index++) {

@@ -23,8 +23,22 @@ final class PartialAggregationOperator implements Operator {
   private static final long MIN_TABLE_BYTES = 512 << 10;
   private static final long MAX_TABLE_BYTES = 64 << 20;
 
-  /** Aggregating a row in the cache costs about this fraction of shuffling and merging it. */
-  private static final double MIN_ABSORBED_FRACTION = 0.25;
+  /** About one core's share of the last-level cache. Lookups in a larger table go to memory. */
+  private static final long MAX_CACHED_TABLE_BYTES = 4 << 20;
+
+  /**
+   * The fractions of the rows that a table must absorb to cost less than shuffling and merging
+   * them.
+   *
+   * @param marginalFraction the additional fraction that justifies doubling the table
+   */
+  private record BreakEven(double totalFraction, double marginalFraction) {
+    static BreakEven forTableSize(long tableBytes) {
+      return tableBytes <= MAX_CACHED_TABLE_BYTES
+          ? new BreakEven(0.25, 0.04)
+          : new BreakEven(0.5, 0.11);
+    }
+  }
 
   private final Aggregate node;
   private final TaskContext context;
@@ -34,6 +48,7 @@ final class PartialAggregationOperator implements Operator {
   private GroupTable table;
   private @Nullable GroupHitSample sample;
   private int groupLimit = INITIAL_GROUP_LIMIT;
+  private boolean mayGrow = true;
   private long inputRowCount;
 
   PartialAggregationOperator(Aggregate node, TaskContext context, BatchSink output) {
@@ -53,7 +68,7 @@ final class PartialAggregationOperator implements Operator {
     int[] groupIds = table.addRows(batch);
     inputRowCount += batch.rowCount();
     if (!reserveMemory()) {
-      shrinkTable();
+      shrinkTable(Math.max(Batch.MAX_ROW_COUNT / 2, table.getGroupCount() / 2));
     } else if (sample != null) {
       sample.addRows(groupIds, batch.rowCount());
       if (sample.isComplete()) {
@@ -85,18 +100,27 @@ final class PartialAggregationOperator implements Operator {
   }
 
   private void growOrFlushTable(GroupHitSample completeSample) {
-    if (completeSample.justifiesGrowth()) {
+    long tableBytes = table.getRetainedBytes();
+    if (mayGrow
+        && completeSample.getMarginalHitFraction()
+            >= BreakEven.forTableSize(2 * tableBytes).marginalFraction()) {
       groupLimit *= 2;
       sample = null;
       return;
     }
-    boolean hasReduced = table.getGroupCount() <= (1 - MIN_ABSORBED_FRACTION) * inputRowCount;
+    double absorbedFraction = 1 - (double) table.getGroupCount() / inputRowCount;
+    boolean hasReduced = absorbedFraction >= BreakEven.forTableSize(tableBytes).totalFraction();
     bypassPolicy.recordAttempt(inputRowCount, hasReduced || completeSample.hasHotKey());
-    flushTable();
+    if (!hasReduced && groupLimit > INITIAL_GROUP_LIMIT) {
+      shrinkTable(INITIAL_GROUP_LIMIT);
+    } else {
+      flushTable();
+    }
   }
 
-  private void shrinkTable() {
-    groupLimit = Math.max(Batch.MAX_ROW_COUNT / 2, table.getGroupCount() / 4);
+  private void shrinkTable(int newGroupLimit) {
+    groupLimit = newGroupLimit;
+    mayGrow = false;
     flushTable();
     table.close();
     table = new GroupTable(node, context);

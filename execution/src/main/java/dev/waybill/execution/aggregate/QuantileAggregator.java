@@ -1,18 +1,18 @@
 package dev.waybill.execution.aggregate;
 
-import dev.waybill.execution.sort.OrderStatistics;
-import dev.waybill.common.vector.Batch;
-import dev.waybill.plan.expression.Column;
-import java.util.List;
-import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.memory.MemoryReservation;
 import dev.waybill.common.type.PhysicalType;
-import dev.waybill.function.aggregate.Quantile;
-import dev.waybill.function.aggregate.QuantileAccumulator;
-import dev.waybill.execution.TaskContext;
-import dev.waybill.function.aggregate.ValueOrder;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorBuilder;
+import dev.waybill.execution.TaskContext;
+import dev.waybill.execution.sort.OrderStatistics;
+import dev.waybill.function.aggregate.Quantile;
+import dev.waybill.function.aggregate.QuantileAccumulator;
+import dev.waybill.function.order.ValueOrder;
+import dev.waybill.plan.expression.Column;
+import java.util.List;
 
 /**
  * Evaluates quantiles of one 64-bit column by selection in memory, which is several times faster
@@ -31,7 +31,8 @@ final class QuantileAggregator implements Aggregator {
   private long[] values = new long[0];
   private boolean usesFallback;
 
-  QuantileAggregator(TaskContext context, RowSubset subset, List<Column> inputs, SortedAggregator fallback) {
+  QuantileAggregator(
+      TaskContext context, RowSubset subset, List<Column> inputs, SortedAggregator fallback) {
     reader = new RowSubsetReader(subset, inputs);
     this.fallback = fallback;
     reservation = context.getMemoryPool().createReservation();
@@ -39,7 +40,10 @@ final class QuantileAggregator implements Aggregator {
   }
 
   static boolean supportsCalls(List<SortedCall> calls) {
-    return calls.stream().allMatch(call -> call.getAccumulator() instanceof QuantileAccumulator accumulator && accumulator.getQuantile().type().getPhysicalType() == PhysicalType.LONG);
+    return calls.stream()
+        .allMatch(call ->
+            call.getAccumulator() instanceof QuantileAccumulator accumulator
+                && accumulator.getQuantile().type().getPhysicalType() == PhysicalType.LONG);
   }
 
   @Override
@@ -54,7 +58,8 @@ final class QuantileAggregator implements Aggregator {
       fallback.addRows(input, groupIds, groupCount);
     } else {
       Batch rows = reader.readRows(input, groupIds);
-      buffer.addValues(reader.getGroupIds(), ((LongVector) rows.getColumn(0)).values(), rows.rowCount());
+      buffer.addValues(
+          reader.getGroupIds(), ((LongVector) rows.getColumn(0)).values(), rows.rowCount());
     }
   }
 
@@ -80,7 +85,11 @@ final class QuantileAggregator implements Aggregator {
       Quantile quantile = ((QuantileAccumulator) call.getAccumulator()).getQuantile();
       call.getResults().reset();
       for (int groupId = startGroupId; groupId < startGroupId + count; groupId++) {
-        appendQuantile(quantile, buffer.getGroupStart(groupId), buffer.getGroupStart(groupId + 1), call.getResults());
+        appendQuantile(
+            quantile,
+            buffer.getGroupStart(groupId),
+            buffer.getGroupStart(groupId + 1),
+            call.getResults());
       }
       call.storeResults(columns);
     }
@@ -97,7 +106,9 @@ final class QuantileAggregator implements Aggregator {
   }
 
   @Override
-  public long getRetainedBytes() { return fallback.getRetainedBytes(); }
+  public long getRetainedBytes() {
+    return fallback.getRetainedBytes();
+  }
 
   @Override
   public void close() {
@@ -107,7 +118,8 @@ final class QuantileAggregator implements Aggregator {
 
   private boolean reserveValues(int valueCount) {
     long bytes = (long) GroupedValueBuffer.BYTES_PER_VALUE * valueCount;
-    if (valueCount <= MAX_VALUE_COUNT && (bytes <= reservation.getBytes() || reservation.tryResize(bytes))) {
+    if (valueCount <= MAX_VALUE_COUNT
+        && (bytes <= reservation.getBytes() || reservation.tryResize(bytes))) {
       return true;
     }
     // The values will not be arranged, so the sort can use that part of the reservation.
@@ -134,8 +146,11 @@ final class QuantileAggregator implements Aggregator {
     if (startIndex != endIndex) {
       bounds.values()[1] = decodeValue(OrderStatistics.findMinimum(values, lowerIndex + 1, end));
     }
-    quantile.appendResult(end - start, bounds, startIndex - lowerIndex, endIndex - lowerIndex, output);
+    quantile.appendResult(
+        end - start, bounds, startIndex - lowerIndex, endIndex - lowerIndex, output);
   }
 
-  private long decodeValue(long value) { return isFloatingPoint ? ValueOrder.invertNegativeMagnitude(value) : value; }
+  private long decodeValue(long value) {
+    return isFloatingPoint ? ValueOrder.invertNegativeMagnitude(value) : value;
+  }
 }

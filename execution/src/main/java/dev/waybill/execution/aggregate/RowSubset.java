@@ -1,7 +1,6 @@
 package dev.waybill.execution.aggregate;
 
 import dev.waybill.common.type.Type;
-import dev.waybill.function.aggregate.AggregateFunction;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.SortKey;
@@ -17,21 +16,17 @@ record RowSubset(List<Column> columns, @Nullable Column filter, List<Column> non
   /** The column that {@link #getGroupedColumns} adds. Plans have no negative column ids. */
   static final Column GROUP_ID = new Column(-1, Type.BIGINT);
 
-  /** Returns {@code arguments} and the ORDER BY columns of the rows that affect {@code call}. */
-  static RowSubset of(AggregateCall call, AggregateFunction function, List<Column> arguments) {
-    List<Column> columns =
-        Stream.concat(arguments.stream(), call.orderBy().stream().map(SortKey::column))
-            .distinct()
-            .toList();
-    List<Column> variables = getVariableArguments(call, function);
-    // Only the first argument is ever significant when it is NULL.
-    int nullableCount = function.ignoresNulls() ? 0 : Math.min(1, variables.size());
+  /**
+   * Returns the first {@code argumentCount} arguments and the ORDER BY columns of a holistic or
+   * DISTINCT call. All such calls ignore the rows whose first argument is NULL.
+   */
+  static RowSubset of(AggregateCall call, int argumentCount) {
+    Stream<Column> columns =
+        Stream.concat(
+            call.inputs().stream().limit(argumentCount),
+            call.orderBy().stream().map(SortKey::column));
     return new RowSubset(
-        columns, call.filter(), variables.subList(nullableCount, variables.size()));
-  }
-
-  static List<Column> getVariableArguments(AggregateCall call, AggregateFunction function) {
-    return function.requiresConstant(1) ? call.inputs().subList(0, 1) : call.inputs();
+        columns.distinct().toList(), call.filter(), call.inputs().stream().limit(1).toList());
   }
 
   /** Returns {@link #GROUP_ID}, then {@code columns}. */

@@ -1,20 +1,15 @@
 package dev.waybill.execution.aggregate;
 
-import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.memory.MemoryReservation;
 import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Vector;
-import dev.waybill.common.vector.VectorBuilder;
-import dev.waybill.execution.ColumnIndexes;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.sort.BatchCursor;
 import dev.waybill.execution.sort.ExternalSorter;
-import dev.waybill.execution.sort.RowOrder;
-import dev.waybill.function.aggregate.AggregateFunction;
-import dev.waybill.function.aggregate.AggregateFunctions;
-import dev.waybill.function.aggregate.SortedAccumulator;
+import dev.waybill.function.order.RowOrder;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.Limit;
@@ -23,11 +18,13 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Evaluates holistic and ordered calls with the same input. It sorts the rows externally by group
- * id and streams one group at a time through the accumulators, so one group may be larger than
- * memory.
+ * Evaluates holistic calls with the same input. It sorts the rows externally by group id and
+ * streams one group at a time through the accumulators, so one group may be larger than memory.
  */
 final class SortedAggregator implements Aggregator {
+  /** The index of the argument in the sorted rows, which start with the group id. */
+  private static final int VALUE_INDEX = 1;
+
   private static final Batch NO_ROWS = new Batch(0);
 
   /** Results up to this size count as an ordinary batch, which has no reservation. */
@@ -57,28 +54,34 @@ final class SortedAggregator implements Aggregator {
             .appendRawBits();
     this.calls =
         calls.stream()
-            .map(call -> new SortedCall(call, inputs, columns, outputs))
+            .map(call -> new SortedCall(call, inputs, outputs))
             .toArray(SortedCall[]::new);
     reader = new RowSubsetReader(subset, inputs);
     sorter = new ExternalSorter(context, order, Limit.UNLIMITED);
     resultReservation = context.getMemoryPool().createReservation();
   }
 
-  List<SortedCall> getCalls() { return List.of(calls); }
+  List<SortedCall> getCalls() {
+    return List.of(calls);
+  }
 
-@Override
+  @Override
   public void addRows(Batch input, int[] groupIds, int groupCount) {
     setParameters(input);
-addGroupedRows(reader.readGroupedRows(input, groupIds), groupCount);
-}
+    addGroupedRows(reader.readGroupedRows(input, groupIds), groupCount);
+  }
 
-/** Adds rows that have the columns of {@link RowSubset#getGroupedColumns}. */
-void addGroupedRows(Batch rows, int groupCount) {
-  reserveGroups(groupCount);
-  long[] groupIds = ((LongVector) rows.getColumn(0)).values();
-  for (int row = 0; row < rows.rowCount(); row++) { groupSizes[(int) groupIds[row]]++; }
-  if (rows.rowCount() > 0) { sorter.addBatch(rows); }
-}
+  /** Adds rows that have the columns of {@link RowSubset#getGroupedColumns}. */
+  void addGroupedRows(Batch rows, int groupCount) {
+    reserveGroups(groupCount);
+    long[] groupIds = ((LongVector) rows.getColumn(0)).values();
+    for (int row = 0; row < rows.rowCount(); row++) {
+      groupSizes[(int) groupIds[row]]++;
+    }
+    if (rows.rowCount() > 0) {
+      sorter.addBatch(rows);
+    }
+  }
 
   @Override
   public void finishInput(int groupCount) {
@@ -124,8 +127,10 @@ void addGroupedRows(Batch rows, int groupCount) {
   }
 
   /** Takes the constant arguments from the first row of the first non-empty {@code input}. */
-void setParameters(Batch input) {
-if (hasParameters || input.rowCount() == 0) { return; }
+  void setParameters(Batch input) {
+    if (hasParameters || input.rowCount() == 0) {
+      return;
+    }
     for (SortedCall call : calls) {
       call.setParameters(input);
     }
@@ -143,7 +148,7 @@ if (hasParameters || input.rowCount() == 0) { return; }
       }
       int count = (int) Math.min(remainingCount, batch.rowCount() - nextRow);
       for (SortedCall call : calls) {
-        call.addRows( nextRow, nextRow + count);
+        call.getAccumulator().addRows(batch.getColumn(VALUE_INDEX), nextRow, nextRow + count);
       }
       nextRow += count;
       remainingCount -= count;
@@ -158,8 +163,9 @@ if (hasParameters || input.rowCount() == 0) { return; }
     nextRow = 0;
     long resultBytes = 0;
     for (SortedCall call : calls) {
-      call.setSortedRows(batch);
-      resultBytes += call.getAccumulator().getRetainedBytes() + call.getResults().getRetainedBytes();
+
+      resultBytes +=
+          call.getAccumulator().getRetainedBytes() + call.getResults().getRetainedBytes();
     }
     if (!resultReservation.tryResize(Math.max(0, resultBytes - MAX_UNRESERVED_BYTES))) {
       throw new WaybillException(

@@ -7,6 +7,7 @@ import dev.waybill.common.vector.BatchSelector;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.spill.SpillFile;
+import dev.waybill.function.order.RowOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -11,7 +11,9 @@ import dev.waybill.execution.ColumnIndexes;
 import dev.waybill.execution.Operator;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.hash.KeyTable;
-import dev.waybill.function.aggregate.ValueOrder;
+import dev.waybill.function.order.OrderKey;
+import dev.waybill.function.order.RowOrder;
+import dev.waybill.function.order.ValueOrder;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.GroupTopN;
 import java.util.Arrays;
@@ -126,7 +128,7 @@ final class GroupTopNOperator implements Operator {
       selectedRows[selectedCount] = row;
       bufferedGroupIds[bufferOffset + selectedCount] = groupId;
       bufferedPrefixes[bufferOffset + selectedCount] = prefix;
-      selectedCount += prefix <= thresholds[groupId] ? 1 : 0;
+      selectedCount += 1 - ValueOrder.countIfLess(thresholds[groupId], prefix);
     }
     return selectedCount;
   }
@@ -136,8 +138,8 @@ final class GroupTopNOperator implements Operator {
     int rowCount = buffer.getRowCount();
     if (limit > 1) {
       var prefixes = new Batch(rowCount, new LongVector(bufferedPrefixes, null));
-sorter.startGroupedSort(prefixes, bufferedGroupIds, groups.getKeyCount(), PREFIX_ORDER);
-sorter.breakTies(prefixes, PREFIX_ORDER);
+      sorter.startGroupedSort(prefixes, bufferedGroupIds, groups.getKeyCount(), PREFIX_ORDER);
+      sorter.breakTies(prefixes, PREFIX_ORDER);
       int[] rows = sorter.getSortedRows();
       for (int index = limit - 1; index < rowCount; index++) {
         int groupId = bufferedGroupIds[rows[index]];

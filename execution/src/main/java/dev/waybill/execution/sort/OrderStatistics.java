@@ -1,21 +1,27 @@
 package dev.waybill.execution.sort;
 
+import dev.waybill.function.order.ValueOrder;
 import java.util.Arrays;
 
 /** Finds the k-th smallest of a range of longs in expected linear time. */
-public final class OrderStatistics { private OrderStatistics() {}
+public final class OrderStatistics {
+  private OrderStatistics() {}
 
-public static long findMinimum(long[] values, int start, int end) {
- long minimum = Long.MAX_VALUE;
- for (int index = start; index < end; index++) { minimum = Math.min(minimum, values[index]); }
- return minimum;
-}
+  public static long findMinimum(long[] values, int start, int end) {
+    long minimum = Long.MAX_VALUE;
+    for (int index = start; index < end; index++) {
+      minimum = Math.min(minimum, values[index]);
+    }
+    return minimum;
+  }
 
-static long findMaximum(long[] values, int start, int end) {
- long maximum = Long.MIN_VALUE;
- for (int index = start; index < end; index++) { maximum = Math.max(maximum, values[index]); }
- return maximum;
-}
+  static long findMaximum(long[] values, int start, int end) {
+    long maximum = Long.MIN_VALUE;
+    for (int index = start; index < end; index++) {
+      maximum = Math.max(maximum, values[index]);
+    }
+    return maximum;
+  }
 
   /**
    * Reorders {@code values[start, end)} so that no value before {@code targetIndex} is larger than
@@ -33,7 +39,8 @@ static long findMaximum(long[] values, int start, int end) {
       }
       long first = values[low];
       long middle = values[(low + high) >>> 1];
-      long pivot = Math.max(Math.min(first, middle), Math.min(Math.max(first, middle), values[high - 1]));
+      long pivot =
+          Math.max(Math.min(first, middle), Math.min(Math.max(first, middle), values[high - 1]));
       int smallerEnd = moveSmallerValues(values, low, high, pivot);
       if (targetIndex < smallerEnd) {
         high = smallerEnd;
@@ -56,7 +63,7 @@ static long findMaximum(long[] values, int start, int end) {
       long value = values[index];
       values[index] = values[boundary];
       values[boundary] = value;
-      boundary += value < pivot ? 1 : 0;
+      boundary += ValueOrder.countIfLess(value, pivot);
     }
     return boundary;
   }

@@ -125,8 +125,6 @@ final class RadixSorter {
     }
   }
 
-  
-
   private static boolean isSorted(long[] words, int start, int end) {
     for (int index = start + 1; index < end; index++) {
       if (words[index - 1] > words[index]) {

@@ -4,6 +4,8 @@ import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchBuilder;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.TaskContext;
+import dev.waybill.function.order.RowOrder;
+import dev.waybill.function.order.ValueOrder;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.RangeIndex;
@@ -70,7 +72,7 @@ public final class RangeBoundaries implements AutoCloseable {
   private int countSmallerPrefixes(long prefix) {
     int index = 0;
     for (int step = prefixes.length / 2; step > 0; step /= 2) {
-      index += prefixes[index + step - 1] < prefix ? step : 0;
+      index += step & -ValueOrder.countIfLess(prefixes[index + step - 1], prefix);
     }
     return index;
   }

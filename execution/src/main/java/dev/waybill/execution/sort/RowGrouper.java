@@ -1,12 +1,14 @@
 package dev.waybill.execution.sort;
 
-import java.util.Arrays;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.LongVector;
-import org.jspecify.annotations.Nullable;
 import dev.waybill.common.vector.Selections;
-import dev.waybill.function.aggregate.ValueOrder;
 import dev.waybill.common.vector.Vector;
+import dev.waybill.function.order.NormalizedKeys;
+import dev.waybill.function.order.OrderKey;
+import dev.waybill.function.order.ValueOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first step of a sort by group: a counting sort by group id.
@@ -37,7 +39,10 @@ final class RowGrouper {
   int deriveGroupIds(Batch batch, OrderKey key) {
     int rowCount = batch.rowCount();
     Vector vector = batch.getColumn(key.columnIndex());
-    if (key.valueOrder() != ValueOrder.LONG || key.isDescending() || vector.nulls() != null || !benefitsFromPresort(rowCount, rowCount)) {
+    if (key.valueOrder() != ValueOrder.LONG
+        || key.isDescending()
+        || vector.nulls() != null
+        || !benefitsFromPresort(rowCount, rowCount)) {
       return 0;
     }
     long[] values = ((LongVector) vector).values();
@@ -53,10 +58,18 @@ final class RowGrouper {
     return (int) spread + 1;
   }
 
-  int[] getDerivedGroupIds() { return derivedGroupIds; }
+  int[] getDerivedGroupIds() {
+    return derivedGroupIds;
+  }
 
   /** Reorders the rows of {@code sorter}, which are in input order, and adds the tied ranges. */
-  void groupRows(Batch batch, int[] groupIds, int groupCount, @Nullable OrderKey nextKey, RadixSorter sorter, RangeList ties) {
+  void groupRows(
+      Batch batch,
+      int[] groupIds,
+      int groupCount,
+      @Nullable OrderKey nextKey,
+      RadixSorter sorter,
+      RangeList ties) {
     int rowCount = batch.rowCount();
     int[] rows = sorter.getRows();
     groupOffsets = reserveInts(groupOffsets, groupCount + 1);
@@ -88,12 +101,17 @@ final class RowGrouper {
 
   /** The limits also ensure that a group id and a digit fit in one int together. */
   private static boolean benefitsFromPresort(int rowCount, int groupCount) {
-    return rowCount >= MIN_PRESORTED_ROW_COUNT && Math.max(rowCount, groupCount) <= MAX_PRESORTED_ROW_COUNT && rowCount / MAX_MEAN_GROUP_SIZE <= groupCount;
+    return rowCount >= MIN_PRESORTED_ROW_COUNT
+        && Math.max(rowCount, groupCount) <= MAX_PRESORTED_ROW_COUNT
+        && rowCount / MAX_MEAN_GROUP_SIZE <= groupCount;
   }
 
-  private static int[] reserveInts(int[] array, int length) { return array.length >= length ? array : new int[length + length / 8]; }
+  private static int[] reserveInts(int[] array, int length) {
+    return array.length >= length ? array : new int[length + length / 8];
+  }
 
-  private void computeDigits(long[] words, boolean @Nullable [] nulls, boolean isNullsFirst, int rowCount) {
+  private void computeDigits(
+      long[] words, boolean @Nullable [] nulls, boolean isNullsFirst, int rowCount) {
     if (nulls != null) {
       replaceNullWords(words, nulls, rowCount);
     }

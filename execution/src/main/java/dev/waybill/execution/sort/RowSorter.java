@@ -1,8 +1,10 @@
 package dev.waybill.execution.sort;
 
 import dev.waybill.common.vector.Batch;
-import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
+import dev.waybill.function.order.NormalizedKeys;
+import dev.waybill.function.order.OrderKey;
+import dev.waybill.function.order.RowOrder;
 import java.util.Arrays;
 import java.util.List;
 
@@ -18,23 +20,23 @@ public final class RowSorter {
 
   private final RadixSorter radixSorter = new RadixSorter();
   private final RowGrouper grouper = new RowGrouper();
-private RangeList ties = new RangeList();
+  private RangeList ties = new RangeList();
   private RangeList pending = new RangeList();
   private RangeList nextPending = new RangeList();
-  
+
   private int rowCount;
 
   /** Returns the indexes of the rows of {@code batch} in order, valid until the next call. */
   public int[] sortRows(Batch batch, RowOrder order) {
     List<OrderKey> keys = order.keys();
-int groupCount = keys.size() < 2 ? 0 : grouper.deriveGroupIds(batch, keys.getFirst());
-if (groupCount == 0) {
-  startSort(batch.rowCount());
-} else {
-  keys = keys.subList(1, keys.size());
-  startGroupedSort(batch, grouper.getDerivedGroupIds(), groupCount, keys);
-}
-breakTies(batch, keys);
+    int groupCount = keys.size() < 2 ? 0 : grouper.deriveGroupIds(batch, keys.getFirst());
+    if (groupCount == 0) {
+      startSort(batch.rowCount());
+    } else {
+      keys = keys.subList(1, keys.size());
+      startGroupedSort(batch, grouper.getDerivedGroupIds(), groupCount, keys);
+    }
+    breakTies(batch, keys);
     return getSortedRows();
   }
 
@@ -49,17 +51,26 @@ breakTies(batch, keys);
   }
 
   /**
- * Starts a sort whose first key is a group id below {@code groupCount}. The caller must continue
- * with {@code nextKeys}, by which some ties may already be broken.
- */
-public void startGroupedSort(Batch batch, int[] groupIds, int groupCount, List<OrderKey> nextKeys) {
-  startSort(batch.rowCount());
-  ties.clear();
-  grouper.groupRows(batch, groupIds, groupCount, nextKeys.isEmpty() ? null : nextKeys.getFirst(), radixSorter, ties);
-}
+   * Starts a sort whose first key is a group id below {@code groupCount}. The caller must continue
+   * with {@code nextKeys}, by which some ties may already be broken.
+   */
+  public void startGroupedSort(
+      Batch batch, int[] groupIds, int groupCount, List<OrderKey> nextKeys) {
+    startSort(batch.rowCount());
+    ties.clear();
+    grouper.groupRows(
+        batch,
+        groupIds,
+        groupCount,
+        nextKeys.isEmpty() ? null : nextKeys.getFirst(),
+        radixSorter,
+        ties);
+  }
 
-/** Sets {@code isStart[i]} to whether sorted row {@code i} of a grouped sort starts its group. */
-public void markGroupStarts(boolean[] isStart) { grouper.markGroupStarts(isStart, rowCount); }
+  /** Sets {@code isStart[i]} to whether sorted row {@code i} of a grouped sort starts its group. */
+  public void markGroupStarts(boolean[] isStart) {
+    grouper.markGroupStarts(isStart, rowCount);
+  }
 
   /** Orders the tied rows by {@code keys}. */
   public void breakTies(Batch batch, List<OrderKey> keys) {

@@ -5,6 +5,7 @@ import dev.waybill.common.vector.BatchBuilder;
 import dev.waybill.common.vector.BatchSelector;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.spill.SpillFile;
+import dev.waybill.function.order.RowOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

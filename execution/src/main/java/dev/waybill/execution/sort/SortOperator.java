@@ -4,6 +4,7 @@ import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.Operator;
 import dev.waybill.execution.TaskContext;
+import dev.waybill.function.order.RowOrder;
 
 /** Emits the first {@code rowLimit} rows of each slice in order. */
 final class SortOperator implements Operator {

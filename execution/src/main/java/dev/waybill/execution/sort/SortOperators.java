@@ -3,6 +3,7 @@ package dev.waybill.execution.sort;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.Operator;
 import dev.waybill.execution.TaskContext;
+import dev.waybill.function.order.RowOrder;
 import dev.waybill.plan.node.GroupTopN;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.Sort;

@@ -6,6 +6,7 @@ import dev.waybill.common.vector.BatchSelector;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.Operator;
 import dev.waybill.execution.TaskContext;
+import dev.waybill.function.order.RowOrder;
 
 /**
  * Emits the first {@code rowLimit} rows in order. It periodically sorts the candidates, keeps the

@@ -1,11 +1,11 @@
 package dev.waybill.execution.window;
 
-import dev.waybill.execution.sort.ExternalSorter;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorSelector;
-import dev.waybill.execution.sort.OrderKey;
+import dev.waybill.execution.sort.ExternalSorter;
 import dev.waybill.execution.sort.RowSorter;
+import dev.waybill.function.order.OrderKey;
 
 /** Buffered rows that are read through their sorting permutation. */
 final class InMemoryRows implements SortedRows {
@@ -16,16 +16,29 @@ final class InMemoryRows implements SortedRows {
   private boolean[] isPeerGroupStart = new boolean[0];
 
   /** Sorts the rows in {@code buffer}. {@code partitionIds} is unused for a single partition. */
-void sortPartitions(ExternalSorter buffer, int[] partitionIds, int partitionCount, WindowOrder order, boolean marksPeers) {
-rows = buffer.getBufferedRows();
-RowSorter sorter = buffer.getRowSorter();
-if (partitionCount > 1) { sorter.startGroupedSort(rows, partitionIds, partitionCount, order.getPeerKeys()); } else { sorter.startSort(rows.rowCount()); }
+  void sortPartitions(
+      ExternalSorter buffer,
+      int[] partitionIds,
+      int partitionCount,
+      WindowOrder order,
+      boolean marksPeers) {
+    rows = buffer.getBufferedRows();
+    RowSorter sorter = buffer.getRowSorter();
+    if (partitionCount > 1) {
+      sorter.startGroupedSort(rows, partitionIds, partitionCount, order.getPeerKeys());
+    } else {
+      sorter.startSort(rows.rowCount());
+    }
     sortedRows = sorter.getSortedRows();
     if (isPartitionStart.length < rows.rowCount()) {
       isPartitionStart = new boolean[sortedRows.length];
       isPeerGroupStart = new boolean[marksPeers ? sortedRows.length : 0];
     }
-    if (partitionCount > 1) { sorter.markGroupStarts(isPartitionStart); } else { sorter.markTieStarts(isPartitionStart); }
+    if (partitionCount > 1) {
+      sorter.markGroupStarts(isPartitionStart);
+    } else {
+      sorter.markTieStarts(isPartitionStart);
+    }
     sorter.breakTies(rows, order.getPeerKeys());
     if (marksPeers) {
       sorter.markTieStarts(isPeerGroupStart);

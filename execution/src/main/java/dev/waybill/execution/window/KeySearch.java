@@ -1,7 +1,7 @@
 package dev.waybill.execution.window;
 
 import dev.waybill.common.vector.Vector;
-import dev.waybill.execution.sort.OrderKey;
+import dev.waybill.function.order.OrderKey;
 
 /**
  * Locates the bounds of RANGE frames. A row matches if its key compares with the bound's value as

@@ -3,7 +3,7 @@ package dev.waybill.execution.window;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorSelector;
-import dev.waybill.execution.sort.OrderKey;
+import dev.waybill.function.order.OrderKey;
 
 /** Random access to the rows of whole partitions in window order, in blocks of one batch each. */
 interface SortedRows {

@@ -5,14 +5,16 @@ import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorSelector;
 import dev.waybill.execution.window.SortedRows.SegmentKind;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The block of sorted rows whose results are being computed. It visits every block in order. */
 final class WindowBlock {
   private final Segments partitions = new Segments(this, SegmentKind.PARTITION);
   private final Segments peerGroups = new Segments(this, SegmentKind.PEER_GROUP);
   private final VectorSelector[] selectors;
-  private final Vector[] columns;
+  private final @Nullable Vector[] columns;
   private SortedRows rows = new InMemoryRows();
   private int index;
   private int rowCount;
@@ -26,9 +28,7 @@ final class WindowBlock {
     rows = newRows;
     index = blockIndex;
     rowCount = rows.getBlockRowCount(index);
-    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-      columns[columnIndex] = rows.readBlock(columnIndex, index, selectors[columnIndex]);
-    }
+    Arrays.fill(columns, null);
     partitions.invalidateBounds();
     peerGroups.invalidateBounds();
   }
@@ -49,8 +49,14 @@ final class WindowBlock {
     return rowCount;
   }
 
+  /** Returns a column of the block, which is gathered on first use. */
   Vector getColumn(int columnIndex) {
-    return columns[columnIndex];
+    Vector column = columns[columnIndex];
+    if (column == null) {
+      column = rows.readBlock(columnIndex, index, selectors[columnIndex]);
+      columns[columnIndex] = column;
+    }
+    return column;
   }
 
   Segments getPartitions() {

@@ -9,7 +9,6 @@ import dev.waybill.execution.Operator;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.hash.KeyTable;
 import dev.waybill.execution.sort.ExternalSorter;
-import dev.waybill.execution.sort.RowSorter;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.Window;
@@ -29,6 +28,7 @@ final class WindowOperator implements Operator {
   private final List<Type> types;
   private final List<Type> keyTypes;
   private final int[] keyIndexes;
+  private final int[] outputIndexes;
   private final WindowOrder order;
   private final List<WindowEvaluator> evaluators;
   private final boolean readsPeerGroups;
@@ -42,11 +42,16 @@ final class WindowOperator implements Operator {
   private int hashedRowCount;
 
   WindowOperator(
-      Window node, List<WindowEvaluator> evaluators, TaskContext context, BatchSink output) {
+      Window node,
+      List<Column> outputs,
+      List<WindowEvaluator> evaluators,
+      TaskContext context,
+      BatchSink output) {
     this.context = context;
     types = Column.getTypes(node.input().outputs());
     keyTypes = Column.getTypes(node.partitionBy());
     keyIndexes = ColumnIndexes.findIndexes(node.partitionBy(), node.input().outputs());
+    outputIndexes = ColumnIndexes.findIndexes(outputs, node.outputs());
     order = WindowOrder.of(node);
     this.evaluators = evaluators;
     readsPeerGroups = evaluators.stream().anyMatch(WindowEvaluator::readsPeerGroups);
@@ -113,26 +118,27 @@ final class WindowOperator implements Operator {
   }
 
   private void sortInMemory() {
-    inMemoryRows.sortPartitions(sorter, partitionIds, partitions.getKeyCount(), order, readsPeerGroups);
-if (getPartitionBytes() > MAX_REUSED_BYTES) {
+    inMemoryRows.sortPartitions(
+        sorter, partitionIds, partitions.getKeyCount(), order, readsPeerGroups);
+    if (getPartitionBytes() > MAX_REUSED_BYTES) {
       releasePartitions();
     } else {
       partitions.reset();
       hashedRowCount = 0;
     }
-    
   }
 
   private void emitResults(SortedRows rows) {
     for (int blockIndex = 0; blockIndex < rows.getBlockCount(); blockIndex++) {
       context.checkCanceled();
       block.moveToBlock(rows, blockIndex);
-      var columns = new Vector[types.size() + evaluators.size()];
+      var columns = new Vector[outputIndexes.length];
       for (int index = 0; index < columns.length; index++) {
+        int callIndex = outputIndexes[index] - types.size();
         columns[index] =
-            index < types.size()
-                ? block.getColumn(index)
-                : evaluators.get(index - types.size()).evaluateBlock(block);
+            callIndex < 0
+                ? block.getColumn(outputIndexes[index])
+                : evaluators.get(callIndex).evaluateBlock(block);
       }
       output.addBatch(new Batch(block.getRowCount(), columns));
     }

@@ -8,6 +8,7 @@ import dev.waybill.function.aggregate.AggregateFunction;
 import dev.waybill.function.aggregate.AggregateFunctions;
 import dev.waybill.function.window.WindowFunctionKind;
 import dev.waybill.function.window.WindowFunctions;
+import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
@@ -19,8 +20,15 @@ public final class WindowOperators {
   private WindowOperators() {}
 
   public static Operator create(Window node, TaskContext context, BatchSink output) {
+    return create(node, node.outputs(), context, output);
+  }
+
+  /** Creates an operator that produces only {@code outputs}, a subset of the node's columns. */
+  public static Operator create(
+      Window node, List<Column> outputs, TaskContext context, BatchSink output) {
     return new WindowOperator(
         node,
+        outputs,
         node.calls().stream().map(call -> createEvaluator(node, call, context)).toList(),
         context,
         output);

@@ -1,7 +1,7 @@
 package dev.waybill.execution.window;
 
-import dev.waybill.execution.sort.OrderKey;
-import dev.waybill.execution.sort.RowOrder;
+import dev.waybill.function.order.OrderKey;
+import dev.waybill.function.order.RowOrder;
 import dev.waybill.plan.node.Window;
 import java.util.List;
 

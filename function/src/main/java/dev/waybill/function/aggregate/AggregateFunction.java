@@ -2,6 +2,7 @@ package dev.waybill.function.aggregate;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.function.aggregate.AggregateDefinition.Trait;
+import dev.waybill.plan.node.SortKey;
 import java.util.List;
 import java.util.Objects;
 
@@ -71,10 +72,15 @@ public final class AggregateFunction {
 
   /** Creates the implementation of a {@linkplain #isDecomposable decomposable} function. */
   public Accumulator createAccumulator() {
-    return Objects.requireNonNull(overload.factory(), name()).get();
+    return createAccumulator(List.of());
   }
 
-  /** Creates the implementation of a function that is order-sensitive or not decomposable. */
+  /** Creates a single-step accumulator whose input is the arguments, then the ORDER BY columns. */
+  public Accumulator createAccumulator(List<SortKey> orderBy) {
+    return Objects.requireNonNull(overload.factory(), name()).apply(orderBy);
+  }
+
+  /** Creates the implementation of a function that is not decomposable. */
   public SortedAccumulator createSortedAccumulator() {
     return Objects.requireNonNull(overload.sortedFactory(), name()).get();
   }

@@ -6,6 +6,7 @@ import dev.waybill.common.vector.Int128Vector;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.StringVector;
 import dev.waybill.common.vector.Vector;
+import dev.waybill.function.order.ValueOrder;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

@@ -18,7 +18,7 @@ final class ArithmeticAggregates {
               "count count_star",
               "[x]",
               "Number of rows, or of rows where `x` is not NULL",
-              types -> new AggregateOverload(types, Type.BIGINT, CountAccumulator::new, null),
+              types -> new AggregateOverload(types, Type.BIGINT, _ -> new CountAccumulator(), null),
               ZERO_ON_EMPTY_INPUT),
           define(
               "count_if countif",

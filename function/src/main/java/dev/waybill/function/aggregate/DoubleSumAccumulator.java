@@ -61,6 +61,7 @@ final class DoubleSumAccumulator extends Accumulator {
     } else {
       addNullableValues(groupIds, values, nulls, rowCount);
     }
+    emptyFlags.markGroups(groupIds, nulls, rowCount);
   }
 
   @Override
@@ -69,7 +70,6 @@ final class DoubleSumAccumulator extends Accumulator {
     boolean[] nulls = arguments[0].nulls();
     double sum = 0;
     double error = 0;
-    boolean isEmpty = true;
     for (int row = 0; row < rowCount; row++) {
       boolean isNull = nulls != null && nulls[row];
       double value = longBitsToDouble(values[row] * (isNull ? 0 : 1));
@@ -80,11 +80,10 @@ final class DoubleSumAccumulator extends Accumulator {
       }
       sum += value;
       error += roundingError;
-      isEmpty &= isNull;
     }
     addValue(groupIds[0], sum);
     addValue(groupIds[0], error);
-    emptyFlags.getFlags()[groupIds[0]] &= isEmpty;
+    emptyFlags.markGroups(groupIds, nulls, rowCount);
   }
 
   @Override
@@ -112,11 +111,10 @@ final class DoubleSumAccumulator extends Accumulator {
 
   @Override
   public void mergeGroups(int[] targetIds, int[] sourceIds, int count) {
-    boolean[] isEmpty = emptyFlags.getFlags();
     for (int index = 0; index < count; index++) {
       int targetId = targetIds[index];
       int sourceId = sourceIds[index];
-      isEmpty[targetId] &= isEmpty[sourceId];
+      emptyFlags.mergeFlag(targetId, sourceId);
       addValue(targetId, terms[2 * sourceId]);
       if (terms[2 * sourceId + 1] != 0) {
         addValue(targetId, terms[2 * sourceId + 1]);
@@ -189,18 +187,14 @@ final class DoubleSumAccumulator extends Accumulator {
   }
 
   private void addValues(int[] groupIds, long[] values, int rowCount) {
-    boolean[] isEmpty = emptyFlags.getFlags();
     for (int row = 0; row < rowCount; row++) {
       addValue(groupIds[row], longBitsToDouble(values[row]));
-      isEmpty[groupIds[row]] = false;
     }
   }
 
   private void addNullableValues(int[] groupIds, long[] values, boolean[] nulls, int rowCount) {
-    boolean[] isEmpty = emptyFlags.getFlags();
     for (int row = 0; row < rowCount; row++) {
       addValue(groupIds[row], longBitsToDouble(values[row] * (nulls[row] ? 0 : 1)));
-      isEmpty[groupIds[row]] &= nulls[row];
     }
   }
 

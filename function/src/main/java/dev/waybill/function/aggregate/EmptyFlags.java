@@ -1,6 +1,7 @@
 package dev.waybill.function.aggregate;
 
 import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Selections;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +10,35 @@ final class EmptyFlags {
   private boolean[] isEmpty = new boolean[0];
   private boolean[] rangeFlags = new boolean[0];
 
-  boolean[] getFlags() {
-    return isEmpty;
+  /** No group below this id is empty. It saves a random write per row for the existing groups. */
+  private int nonEmptyPrefixLength;
+
+  void markGroup(int groupId) {
+    isEmpty[groupId] = false;
+  }
+
+  /** Marks the group of each row that is not NULL as not empty. */
+  void markGroups(int[] groupIds, boolean @Nullable [] nulls, int rowCount) {
+    if (findMaximum(groupIds, rowCount) < nonEmptyPrefixLength) {
+      return;
+    }
+    int lastKnownId = Math.max(0, nonEmptyPrefixLength - 1);
+    if (nulls == null) {
+      for (int row = 0; row < rowCount; row++) {
+        isEmpty[Math.max(groupIds[row], lastKnownId)] = false;
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        isEmpty[groupIds[row]] &= nulls[row];
+      }
+    }
+    while (nonEmptyPrefixLength < isEmpty.length && !isEmpty[nonEmptyPrefixLength]) {
+      nonEmptyPrefixLength++;
+    }
+  }
+
+  void mergeFlag(int targetId, int sourceId) {
+    isEmpty[targetId] &= isEmpty[sourceId];
   }
 
   void resize(int capacity) {
@@ -19,18 +47,23 @@ final class EmptyFlags {
 
   void clearGroups(int startGroupId, int endGroupId) {
     Arrays.fill(isEmpty, startGroupId, endGroupId, true);
+    nonEmptyPrefixLength = Math.min(nonEmptyPrefixLength, startGroupId);
   }
 
   /** Returns the flags of a range of groups as NULL flags, or null if none is empty. */
   boolean @Nullable [] getNulls(int startGroupId, int count) {
     if (rangeFlags.length < count) {
-      rangeFlags = new boolean[Math.min(2 * count, Batch.MAX_ROW_COUNT)];
-    }
-    Arrays.fill(rangeFlags, 0, count, false);
-    if (Arrays.equals(isEmpty, startGroupId, startGroupId + count, rangeFlags, 0, count)) {
-      return null;
+      rangeFlags = new boolean[Batch.getScratchLength(count)];
     }
     System.arraycopy(isEmpty, startGroupId, rangeFlags, 0, count);
-    return rangeFlags;
+    return Selections.containsTrue(rangeFlags, count) ? rangeFlags : null;
+  }
+
+  private static int findMaximum(int[] groupIds, int rowCount) {
+    int maximum = -1;
+    for (int row = 0; row < rowCount; row++) {
+      maximum = Math.max(maximum, groupIds[row]);
+    }
+    return maximum;
   }
 }

@@ -4,6 +4,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.LongVectorBuilder;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorBuilder;
+import dev.waybill.function.order.ValueOrder;
 
 /** Computes the mode or the entropy from the lengths of the runs of equal values. */
 final class FrequencyAccumulator implements SortedAccumulator {
@@ -34,13 +35,13 @@ final class FrequencyAccumulator implements SortedAccumulator {
   }
 
   @Override
-  public void addRows(Vector[] arguments, int startRow, int endRow) {
+  public void addRows(Vector input, int startRow, int endRow) {
     Vector current = runValue.build();
     for (int row = startRow; row < endRow; row++) {
-      if (runLength == 0 || order.compareValues(arguments[0], row, current, 0) != 0) {
+      if (runLength == 0 || order.compareValues(input, row, current, 0) != 0) {
         finishRun();
         runValue.reset();
-        runValue.appendRange(arguments[0], row, 1);
+        runValue.appendRange(input, row, 1);
         current = runValue.build();
       }
       runLength++;

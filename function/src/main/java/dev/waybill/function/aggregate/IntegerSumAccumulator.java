@@ -71,6 +71,7 @@ final class IntegerSumAccumulator extends Accumulator {
     } else {
       addNullableValues(groupIds, values.low(), nulls, rowCount);
     }
+    emptyFlags.markGroups(groupIds, nulls, rowCount);
   }
 
   @Override
@@ -91,7 +92,7 @@ final class IntegerSumAccumulator extends Accumulator {
     int groupId = groupIds[0];
     addInt128(groupId, upperSum >> Integer.SIZE, upperSum << Integer.SIZE);
     addLow(groupId, lowerSum);
-    emptyFlags.getFlags()[groupId] = false;
+    emptyFlags.markGroup(groupId);
   }
 
   @Override
@@ -110,11 +111,10 @@ final class IntegerSumAccumulator extends Accumulator {
 
   @Override
   public void mergeGroups(int[] targetIds, int[] sourceIds, int count) {
-    boolean[] isEmpty = emptyFlags.getFlags();
     for (int index = 0; index < count; index++) {
       int targetId = targetIds[index];
       int sourceId = sourceIds[index];
-      isEmpty[targetId] &= isEmpty[sourceId];
+      emptyFlags.mergeFlag(targetId, sourceId);
       addLow(targetId, lowWords[sourceId]);
       if (hasUpperWords()) {
         addMiddle(targetId, middleWords[sourceId]);
@@ -205,30 +205,24 @@ final class IntegerSumAccumulator extends Accumulator {
   }
 
   private void addValues(int[] groupIds, long[] values, int rowCount) {
-    boolean[] isEmpty = emptyFlags.getFlags();
     for (int row = 0; row < rowCount; row++) {
       int groupId = groupIds[row];
       addLow(groupId, values[row]);
-      isEmpty[groupId] = false;
     }
   }
 
   private void addNullableValues(int[] groupIds, long[] values, boolean[] nulls, int rowCount) {
-    boolean[] isEmpty = emptyFlags.getFlags();
     for (int row = 0; row < rowCount; row++) {
       int groupId = groupIds[row];
       // Multiplication avoids a branch on the NULL flag, which is unpredictable.
       addLow(groupId, values[row] * (nulls[row] ? 0 : 1));
-      isEmpty[groupId] &= nulls[row];
     }
   }
 
   private void addWideValues(int[] groupIds, Int128Vector values, int rowCount) {
-    boolean[] isEmpty = emptyFlags.getFlags();
     for (int row = 0; row < rowCount; row++) {
       if (!values.isNull(row)) {
         addInt128(groupIds[row], values.getHigh(row), values.low()[row]);
-        isEmpty[groupIds[row]] = false;
       }
     }
   }

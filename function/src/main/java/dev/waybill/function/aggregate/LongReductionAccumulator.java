@@ -3,9 +3,9 @@ package dev.waybill.function.aggregate;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Vector;
+import dev.waybill.function.order.ValueOrder;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Reduces 64-bit values with an associative and commutative operation. The state is the result. */
 final class LongReductionAccumulator extends Accumulator {
@@ -57,7 +57,7 @@ final class LongReductionAccumulator extends Accumulator {
         }
       }
     }
-    updateEmptyFlags(groupIds, arguments[0].nulls(), rowCount);
+    emptyFlags.markGroups(groupIds, arguments[0].nulls(), rowCount);
   }
 
   @Override
@@ -73,9 +73,7 @@ final class LongReductionAccumulator extends Accumulator {
       minimum = Math.min(minimum, operands[row] ^ inversionMask);
     }
     results[groupIds[0]] = minimum ^ inversionMask;
-    if (emptyFlags.getFlags()[groupIds[0]]) {
-      updateEmptyFlags(groupIds, arguments[0].nulls(), rowCount);
-    }
+    emptyFlags.markGroups(groupIds, arguments[0].nulls(), rowCount);
   }
 
   @Override
@@ -85,10 +83,9 @@ final class LongReductionAccumulator extends Accumulator {
 
   @Override
   public void mergeGroups(int[] targetIds, int[] sourceIds, int count) {
-    boolean[] isEmpty = emptyFlags.getFlags();
     for (int index = 0; index < count; index++) {
       int targetId = targetIds[index];
-      isEmpty[targetId] &= isEmpty[sourceIds[index]];
+      emptyFlags.mergeFlag(targetId, sourceIds[index]);
       results[targetId] = operation.combineValues(results[targetId], results[sourceIds[index]]);
     }
   }
@@ -150,8 +147,7 @@ final class LongReductionAccumulator extends Accumulator {
 
   private static long[] encodeDoubles(long[] values, long[] target, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      target[row] =
-          ValueOrder.encodeDouble(values[row]);
+      target[row] = ValueOrder.encodeDouble(values[row]);
     }
     return target;
   }
@@ -162,19 +158,6 @@ final class LongReductionAccumulator extends Accumulator {
       target[row] = ((values[row] ^ identity) * (nulls[row] ? 0 : 1)) ^ identity;
     }
     return target;
-  }
-
-  private void updateEmptyFlags(int[] groupIds, boolean @Nullable [] nulls, int rowCount) {
-    boolean[] isEmpty = emptyFlags.getFlags();
-    if (nulls == null) {
-      for (int row = 0; row < rowCount; row++) {
-        isEmpty[groupIds[row]] = false;
-      }
-    } else {
-      for (int row = 0; row < rowCount; row++) {
-        isEmpty[groupIds[row]] &= nulls[row];
-      }
-    }
   }
 
   private static void reduceToMinimum(long[] results, int[] groupIds, long[] values, int rowCount) {

@@ -8,7 +8,7 @@ final class LongScratch {
 
   long[] getArray(int minimumLength) {
     if (values.length < minimumLength) {
-      values = new long[Math.min(2 * minimumLength, Batch.MAX_ROW_COUNT)];
+      values = new long[Batch.getScratchLength(minimumLength)];
     }
     return values;
   }

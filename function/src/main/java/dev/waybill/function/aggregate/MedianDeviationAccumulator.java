@@ -23,8 +23,8 @@ final class MedianDeviationAccumulator implements SortedAccumulator {
   }
 
   @Override
-  public void addRows(Vector[] arguments, int startRow, int endRow) {
-    values.appendRange(arguments[0], startRow, endRow - startRow);
+  public void addRows(Vector input, int startRow, int endRow) {
+    values.appendRange(input, startRow, endRow - startRow);
   }
 
   @Override

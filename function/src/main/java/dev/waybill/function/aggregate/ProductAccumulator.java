@@ -29,9 +29,9 @@ final class ProductAccumulator implements SortedAccumulator {
   }
 
   @Override
-  public void addRows(Vector[] arguments, int startRow, int endRow) {
+  public void addRows(Vector input, int startRow, int endRow) {
     for (int row = startRow; row < endRow; row++) {
-      double value = ((LongVector) arguments[0]).getDouble(row);
+      double value = ((LongVector) input).getDouble(row);
       if (isGeometricMean && value <= 0) {
         throw new WaybillException(
             ErrorCode.INVALID_ARGUMENT,

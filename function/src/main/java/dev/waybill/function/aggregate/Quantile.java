@@ -63,9 +63,12 @@ public record Quantile(Type type, boolean isContinuous, double fraction) {
     double position = (count - 1) * Math.abs(fraction);
     double weight = isContinuous ? position - Math.floor(position) : 0;
     if (weight == 0 && type.isFloatingPoint()) {
-// Every algorithm must return the same bits, so NaN is canonical.
-((LongVectorBuilder) output).appendLong(Double.doubleToLongBits(((LongVector) values).getDouble(startRow)));
-} else if (weight == 0) { output.appendRange(values, startRow, 1); } else if (values instanceof LongVector longs) {
+      // Every algorithm must return the same bits, so NaN is canonical.
+      ((LongVectorBuilder) output)
+          .appendLong(Double.doubleToLongBits(((LongVector) values).getDouble(startRow)));
+    } else if (weight == 0) {
+      output.appendRange(values, startRow, 1);
+    } else if (values instanceof LongVector longs) {
       ((LongVectorBuilder) output)
           .appendLong(interpolateLongs(longs.values()[startRow], longs.values()[endRow], weight));
     } else {

@@ -38,12 +38,11 @@ public final class QuantileAccumulator implements SortedAccumulator {
   }
 
   @Override
-  public void addRows(Vector[] arguments, int startRow, int endRow) {
+  public void addRows(Vector input, int startRow, int endRow) {
     long firstOffset = Math.max(0, Math.min(startIndex, endIndex) - nextIndex);
     long endOffset = Math.min(endRow - startRow, Math.max(startIndex, endIndex) + 1 - nextIndex);
     if (firstOffset < endOffset) {
-      values.appendRange(
-          arguments[0], startRow + (int) firstOffset, (int) (endOffset - firstOffset));
+      values.appendRange(input, startRow + (int) firstOffset, (int) (endOffset - firstOffset));
     }
     nextIndex += endRow - startRow;
   }

@@ -4,36 +4,39 @@ import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorBuilder;
+import dev.waybill.function.order.RowOrder;
+import dev.waybill.function.order.ValueOrder;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the preferred row of each group. Rows are appended to shared columns, which are compacted
- * when most of their rows have been replaced.
- *
- * <p>A row is ignored if its last column is NULL, or its first unless {@code acceptsNullValue}.
+ * Keeps the first row of each group in a total order, and returns its first column. Rows are
+ * appended to shared columns, which are compacted when most of their rows have been replaced. Each
+ * group's key prefix rejects most rows without reading the stored row.
  */
 final class RowSelectionAccumulator extends Accumulator {
   /** The stored row, NULL in every column, that empty groups refer to. */
   private static final int NULL_ROW = 0;
 
-  private final List<Type> columnTypes;
-  private final boolean acceptsNullValue;
-  private final RowPreference preference;
+  private final RowOrder order;
+  private final int[] nonNullIndexes;
+  private final NullCombiner nullCombiner = new NullCombiner();
+  private final LongScratch prefixScratch = new LongScratch();
   private final VectorBuilder[] outputs;
   private final Vector[] storedColumns;
   private VectorBuilder[] builders;
+  private long[] groupPrefixes = new long[0];
   private int[] changedGroupIds = new int[0];
   private int[] selectedRows = new int[0];
 
   /** The stored row of each group or, during a call, the complement of an input row index. */
   private int[] groupRows = new int[0];
 
-  RowSelectionAccumulator(
-      List<Type> argumentTypes, boolean acceptsNullValue, RowPreference preference) {
-    columnTypes = argumentTypes;
-    this.acceptsNullValue = acceptsNullValue;
-    this.preference = preference;
+  /** Creates an accumulator that ignores the rows with a NULL at any of {@code nonNullIndexes}. */
+  RowSelectionAccumulator(RowOrder order, int[] nonNullIndexes) {
+    this.order = order;
+    this.nonNullIndexes = nonNullIndexes;
     outputs = createBuilders();
     builders = createBuilders();
     storedColumns = new Vector[builders.length];
@@ -51,21 +54,24 @@ final class RowSelectionAccumulator extends Accumulator {
       changedGroupIds = new int[Batch.MAX_ROW_COUNT];
       selectedRows = new int[Batch.MAX_ROW_COUNT];
     }
-    boolean[] valueNulls = acceptsNullValue ? null : states[0].nulls();
-    boolean[] keyNulls = states[states.length - 1].nulls();
+    var input = new Batch(rowCount, states);
+    Batch stored = getStoredRows();
+    boolean[] nulls =
+        nullCombiner.combineNulls(input.selectColumns(nonNullIndexes).columns(), rowCount);
+    long[] prefixes = prefixScratch.getArray(rowCount);
+    order.computePrefixes(input, prefixes);
+    int candidateCount = selectCandidates(groupIds, prefixes, nulls, rowCount);
     int changedCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      if ((valueNulls != null && valueNulls[row]) || (keyNulls != null && keyNulls[row])) {
-        continue;
-      }
+    for (int index = 0; index < candidateCount; index++) {
+      int row = selectedRows[index];
       int groupId = groupIds[row];
       int current = groupRows[groupId];
-      if (current < 0) {
-        groupRows[groupId] = preference.replacesRow(states, row, states, ~current) ? ~row : current;
-      } else if (current == NULL_ROW
-          || preference.replacesRow(states, row, storedColumns, current)) {
+      if (replacesRow(groupId, prefixes[row], input, row, current < 0 ? input : stored)) {
         groupRows[groupId] = ~row;
-        changedGroupIds[changedCount++] = groupId;
+        groupPrefixes[groupId] = prefixes[row];
+        if (current >= 0) {
+          changedGroupIds[changedCount++] = groupId;
+        }
       }
     }
     storeSelectedRows(states, changedCount);
@@ -73,13 +79,14 @@ final class RowSelectionAccumulator extends Accumulator {
 
   @Override
   public void mergeGroups(int[] targetIds, int[] sourceIds, int count) {
+    Batch stored = getStoredRows();
     for (int index = 0; index < count; index++) {
-      int candidate = groupRows[sourceIds[index]];
-      int current = groupRows[targetIds[index]];
-      if (current == NULL_ROW
-          || (candidate != NULL_ROW
-              && preference.replacesRow(storedColumns, candidate, storedColumns, current))) {
-        groupRows[targetIds[index]] = candidate;
+      int sourceId = sourceIds[index];
+      int targetId = targetIds[index];
+      if (groupRows[sourceId] != NULL_ROW
+          && replacesRow(targetId, groupPrefixes[sourceId], stored, groupRows[sourceId], stored)) {
+        groupRows[targetId] = groupRows[sourceId];
+        groupPrefixes[targetId] = groupPrefixes[sourceId];
       }
     }
   }
@@ -104,6 +111,7 @@ final class RowSelectionAccumulator extends Accumulator {
   @Override
   public void clearGroups(int startGroupId, int endGroupId) {
     Arrays.fill(groupRows, startGroupId, endGroupId, NULL_ROW);
+    Arrays.fill(groupPrefixes, startGroupId, endGroupId, Long.MAX_VALUE);
     // Release the values if the cleared groups can account for a large part of them.
     if (startGroupId == 0 && 4L * endGroupId >= groupRows.length) {
       compactRows();
@@ -112,7 +120,7 @@ final class RowSelectionAccumulator extends Accumulator {
 
   @Override
   public long getRetainedBytes() {
-    long bytes = (long) Integer.BYTES * groupRows.length;
+    long bytes = (long) (Integer.BYTES + Long.BYTES) * groupRows.length;
     for (VectorBuilder builder : builders) {
       bytes += builder.getRetainedBytes();
     }
@@ -121,17 +129,49 @@ final class RowSelectionAccumulator extends Accumulator {
 
   @Override
   List<Type> getStateTypes() {
-    return columnTypes;
+    return order.getTypes();
   }
 
   @Override
   void resizeArrays(int newCapacity) {
     groupRows = Arrays.copyOf(groupRows, newCapacity);
+    groupPrefixes = Arrays.copyOf(groupPrefixes, newCapacity);
+  }
+
+  private Batch getStoredRows() {
+    return new Batch(builders[0].getRowCount(), storedColumns);
+  }
+
+  /** Selects the rows that their prefix does not reject, in a loop whose cache misses overlap. */
+  private int selectCandidates(
+      int[] groupIds, long[] prefixes, boolean @Nullable [] nulls, int rowCount) {
+    int candidateCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      selectedRows[candidateCount] = row;
+      int isRejected =
+          ValueOrder.countIfLess(groupPrefixes[groupIds[row]], prefixes[row])
+              | (nulls != null && nulls[row] ? 1 : 0);
+      candidateCount += 1 - isRejected;
+    }
+    return candidateCount;
+  }
+
+  /** Returns whether a candidate precedes the row of a group, which is in {@code currentRows}. */
+  private boolean replacesRow(
+      int groupId, long prefix, Batch candidates, int candidateRow, Batch currentRows) {
+    if (prefix != groupPrefixes[groupId]) {
+      return prefix < groupPrefixes[groupId];
+    }
+    int current = groupRows[groupId];
+    return current == NULL_ROW
+        || order.compareRows(
+                candidates, candidateRow, currentRows, current < 0 ? ~current : current)
+            < 0;
   }
 
   private VectorBuilder[] createBuilders() {
     VectorBuilder[] created =
-        columnTypes.stream().map(VectorBuilder::create).toArray(VectorBuilder[]::new);
+        order.getTypes().stream().map(VectorBuilder::create).toArray(VectorBuilder[]::new);
     for (VectorBuilder builder : created) {
       builder.appendNull();
     }

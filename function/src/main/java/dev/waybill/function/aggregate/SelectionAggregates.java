@@ -8,12 +8,20 @@ import static dev.waybill.function.aggregate.AggregateDefinition.define;
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.aggregate.LongReductionAccumulator.Operation;
+import dev.waybill.function.order.RowOrder;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.SortKey;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Defines the aggregates that return the value of one input row. */
 final class SelectionAggregates {
-  private static final int SMALLEST = -1;
-  private static final int LARGEST = 1;
+  /** The end of the order whose row is selected. */
+  private enum End {
+    FIRST,
+    LAST
+  }
 
   static final List<AggregateDefinition> DEFINITIONS =
       List.of(
@@ -21,26 +29,26 @@ final class SelectionAggregates {
               "min",
               "x",
               "Smallest value",
-              types -> resolveExtreme(types, SMALLEST),
+              types -> resolveSelection(types, End.FIRST, 0),
               IGNORES_DUPLICATES),
           define(
               "max",
               "x",
               "Largest value",
-              types -> resolveExtreme(types, LARGEST),
+              types -> resolveSelection(types, End.LAST, 0),
               IGNORES_DUPLICATES),
           define(
               "any_value",
               "x",
               "First value that is not NULL; the smallest without ORDER BY",
-              types -> resolveExtreme(types, SMALLEST),
+              types -> resolveSelection(types, End.FIRST, 0),
               ORDER_SENSITIVE,
               IGNORES_DUPLICATES),
           define(
               "first arbitrary",
               "x",
               "First value, even if NULL; the smallest without ORDER BY",
-              types -> resolveExtreme(types, SMALLEST),
+              types -> resolveSelection(types, End.FIRST),
               ORDER_SENSITIVE,
               IGNORES_DUPLICATES,
               READS_NULLS),
@@ -48,7 +56,7 @@ final class SelectionAggregates {
               "last",
               "x",
               "Last value, even if NULL; the largest without ORDER BY",
-              types -> resolveExtreme(types, LARGEST),
+              types -> resolveSelection(types, End.LAST),
               ORDER_SENSITIVE,
               IGNORES_DUPLICATES,
               READS_NULLS),
@@ -56,21 +64,21 @@ final class SelectionAggregates {
               "arg_min argmin min_by",
               "x, key",
               "`x` at the smallest `key`; a tie selects the smallest `x`",
-              types -> resolveByKey(types, SMALLEST, false),
+              types -> resolveSelection(types, End.FIRST, 0, 1),
               ORDER_SENSITIVE,
               IGNORES_DUPLICATES),
           define(
               "arg_max argmax max_by",
               "x, key",
               "`x` at the largest `key`; a tie selects the smallest `x`",
-              types -> resolveByKey(types, LARGEST, false),
+              types -> resolveSelection(types, End.LAST, 0, 1),
               ORDER_SENSITIVE,
               IGNORES_DUPLICATES),
           define(
               "arg_min_null",
               "x, key",
               "`arg_min`, including the rows where `x` is NULL",
-              types -> resolveByKey(types, SMALLEST, true),
+              types -> resolveSelection(types, End.FIRST, 1),
               ORDER_SENSITIVE,
               IGNORES_DUPLICATES,
               READS_NULLS),
@@ -78,42 +86,49 @@ final class SelectionAggregates {
               "arg_max_null",
               "x, key",
               "`arg_max`, including the rows where `x` is NULL",
-              types -> resolveByKey(types, LARGEST, true),
+              types -> resolveSelection(types, End.LAST, 1),
               ORDER_SENSITIVE,
               IGNORES_DUPLICATES,
               READS_NULLS));
 
   private SelectionAggregates() {}
 
-  private static AggregateOverload resolveExtreme(List<Type> types, int sign) {
+  /**
+   * Resolves {@code (x)} or {@code (x, key)}. A NULL at one of {@code nonNullIndexes} excludes a
+   * row.
+   */
+  private static AggregateOverload resolveSelection(
+      List<Type> types, End end, int... nonNullIndexes) {
     Type type = types.getFirst();
-    return new AggregateOverload(
-        types,
-        type,
-        () ->
-            type.getPhysicalType() == PhysicalType.LONG
+    Function<List<SortKey>, Accumulator> factory =
+        orderBy ->
+            types.size() == 1 && orderBy.isEmpty() && type.getPhysicalType() == PhysicalType.LONG
                 ? new LongReductionAccumulator(
-                    type, sign == SMALLEST ? Operation.MIN : Operation.MAX)
-                : new RowSelectionAccumulator(
-                    types, false, RowPreference.ofExtremeValue(type, sign)),
-        () ->
-            new SortedSelectionAccumulator(
-                types, sign == SMALLEST ? RowPreference.FIRST : RowPreference.LAST));
+                    type, end == End.FIRST ? Operation.MIN : Operation.MAX)
+                : new RowSelectionAccumulator(createOrder(types, orderBy, end), nonNullIndexes);
+    return new AggregateOverload(types, type, factory, null);
   }
 
-  private static AggregateOverload resolveByKey(
-      List<Type> types, int sign, boolean acceptsNullValue) {
-    RowPreference smallestValue = RowPreference.ofExtremeValue(types.getFirst(), SMALLEST);
-    return new AggregateOverload(
-        types,
-        types.getFirst(),
-        () ->
-            new RowSelectionAccumulator(
-                types,
-                acceptsNullValue,
-                RowPreference.ofExtremeKey(types.getLast(), sign, smallestValue)),
-        () ->
-            new SortedSelectionAccumulator(
-                types, RowPreference.ofExtremeKey(types.getLast(), sign, RowPreference.FIRST)));
+  /**
+   * Orders by the key argument, then by ORDER BY, whose columns follow the arguments, then by x.
+   */
+  private static RowOrder createOrder(List<Type> types, List<SortKey> orderBy, End end) {
+    List<Column> columns = new ArrayList<>();
+    types.forEach(type -> columns.add(new Column(columns.size(), type)));
+    List<SortKey> keys = new ArrayList<>();
+    if (types.size() > 1) {
+      keys.add(new SortKey(columns.getLast(), end == End.LAST, false));
+    }
+    boolean isReversed = types.size() == 1 && end == End.LAST;
+    for (SortKey key : orderBy) {
+      columns.add(new Column(columns.size(), key.column().type()));
+      keys.add(
+          new SortKey(
+              columns.getLast(),
+              key.isDescending() != isReversed,
+              key.isNullsFirst() != isReversed));
+    }
+    keys.add(new SortKey(columns.getFirst(), isReversed, false));
+    return RowOrder.of(columns, keys).appendRawBits();
   }
 }

@@ -6,9 +6,8 @@ import dev.waybill.common.vector.VectorBuilder;
 /**
  * Computes an aggregate from the sorted rows of one group at a time. Not thread-safe.
  *
- * <p>Rows arrive in the order of the call's ORDER BY clause, then of the arguments. The caller
- * omits constant arguments and, if the function {@linkplain AggregateFunction#ignoresNulls ignores
- * NULL}, the rows in which another argument is NULL.
+ * <p>Rows arrive in the order of the call's ORDER BY clause, then of the value. The caller omits
+ * constant arguments and the rows whose value is NULL.
  */
 public interface SortedAccumulator {
   /** Receives the constant argument, if the function has one, before the first row. */
@@ -17,8 +16,8 @@ public interface SortedAccumulator {
   /** Starts a group of {@code rowCount} rows, possibly none. */
   void startGroup(long rowCount);
 
-  /** Adds the non-empty range {@code [startRow, endRow)} of {@code arguments} to the group. */
-  void addRows(Vector[] arguments, int startRow, int endRow);
+  /** Adds the non-empty range {@code [startRow, endRow)} of {@code input} to the group. */
+  void addRows(Vector input, int startRow, int endRow);
 
   void appendResult(VectorBuilder output);
 

@@ -38,7 +38,7 @@ final class StatisticalAggregates {
               "regr_count",
               "y, x",
               "Number of pairs without NULL",
-              types -> new AggregateOverload(types, Type.BIGINT, CountAccumulator::new, null),
+              types -> new AggregateOverload(types, Type.BIGINT, _ -> new CountAccumulator(), null),
               ZERO_ON_EMPTY_INPUT));
 
   private StatisticalAggregates() {}
@@ -54,7 +54,7 @@ final class StatisticalAggregates {
             ? new AggregateOverload(
                 Collections.nCopies(types.size(), Type.DOUBLE),
                 Type.DOUBLE,
-                () -> new MomentAccumulator(statistic),
+                _ -> new MomentAccumulator(statistic),
                 null)
             : null;
   }

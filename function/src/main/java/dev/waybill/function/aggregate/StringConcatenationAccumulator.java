@@ -26,11 +26,11 @@ final class StringConcatenationAccumulator implements SortedAccumulator {
   }
 
   @Override
-  public void addRows(Vector[] arguments, int startRow, int endRow) {
+  public void addRows(Vector input, int startRow, int endRow) {
     if (separator == null) {
       return;
     }
-    var values = (StringVector) arguments[0];
+    var values = (StringVector) input;
     for (int row = startRow; row < endRow; row++) {
       text.write(separator, 0, isEmpty ? 0 : separator.length);
       text.write(values.data(), values.getStart(row), values.getLength(row));

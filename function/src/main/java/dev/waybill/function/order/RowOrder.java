@@ -1,8 +1,7 @@
-package dev.waybill.execution.sort;
+package dev.waybill.function.order;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
-import dev.waybill.function.aggregate.ValueOrder;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.SortKey;
 import java.util.ArrayList;
@@ -70,16 +69,17 @@ public record RowOrder(List<Column> columns, List<OrderKey> keys) {
    * Writes one long per row such that a smaller prefix implies an earlier row. Rows with equal
    * prefixes require {@link #compareRows}.
    */
-  void computePrefixes(Batch batch, long[] prefixes) {
+  public void computePrefixes(Batch batch, long[] prefixes) {
     if (keys.isEmpty()) {
       Arrays.fill(prefixes, 0, batch.rowCount(), 0);
     } else {
       OrderKey key = keys.getFirst();
-      NormalizedKeys.computePrefixes(key, batch.getColumn(key.columnIndex()), batch.rowCount(), prefixes);
+      NormalizedKeys.computePrefixes(
+          key, batch.getColumn(key.columnIndex()), batch.rowCount(), prefixes);
     }
   }
 
-  List<Type> getTypes() {
+  public List<Type> getTypes() {
     return Column.getTypes(columns);
   }
 

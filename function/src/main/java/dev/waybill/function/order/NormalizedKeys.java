@@ -1,11 +1,10 @@
-package dev.waybill.execution.sort;
+package dev.waybill.function.order;
 
 import dev.waybill.common.vector.Int128Vector;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.StringVector;
 import dev.waybill.common.vector.Vector;
-import dev.waybill.function.aggregate.ValueOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -14,7 +13,7 @@ import java.nio.ByteOrder;
  * Normalizes a value to a sequence of longs whose signed lexicographic order is the order of a key.
  * Each word of a string holds 7 bytes, then the number of remaining bytes up to 8.
  */
-final class NormalizedKeys {
+public final class NormalizedKeys {
   private static final VarHandle BIG_ENDIAN_LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final int STRING_BYTES_PER_WORD = Long.BYTES - 1;
@@ -23,7 +22,7 @@ final class NormalizedKeys {
   private NormalizedKeys() {}
 
   /** Sets {@code words[i]} to word {@code wordIndex} of {@code rows[i]}, for i in [start, end). */
-  static void extractWords(
+  public static void extractWords(
       OrderKey key, Vector vector, int wordIndex, int[] rows, int start, int end, long[] words) {
     long inversion = key.isDescending() ? -1 : 0;
     if (vector instanceof LongVector longs) {
@@ -60,7 +59,7 @@ final class NormalizedKeys {
   /**
    * Returns whether the values whose word {@code wordIndex} is {@code word} have a further word.
    */
-  static boolean hasNextWord(OrderKey key, Vector vector, int wordIndex, long word) {
+  public static boolean hasNextWord(OrderKey key, Vector vector, int wordIndex, long word) {
     return switch (key.valueOrder()) {
       case LONG, DOUBLE -> false;
       case INT128, INTERVAL -> wordIndex == 0 && !hasOneWord(key, (Int128Vector) vector);

@@ -1,4 +1,4 @@
-package dev.waybill.function.aggregate;
+package dev.waybill.function.order;
 
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
@@ -30,10 +30,14 @@ public enum ValueOrder {
     return invertNegativeMagnitude(Double.doubleToLongBits(Double.longBitsToDouble(bits) + 0.0));
   }
 
-  /** Like {@link #normalizeDouble}, but keeps -0.0, below 0.0, so that the value can be restored. */
-public static long encodeDouble(long bits) { return invertNegativeMagnitude(Double.doubleToLongBits(Double.longBitsToDouble(bits))); }
+  /**
+   * Like {@link #normalizeDouble}, but keeps -0.0, below 0.0, so that the value can be restored.
+   */
+  public static long encodeDouble(long bits) {
+    return invertNegativeMagnitude(Double.doubleToLongBits(Double.longBitsToDouble(bits)));
+  }
 
-/** Converts between sign-magnitude bits and a long of the same order, in either direction. */
+  /** Converts between sign-magnitude bits and a long of the same order, in either direction. */
   public static long invertNegativeMagnitude(long bits) {
     return bits ^ ((bits >> 63) >>> 1);
   }
@@ -47,6 +51,14 @@ public static long encodeDouble(long bits) { return invertNegativeMagnitude(Doub
       case INT128, INTERVAL -> INT128;
       case BYTES -> BYTES;
     };
+  }
+
+  /**
+   * Returns 1 if {@code left < right} and otherwise 0, in a form that never compiles to a branch.
+   */
+  public static int countIfLess(long left, long right) {
+    // This is the sign of (left - right) / 2 rounded down, which cannot overflow.
+    return (int) ((((left ^ right) >> 1) - (~left & right)) >>> 63);
   }
 
   /** Compares two values that are not NULL. */
@@ -63,17 +75,6 @@ public static long encodeDouble(long bits) { return invertNegativeMagnitude(Doub
           compareWords((Int128Vector) left, leftRow, (Int128Vector) right, rightRow);
       case BYTES -> compareBytes((StringVector) left, leftRow, (StringVector) right, rightRow);
     };
-  }
-
-  /** Compares with NULL last, and returns 0 only for identical encodings. */
-  int compareTotally(Vector left, int leftRow, Vector right, int rightRow) {
-    if (left.isNull(leftRow) || right.isNull(rightRow)) {
-      return Boolean.compare(left.isNull(leftRow), right.isNull(rightRow));
-    }
-    int comparison = compareValues(left, leftRow, right, rightRow);
-    return comparison != 0 || getRawOrder() == this
-        ? comparison
-        : getRawOrder().compareValues(left, leftRow, right, rightRow);
   }
 
   /** Returns the more significant of the two signed words that order a 128-bit value. */

@@ -1,7 +1,6 @@
-package dev.waybill.execution.sort;
+package dev.waybill.function.order;
 
 import dev.waybill.common.vector.Vector;
-import dev.waybill.function.aggregate.ValueOrder;
 
 /** One column of a {@link RowOrder}. */
 public record OrderKey(
