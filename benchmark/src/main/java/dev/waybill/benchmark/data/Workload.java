@@ -65,11 +65,12 @@ public enum Workload {
     NavigableMap<String, String> queries = new TreeMap<>();
     try (var files = Files.newDirectoryStream(directory, "*.sql")) {
       for (Path file : files) {
-        // Spark's TPC-DS texts quote with backticks, and use an older name of one column.
+        // Spark's TPC-DS texts have backticks, an older column name and keywords as aliases.
         String sql =
             Files.readString(file)
                 .replace('`', '"')
-                .replaceAll("\\bc_last_review_date\\b", "c_last_review_date_sk");
+                .replaceAll("\\bc_last_review_date\\b", "c_last_review_date_sk")
+                .replaceAll("\\) (returns|at),", ") \"$1\",");
         queries.put(file.getFileName().toString().replaceFirst("\\.sql$", ""), sql);
       }
     }
