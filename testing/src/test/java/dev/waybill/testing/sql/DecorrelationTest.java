@@ -2,6 +2,7 @@ package dev.waybill.testing.sql;
 
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -14,12 +15,11 @@ class DecorrelationTest {
   void equalsDuckDb(@TempDir Path directory) {
     var generator = new SubqueryGenerator(SEED);
     try (var run = new DifferentialRun(directory, generator.generateTables())) {
-      for (int index = 0; index < QUERY_COUNT; index++) {
-        run.compareQuery(
-            generator.generateQuery(),
-            index % 4 == 0
-                ? Map.of("join.broadcast", "false", "shuffle.partitions", "3")
-                : Map.of());
+      for (Map<String, String> settings : DialectTest.SETTINGS) {
+        run.compareQueries(
+            Stream.generate(generator::generateQuery)
+                .limit(QUERY_COUNT / DialectTest.SETTINGS.size()),
+            settings);
       }
       run.assertAllEqual();
     }

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares each query of the {@code dialect} resources with DuckDB. */
 class DialectTest {
-  private static final List<Map<String, String>> SETTINGS =
+  static final List<Map<String, String>> SETTINGS =
       List.of(Map.of(), Map.of("join.broadcast", "false", "shuffle.partitions", "5"));
 
   private static DuckDbReference reference;

@@ -55,9 +55,10 @@ class SqlLogicTest {
 
     try (var run = new DifferentialRun(directory, statements)) {
       int stride = IS_FULL_RUN ? 1 : queries.size() / SAMPLE_SIZE;
-      for (int index = 0; index < queries.size(); index += stride) {
-        run.compareQuery(queries.get(index), Map.of());
-      }
+      run.compareQueries(
+          IntStream.range(0, queries.size() / stride)
+              .mapToObj(index -> queries.get(index * stride)),
+          Map.of());
       run.assertAllEqual();
     }
   }
