@@ -33,6 +33,17 @@ public final class Selections {
     }
   }
 
+  /** Replaces flags of 0 or 1 with the indexes of the rows flagged 1, and returns their count. */
+  public static int selectFlaggedRows(int[] flags, int rowCount) {
+    int selectedCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int flag = flags[row];
+      flags[selectedCount] = row;
+      selectedCount += flag;
+    }
+    return selectedCount;
+  }
+
   public static boolean containsTrue(boolean[] flags, int rowCount) {
     return !Arrays.equals(flags, 0, rowCount, ALL_FALSE, 0, rowCount);
   }

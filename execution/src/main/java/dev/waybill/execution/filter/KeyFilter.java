@@ -2,6 +2,7 @@ package dev.waybill.execution.filter;
 
 import dev.waybill.common.memory.MemoryReservation;
 import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Values;
 import dev.waybill.storage.scan.ColumnRange;
@@ -39,12 +40,14 @@ public final class KeyFilter implements AutoCloseable {
   /** Creates one thread's filter of batches whose only column is the key. */
   FilterStep.Condition createCondition() {
     var words = new KeyWords(type);
+    long[] scratch = new long[Batch.MAX_ROW_COUNT];
     return (batch, rows) -> {
       int selectedCount = batch.rowCount();
       if (keys == null) {
         System.arraycopy(Selections.getAllRows(), 0, rows, 0, selectedCount);
       } else {
-        selectedCount = keys.selectRows(words.computeWords(batch), selectedCount, rows);
+        keys.flagRows(words.computeWords(batch), batch.rowCount(), scratch, rows);
+        selectedCount = Selections.selectFlaggedRows(rows, batch.rowCount());
       }
       boolean[] nulls = batch.getColumn(0).nulls();
       return nulls == null ? selectedCount : removeNullRows(nulls, rows, selectedCount);

@@ -1,22 +1,34 @@
 package dev.waybill.execution.filter;
 
 import dev.waybill.execution.hash.Hashes;
+import java.util.stream.LongStream;
 
 /** A superset of a set of 64-bit values. Lookups are thread-safe. */
 sealed interface KeySet {
   void addValues(long[] values);
 
-  /** Writes the rows whose values may be present to {@code rows}, and returns their count. */
-  int selectRows(long[] values, int rowCount, int[] rows);
+  /**
+   * Sets the flag of each row to 1 if its value may be present, and otherwise to 0. The random
+   * loads have a loop of their own, so that their cache misses overlap and the other loops are
+   * vectorized.
+   */
+  void flagRows(long[] values, int rowCount, long[] scratch, int[] flags);
 
-  /** One bit per value from {@code minimum}. The last bit stays 0, for the values out of range. */
+  private static void loadWords(long[] words, int[] wordIndexes, int rowCount, long[] target) {
+    for (int row = 0; row < rowCount; row++) {
+      target[row] = words[wordIndexes[row]];
+    }
+  }
+
+  /** One bit per value from {@code minimum}. */
   final class Bitmap implements KeySet {
     private final long minimum;
     private final long[] words;
 
+    /** The last word stays 0, for the values out of range. */
     Bitmap(long minimum, int wordCount) {
       this.minimum = minimum;
-      this.words = new long[wordCount];
+      this.words = new long[wordCount + 1];
     }
 
     @Override
@@ -28,22 +40,33 @@ sealed interface KeySet {
     }
 
     @Override
-    public int selectRows(long[] values, int rowCount, int[] rows) {
-      long lastBitIndex = (long) words.length * Long.SIZE - 1;
-      int selectedCount = 0;
+    public void flagRows(long[] values, int rowCount, long[] scratch, int[] flags) {
+      computeWordIndexes(values, rowCount, minimum, words.length - 1, flags);
+      loadWords(words, flags, rowCount, scratch);
+      testBits(values, rowCount, minimum, scratch, flags);
+    }
+
+    private static void computeWordIndexes(
+        long[] values, int rowCount, long minimum, long lastIndex, int[] wordIndexes) {
       for (int row = 0; row < rowCount; row++) {
-        long offset = values[row] - minimum;
-        long outOfRangeMask = (offset | (lastBitIndex - offset)) >> 63;
-        long bitIndex = offset ^ ((offset ^ lastBitIndex) & outOfRangeMask);
-        rows[selectedCount] = row;
-        selectedCount += (int) (words[(int) (bitIndex >>> 6)] >>> bitIndex) & 1;
+        long excess = ((values[row] - minimum) >>> 6) - lastIndex;
+        wordIndexes[row] = (int) (lastIndex + (excess & (excess >> 63)));
       }
-      return selectedCount;
+    }
+
+    private static void testBits(
+        long[] values, int rowCount, long minimum, long[] rowWords, int[] flags) {
+      for (int row = 0; row < rowCount; row++) {
+        flags[row] = (int) (rowWords[row] >>> (values[row] - minimum)) & 1;
+      }
     }
   }
 
-  /** A Bloom filter that sets four bits of one word per value. */
+  /** A Bloom filter that sets the bits of one of 1,024 precomputed masks in one word per value. */
   final class Bloom implements KeySet {
+    private static final int BITS_PER_MASK = 5;
+    private static final long[] MASKS = LongStream.range(1, 1025).map(Bloom::createMask).toArray();
+
     private final long[] words;
 
     Bloom(int wordCount) {
@@ -54,24 +77,42 @@ sealed interface KeySet {
     public void addValues(long[] values) {
       for (long value : values) {
         long hash = Hashes.hashLong(value);
-        words[Hashes.getBucket(hash, words.length)] |= computeMask(hash);
+        words[Hashes.getBucket(hash, words.length)] |= getMask(hash);
       }
     }
 
     @Override
-    public int selectRows(long[] values, int rowCount, int[] rows) {
-      int selectedCount = 0;
-      for (int row = 0; row < rowCount; row++) {
-        long hash = Hashes.hashLong(values[row]);
-        long missingBits = computeMask(hash) & ~words[Hashes.getBucket(hash, words.length)];
-        rows[selectedCount] = row;
-        selectedCount += (Long.bitCount(missingBits) - 1) >>> 31;
-      }
-      return selectedCount;
+    public void flagRows(long[] values, int rowCount, long[] scratch, int[] flags) {
+      computeWordIndexes(values, rowCount, words.length, flags);
+      loadWords(words, flags, rowCount, scratch);
+      testMasks(values, rowCount, scratch, flags);
     }
 
-    private static long computeMask(long hash) {
-      return 1L << (hash >>> 14) | 1L << (hash >>> 20) | 1L << (hash >>> 26) | 1L << (hash >>> 32);
+    private static void computeWordIndexes(
+        long[] values, int rowCount, int wordCount, int[] wordIndexes) {
+      for (int row = 0; row < rowCount; row++) {
+        wordIndexes[row] = Hashes.getBucket(Hashes.hashLong(values[row]), wordCount);
+      }
+    }
+
+    private static void testMasks(long[] values, int rowCount, long[] rowWords, int[] flags) {
+      for (int row = 0; row < rowCount; row++) {
+        long missingBits = getMask(Hashes.hashLong(values[row])) & ~rowWords[row];
+        flags[row] = (Long.bitCount(missingBits) - 1) >>> 31;
+      }
+    }
+
+    private static long getMask(long hash) {
+      return Long.rotateLeft(MASKS[(int) (hash >>> 30) & (MASKS.length - 1)], (int) (hash >>> 24));
+    }
+
+    private static long createMask(long seed) {
+      long mask = 0;
+      for (long hash = seed; Long.bitCount(mask) < BITS_PER_MASK; ) {
+        hash = Hashes.hashLong(hash);
+        mask |= 1L << (hash >>> 58);
+      }
+      return mask;
     }
   }
 }

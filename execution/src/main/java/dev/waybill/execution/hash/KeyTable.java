@@ -55,6 +55,14 @@ public final class KeyTable {
     table.rebuildSlots(true, 0);
   }
 
+  public static boolean containsAbsentKey(int[] keyIds, int rowCount) {
+    int idBits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      idBits |= keyIds[row];
+    }
+    return idBits < 0;
+  }
+
   public int getKeyCount() {
     return table.getKeyCount();
   }

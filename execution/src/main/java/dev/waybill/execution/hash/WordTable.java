@@ -2,6 +2,8 @@ package dev.waybill.execution.hash;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.vector.Selections;
+import dev.waybill.common.vector.VectorBuilder;
 import java.util.Arrays;
 
 /**
@@ -9,7 +11,7 @@ import java.util.Arrays;
  *
  * <p>A slot holds an entry number (id + 1, or 0 if empty) and the keys are stored by entry, so
  * slots are small enough for a load factor of at most 1/4. A lookup checks the first slot of every
- * row in branch-free passes, whose cache misses overlap, and probes linearly for the remaining
+ * row in short branch-free loops, whose cache misses overlap, and probes linearly for the remaining
  * rows. A direct table uses its one-word key as the slot index.
  */
 final class WordTable {
@@ -18,12 +20,17 @@ final class WordTable {
   private static final int SLOTS_PER_KEY_BITS = 2;
 
   /** Clearing by key is cheaper than filling if there are this many slots per key. */
-  private static final int SPARSE_SLOTS_PER_KEY = 64;
+  private static final int SPARSE_SLOTS_PER_KEY = 128;
+
+  private static final int REBUILD_BATCH_SIZE = 512;
 
   private final int wordCount;
   private boolean isDirect;
-  private int slotBits = MIN_SLOT_BITS;
-  private int[] slots = new int[1 << MIN_SLOT_BITS];
+
+  /** The right shift from a hash, or from a direct key, to its first slot. */
+  private int shift = Long.SIZE - MIN_SLOT_BITS;
+
+  private SlotArray slots = new SlotArray(MIN_SLOT_BITS, 0);
   private long[] keys;
   private int keyCount;
 
@@ -43,18 +50,33 @@ final class WordTable {
   }
 
   long getRetainedBytes() {
-    return (long) Integer.BYTES * slots.length + (long) Long.BYTES * keys.length;
+    return slots.getRetainedBytes() + (long) Long.BYTES * keys.length;
   }
 
   /** Returns whether the slots suffice for {@code rowCount} more keys. */
   boolean hasCapacity(int rowCount) {
-    int slotCount = 1 << slotBits;
+    int slotCount = slots.getSlotCount();
     return isDirect
         || (keyCount <= slotCount >> SLOTS_PER_KEY_BITS && keyCount + rowCount <= slotCount / 2);
   }
 
+  void reserveKeys(int rowCount) {
+    long requiredLength = (keyCount + 1L + rowCount) * wordCount;
+    if (requiredLength > keys.length) {
+      if (requiredLength > 1 << (MAX_SLOT_BITS - SLOTS_PER_KEY_BITS)) {
+        throw new WaybillException(
+            ErrorCode.LIMIT_EXCEEDED, "A hash table cannot hold more than " + keyCount + " keys");
+      }
+      keys = Arrays.copyOf(keys, VectorBuilder.growLength(keys.length, requiredLength));
+    }
+  }
+
   /** Copies word {@code wordIndex} of {@code count} consecutive keys to {@code target}. */
   void readWords(int wordIndex, int startId, int count, long[] target) {
+    if (wordCount == 1) {
+      System.arraycopy(keys, startId + 1, target, 0, count);
+      return;
+    }
     int offset = (startId + 1) * wordCount + wordIndex;
     for (int index = 0; index < count; index++) {
       target[index] = keys[offset + index * wordCount];
@@ -74,22 +96,24 @@ final class WordTable {
     keyCount += rowCount;
   }
 
-  void rebuildSlots(boolean usesDirectIndex, int newSlotBits) {
+  void rebuildSlots(boolean usesDirectIndex, int slotBits) {
     isDirect = usesDirectIndex;
-    slotBits = newSlotBits;
-    slots = new int[1 << newSlotBits];
-    for (int entry = 1; entry <= keyCount; entry++) {
-      slots[findSlot(getHomeSlot(entry), 0)] = entry;
+    shift = isDirect ? 0 : Long.SIZE - slotBits;
+    slots = new SlotArray(slotBits, keyCount);
+    long[] hashes = new long[Math.min(keyCount, REBUILD_BATCH_SIZE)];
+    int[] prefetchedIds = new int[hashes.length];
+    for (int startId = 0; startId < keyCount; startId += hashes.length) {
+      indexKeys(startId, Math.min(hashes.length, keyCount - startId), hashes, prefetchedIds);
     }
   }
 
   void reset() {
-    if (keyCount < slots.length / SPARSE_SLOTS_PER_KEY) {
+    if (keyCount < slots.getSlotCount() / SPARSE_SLOTS_PER_KEY) {
       for (int entry = 1; entry <= keyCount; entry++) {
-        slots[findSlot(getHomeSlot(entry), entry)] = 0;
+        replaceEntry(hashEntry(entry), entry, 0);
       }
     } else {
-      Arrays.fill(slots, 0);
+      slots.clear();
     }
     keyCount = 0;
   }
@@ -97,11 +121,14 @@ final class WordTable {
   /** Writes the id of each row to {@code ids}. Requires {@link #hasCapacity}. */
   void addKeys(WordBatch batch, int rowCount, int[] ids) {
     reserveKeys(rowCount);
+    slots.reserveEntries(keyCount + rowCount);
+    loadFirstIds(batch, rowCount, ids);
     if (isDirect) {
-      addDirectKeys(batch.words[0], rowCount, ids);
+      if (KeyTable.containsAbsentKey(ids, rowCount)) {
+        addDirectKeys(batch, selectAbsentKeys(ids, rowCount, batch.pendingRows), ids);
+      }
       return;
     }
-    loadFirstEntries(batch, rowCount, ids);
     int pendingCount = selectPendingRows(batch, rowCount, ids, -1);
     if (wordCount == 1) {
       addSingleWordKeys(batch, pendingCount, ids);
@@ -112,11 +139,10 @@ final class WordTable {
 
   /** Writes the id of each row, or -1, to {@code ids}. Does not modify the table. */
   void findKeys(WordBatch batch, int rowCount, int[] ids) {
+    loadFirstIds(batch, rowCount, ids);
     if (isDirect) {
-      findDirectKeys(batch.words[0], rowCount, ids);
       return;
     }
-    loadFirstEntries(batch, rowCount, ids);
     int pendingCount = selectPendingRows(batch, rowCount, ids, 0);
     if (wordCount == 1) {
       for (int distance = 1; pendingCount > 0; distance++) {
@@ -127,85 +153,74 @@ final class WordTable {
     }
   }
 
-  void reserveKeys(int rowCount) {
-    long requiredLength = (keyCount + 1L + rowCount) * wordCount;
-    if (requiredLength > keys.length) {
-      if (requiredLength > 1 << (MAX_SLOT_BITS - 1)) {
-        throw new WaybillException(
-            ErrorCode.LIMIT_EXCEEDED, "A hash table cannot hold more than " + keyCount + " keys");
-      }
-      keys = Arrays.copyOf(keys, (int) Math.max(requiredLength, 2L * keys.length));
+  private void indexKeys(int startId, int count, long[] hashes, int[] prefetchedIds) {
+    for (int index = 0; index < count; index++) {
+      hashes[index] = hashEntry(startId + index + 1);
+    }
+    slots.loadIds(hashes, shift, count, prefetchedIds);
+    for (int index = 0; index < count; index++) {
+      replaceEntry(hashes[index], 0, startId + index + 1);
     }
   }
 
-  private int getHomeSlot(int entry) {
+  private long hashEntry(int entry) {
     if (isDirect) {
-      return (int) keys[entry];
+      return keys[entry];
     }
     long hash = Hashes.hashLong(keys[entry * wordCount]);
     for (int wordIndex = 1; wordIndex < wordCount; wordIndex++) {
       hash = Hashes.combineHash(hash, keys[entry * wordCount + wordIndex]);
     }
-    return (int) (hash >>> -slotBits);
+    return hash;
   }
 
-  private int findSlot(int homeSlot, int entry) {
-    int slot = homeSlot;
-    while (slots[slot] != entry) {
-      slot = (slot + 1) & (slots.length - 1);
+  private void replaceEntry(long hash, int oldEntry, int newEntry) {
+    int slot = (int) (hash >>> shift);
+    while (slots.getEntry(slot) != oldEntry) {
+      slot = getNextSlot(slot);
     }
-    return slot;
+    slots.setEntry(slot, newEntry);
   }
 
-  private void addDirectKeys(long[] words, int rowCount, int[] ids) {
-    if (findDirectKeys(words, rowCount, ids) >= 0) {
-      return;
-    }
-    int[] entries = slots;
-    int lastEntry = keyCount;
+  private int getNextSlot(int slot) {
+    return (slot + 1) & (slots.getSlotCount() - 1);
+  }
+
+  private static int selectAbsentKeys(int[] ids, int rowCount, int[] pendingRows) {
+    int pendingCount = 0;
     for (int row = 0; row < rowCount; row++) {
+      pendingRows[pendingCount] = row;
+      pendingCount += ids[row] >>> 31;
+    }
+    return pendingCount;
+  }
+
+  private void addDirectKeys(WordBatch batch, int pendingCount, int[] ids) {
+    long[] words = batch.words[0];
+    int[] pendingRows = batch.pendingRows;
+    int lastEntry = keyCount;
+    for (int index = 0; index < pendingCount; index++) {
+      int row = pendingRows[index];
       int slot = (int) words[row];
-      int entry = entries[slot];
+      int entry = slots.getEntry(slot);
       int emptyMask = (entry - 1) >> 31;
       keys[lastEntry + 1] = slot;
       lastEntry -= emptyMask;
       entry |= lastEntry & emptyMask;
-      entries[slot] = entry;
+      slots.setEntry(slot, entry);
       ids[row] = entry - 1;
     }
     keyCount = lastEntry;
   }
 
-  /** Returns a negative value if any key is absent. */
-  private int findDirectKeys(long[] words, int rowCount, int[] ids) {
-    int[] entries = slots;
-    int idBits = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int id = entries[(int) words[row] & (entries.length - 1)] - 1;
-      ids[row] = id;
-      idBits |= id;
+  private void loadFirstIds(WordBatch batch, int rowCount, int[] ids) {
+    if (!isDirect) {
+      Hashes.hashLongs(batch.words[0], rowCount, batch.hashes);
+      for (int wordIndex = 1; wordIndex < wordCount; wordIndex++) {
+        RowHasher.combineHashes(batch.hashes, batch.words[wordIndex], rowCount);
+      }
     }
-    return idBits;
-  }
-
-  private void loadFirstEntries(WordBatch batch, int rowCount, int[] ids) {
-    hashWords(batch.words[0], rowCount, batch.hashes);
-    for (int wordIndex = 1; wordIndex < wordCount; wordIndex++) {
-      RowHasher.combineHashes(batch.hashes, batch.words[wordIndex], rowCount);
-    }
-    loadIds(slots, Long.SIZE - slotBits, batch.hashes, rowCount, ids);
-  }
-
-  private static void hashWords(long[] words, int rowCount, long[] hashes) {
-    for (int row = 0; row < rowCount; row++) {
-      hashes[row] = Hashes.hashLong(words[row]);
-    }
-  }
-
-  private static void loadIds(int[] slots, int shift, long[] hashes, int rowCount, int[] ids) {
-    for (int row = 0; row < rowCount; row++) {
-      ids[row] = slots[(int) (hashes[row] >>> shift) & (slots.length - 1)] - 1;
-    }
+    slots.loadIds(isDirect ? batch.words[0] : batch.hashes, shift, rowCount, ids);
   }
 
   /**
@@ -222,7 +237,8 @@ final class WordTable {
     for (int wordIndex = 2; wordIndex < wordCount; wordIndex++) {
       addDifferences(wordIndex, batch.words[wordIndex], ids, rowCount, differences);
     }
-    return selectMismatches(differences, ids, rowCount, emptyMask, batch.pendingRows);
+    flagPendingRows(differences, ids, rowCount, emptyMask, batch.pendingRows);
+    return Selections.selectFlaggedRows(batch.pendingRows, rowCount);
   }
 
   private static void compareOneWord(
@@ -243,22 +259,6 @@ final class WordTable {
     }
   }
 
-  private static int selectMismatches(
-      long[] differences, int[] ids, int rowCount, int emptyMask, int[] pendingRows) {
-    int pendingCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      pendingRows[pendingCount] = row;
-      pendingCount += computePendingFlag(ids[row], differences[row], emptyMask);
-    }
-    return pendingCount;
-  }
-
-  /** Uses arithmetic because the JIT compiles a condition to a branch if its profile is biased. */
-  private static int computePendingFlag(int id, long difference, int emptyMask) {
-    int mismatchMask = (int) ((difference | -difference) >> 63);
-    return ((id & emptyMask) | (~id & mismatchMask)) >>> 31;
-  }
-
   private void addDifferences(
       int wordIndex, long[] words, int[] ids, int rowCount, long[] differences) {
     long[] storedKeys = keys;
@@ -268,27 +268,37 @@ final class WordTable {
     }
   }
 
+  private static void flagPendingRows(
+      long[] differences, int[] ids, int rowCount, int emptyMask, int[] flags) {
+    for (int row = 0; row < rowCount; row++) {
+      flags[row] = computePendingFlag(ids[row], differences[row], emptyMask);
+    }
+  }
+
+  /** Uses arithmetic because the JIT compiles a condition to a branch if its profile is biased. */
+  private static int computePendingFlag(int id, long difference, int emptyMask) {
+    int mismatchMask = (int) ((difference | -difference) >> 63);
+    return ((id & emptyMask) | (~id & mismatchMask)) >>> 31;
+  }
+
   private void addSingleWordKeys(WordBatch batch, int pendingCount, int[] ids) {
     long[] words = batch.words[0];
     long[] hashes = batch.hashes;
     int[] pendingRows = batch.pendingRows;
-    int[] entries = slots;
-    long[] storedKeys = keys;
-    int shift = Long.SIZE - slotBits;
     int lastEntry = keyCount;
     for (int index = 0; index < pendingCount; index++) {
       int row = pendingRows[index];
       long word = words[row];
       int slot = (int) (hashes[row] >>> shift);
-      int entry = entries[slot];
-      while (entry != 0 && storedKeys[entry] != word) {
-        slot = (slot + 1) & (entries.length - 1);
-        entry = entries[slot];
+      int entry = slots.getEntry(slot);
+      while (entry != 0 && keys[entry] != word) {
+        slot = getNextSlot(slot);
+        entry = slots.getEntry(slot);
       }
       if (entry == 0) {
         entry = ++lastEntry;
-        entries[slot] = entry;
-        storedKeys[entry] = word;
+        slots.setEntry(slot, entry);
+        keys[entry] = word;
       }
       ids[row] = entry - 1;
     }
@@ -302,43 +312,50 @@ final class WordTable {
     long[] words = batch.words[0];
     long[] hashes = batch.hashes;
     int[] pendingRows = batch.pendingRows;
-    int[] entries = slots;
-    long[] storedKeys = keys;
-    int shift = Long.SIZE - slotBits;
     int remainingCount = 0;
     for (int index = 0; index < pendingCount; index++) {
       int row = pendingRows[index];
-      int entry = entries[((int) (hashes[row] >>> shift) + distance) & (entries.length - 1)];
+      int entry = slots.getEntry((int) (hashes[row] >>> shift) + distance);
       ids[row] = entry - 1;
       pendingRows[remainingCount] = row;
-      remainingCount += computePendingFlag(entry - 1, storedKeys[entry] ^ words[row], 0);
+      remainingCount += computePendingFlag(entry - 1, keys[entry] ^ words[row], 0);
     }
     return remainingCount;
   }
 
   private void probeMultiWordKeys(WordBatch batch, int pendingCount, int[] ids, boolean addsKeys) {
+    long[] firstWords = batch.words[0];
+    long[] secondWords = batch.words[1];
     for (int index = 0; index < pendingCount; index++) {
       int row = batch.pendingRows[index];
-      int slot = (int) (batch.hashes[row] >>> -slotBits);
-      while (slots[slot] != 0 && !isEqual(slots[slot], batch.words, row)) {
-        slot = (slot + 1) & (slots.length - 1);
+      int slot = (int) (batch.hashes[row] >>> shift);
+      int entry = slots.getEntry(slot);
+      while (entry != 0
+          && (keys[entry * wordCount] != firstWords[row]
+              || keys[entry * wordCount + 1] != secondWords[row]
+              || !hasEqualFurtherWords(entry, batch.words, row))) {
+        slot = getNextSlot(slot);
+        entry = slots.getEntry(slot);
       }
-      if (addsKeys && slots[slot] == 0) {
-        slots[slot] = ++keyCount;
-        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-          keys[keyCount * wordCount + wordIndex] = batch.words[wordIndex][row];
+      if (addsKeys && entry == 0) {
+        entry = ++keyCount;
+        slots.setEntry(slot, entry);
+        keys[entry * wordCount] = firstWords[row];
+        keys[entry * wordCount + 1] = secondWords[row];
+        for (int wordIndex = 2; wordIndex < wordCount; wordIndex++) {
+          keys[entry * wordCount + wordIndex] = batch.words[wordIndex][row];
         }
       }
-      ids[row] = slots[slot] - 1;
+      ids[row] = entry - 1;
     }
   }
 
-  private boolean isEqual(int entry, long[][] words, int row) {
-    int offset = entry * wordCount;
-    long difference = (keys[offset] ^ words[0][row]) | (keys[offset + 1] ^ words[1][row]);
+  private boolean hasEqualFurtherWords(int entry, long[][] words, int row) {
     for (int wordIndex = 2; wordIndex < wordCount; wordIndex++) {
-      difference |= keys[offset + wordIndex] ^ words[wordIndex][row];
+      if (keys[entry * wordCount + wordIndex] != words[wordIndex][row]) {
+        return false;
+      }
     }
-    return difference == 0;
+    return true;
   }
 }

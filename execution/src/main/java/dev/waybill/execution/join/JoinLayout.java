@@ -7,6 +7,7 @@ import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.node.Join;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The properties of a {@link Join} that its tables and probers share. */
@@ -17,6 +18,9 @@ final class JoinLayout {
   final int[] probeKeyIndexes;
   final int[] buildKeyIndexes;
 
+  /** The indexes of the keys that are not null-safe. */
+  final int[] nullRejectingKeys;
+
   /** The keys and then the operand of a mark equality that is evaluated by hashing, or null. */
   final int @Nullable [] probeMarkIndexes;
 
@@ -25,8 +29,11 @@ final class JoinLayout {
   /** The mark condition, if it is evaluated for each pair of rows. */
   final @Nullable Expression pairMarkCondition;
 
+  final List<Inequality> inequalities;
+
   JoinLayout(Join join) {
     this.join = join;
+    inequalities = Inequality.findInequalities(join);
     probeColumns = join.left().outputs();
     buildColumns = join.right().outputs();
     probeKeyIndexes = new int[join.keys().size()];
@@ -36,6 +43,10 @@ final class JoinLayout {
       buildKeyIndexes[index] =
           ColumnIndexes.findIndex(join.keys().get(index).right(), buildColumns);
     }
+    nullRejectingKeys =
+        IntStream.range(0, probeKeyIndexes.length)
+            .filter(index -> !join.keys().get(index).isNullSafe())
+            .toArray();
     Expression condition = join.mark() == null ? null : join.mark().condition();
     int probeOperand = findEqualityOperand(condition, probeColumns);
     int buildOperand = findEqualityOperand(condition, buildColumns);

@@ -4,6 +4,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.NullVectors;
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.execution.TaskContext;
@@ -25,6 +26,7 @@ final class JoinProber {
   private final RowPairs pairs = new RowPairs();
   private final MatchStates probeMatches = new MatchStates();
   private final BuildMatches buildMatches = new BuildMatches();
+  private @Nullable PairEnumerator enumerator;
   private int[] keyIds = new int[0];
   private int[] scratchRows = new int[0];
   private boolean[] isUnmatched = new boolean[0];
@@ -93,8 +95,9 @@ final class JoinProber {
     if (!layout.hasPairCondition()) {
       buildMatches.markRowsOfKeys(table);
     }
-    for (int start = 0; start < table.getRowCount(); start += Batch.MAX_ROW_COUNT) {
-      int end = Math.min(table.getRowCount(), start + Batch.MAX_ROW_COUNT);
+    int rowLimit = RowWidths.computeRowLimit(table.getMaxRowBytes());
+    for (int start = 0; start < table.getRowCount(); start += rowLimit) {
+      int end = Math.min(table.getRowCount(), start + rowLimit);
       int count = buildMatches.selectRows(start, end, type == JoinType.RIGHT_SEMI, pairs.buildRows);
       if (count > 0) {
         output.addBatch(outputColumns.gatherBuildRows(table.getRows(), pairs.buildRows, count));
@@ -110,10 +113,14 @@ final class JoinProber {
       isUnmatched = new boolean[keyIds.length];
     }
     Vector[] keys = probe.selectColumns(layout.probeKeyIndexes).columns();
+    // Rejecting NULL keys after the lookup is cheaper than encoding them.
+    for (int keyIndex : layout.nullRejectingKeys) {
+      keys[keyIndex] = NullVectors.replaceNulls(keys[keyIndex], null);
+    }
     keyFinder.findKeys(keys, rowCount, keyIds);
-    for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
-      boolean[] nulls = keys[keyIndex].nulls();
-      if (nulls != null && !layout.join.keys().get(keyIndex).isNullSafe()) {
+    for (int keyIndex : layout.nullRejectingKeys) {
+      boolean[] nulls = probe.getColumn(layout.probeKeyIndexes[keyIndex]).nulls();
+      if (nulls != null) {
         rejectNullKeys(nulls, rowCount, keyIds);
       }
     }
@@ -150,7 +157,10 @@ final class JoinProber {
       pairs.collectUniqueMatches(keyIds, probe.rowCount());
       processPairs(probe);
     } else {
-      matchDuplicateKeys(probe);
+      if (enumerator == null) {
+        enumerator = new PairEnumerator(layout, table, pairs, this::processPairs);
+      }
+      enumerator.enumeratePairs(probe, keyIds, probeMatches);
     }
   }
 
@@ -190,51 +200,8 @@ final class JoinProber {
     }
   }
 
-  /**
-   * Enumerates the pairs of a table with duplicate keys. If one match decides a probe row, its
-   * candidates are tried in rounds of doubling size, which end at the first match.
-   */
-  private void matchDuplicateKeys(Batch probe) {
-    int[] rows = scratchRows;
-    int count = RowPairs.selectPresentKeys(keyIds, probe.rowCount(), rows);
-    if (layout.emitsPairs() || layout.tracksBuildMatches()) {
-      enumeratePairs(probe, rows, count, 0, table.getRowCount());
-      return;
-    }
-    for (int first = 0; count > 0; first = 2 * first + 1) {
-      count = enumeratePairs(probe, rows, count, first, first + 1);
-      count = probeMatches.selectRows(rows, count, false, rows);
-    }
-  }
-
-  /**
-   * Processes up to {@code limit} candidates of each of {@code rows}, from the candidate {@code
-   * first}. Keeps the rows that have more candidates, and returns their count.
-   */
-  private int enumeratePairs(Batch probe, int[] rows, int count, int first, int limit) {
-    int[] keyOffsets = table.getKeyOffsets();
-    int[] rowsByKey = table.getRowsByKey();
-    int remainingCount = 0;
-    for (int index = 0; index < count; index++) {
-      int row = rows[index];
-      int start = keyOffsets[keyIds[row]] + first;
-      int keyEnd = keyOffsets[keyIds[row] + 1];
-      int end = Math.min(keyEnd, start + limit);
-      rows[remainingCount] = row;
-      remainingCount += (end - keyEnd) >>> 31;
-      while (start < end) {
-        start += pairs.addPairs(row, rowsByKey, start, end);
-        if (pairs.count == Batch.MAX_ROW_COUNT) {
-          context.checkCanceled();
-          processPairs(probe);
-        }
-      }
-    }
-    processPairs(probe);
-    return remainingCount;
-  }
-
   private void processPairs(Batch probe) {
+    context.checkCanceled();
     Batch build = table.getRows();
     conditions.filterPairs(probe, build, pairs);
     if (pairs.count > 0) {

@@ -7,6 +7,7 @@ import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchBuilder;
 import dev.waybill.common.vector.BatchSelector;
 import dev.waybill.common.vector.BatchSink;
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorBuilder;
@@ -14,6 +15,7 @@ import dev.waybill.execution.hash.KeyTable;
 import dev.waybill.plan.expression.Column;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,8 @@ final class JoinTable implements AutoCloseable {
 
   private int[] keyOffsets = new int[0];
   private int[] rowsByKey = new int[0];
+  private @Nullable InequalityIndex inequalityIndex;
+  private long maxRowBytes;
 
   JoinTable(JoinLayout layout, MemoryPool pool) {
     List<Type> types = Column.getTypes(layout.buildColumns);
@@ -62,6 +66,15 @@ final class JoinTable implements AutoCloseable {
     return rowCount;
   }
 
+  long getMaxRowBytes() {
+    return maxRowBytes;
+  }
+
+  @Nullable InequalityIndex getInequalityIndex() {
+    return inequalityIndex;
+  }
+
+  /** Returns whether a key's id is its row, and a batch can hold one row per probe row. */
   boolean isUnique() {
     return isUnique;
   }
@@ -97,9 +110,10 @@ final class JoinTable implements AutoCloseable {
   void readRows(BatchSink sink) {
     Batch allRows = buildRows();
     var range = new BatchBuilder(Column.getTypes(layout.buildColumns));
-    for (int start = 0; start < rowCount; start += Batch.MAX_ROW_COUNT) {
+    int rowLimit = RowWidths.computeRowLimit(maxRowBytes);
+    for (int start = 0; start < rowCount; start += rowLimit) {
       range.reset();
-      range.appendRange(allRows, start, Math.min(Batch.MAX_ROW_COUNT, rowCount - start));
+      range.appendRange(allRows, start, Math.min(rowLimit, rowCount - start));
       sink.addBatch(range.build());
     }
   }
@@ -116,6 +130,7 @@ final class JoinTable implements AutoCloseable {
       batchIds = new int[Batch.getScratchLength(batch.rowCount())];
     }
     keys.addKeys(batch.selectColumns(layout.buildKeyIndexes).columns(), batch.rowCount(), batchIds);
+    maxRowBytes = Math.max(maxRowBytes, RowWidths.measureMaxRowBytes(batch));
     if (layout.ignoresDuplicates()) {
       appendColumns(selectNewRows(batch));
     } else {
@@ -123,8 +138,12 @@ final class JoinTable implements AutoCloseable {
       appendColumns(batch);
     }
     long retainedBytes = getRetainedBytes();
+    long indexBytes =
+        isUnique || layout.inequalities.isEmpty()
+            ? 0
+            : (long) InequalityIndex.BUILD_BYTES_PER_ROW * rowCount;
     if (retainedBytes < MAX_RETAINED_BYTES
-        && reservation.tryResize(GROWTH_FACTOR * retainedBytes)) {
+        && reservation.tryResize(GROWTH_FACTOR * retainedBytes + indexBytes)) {
       return true;
     }
     reservation.forceResize(retainedBytes);
@@ -135,6 +154,9 @@ final class JoinTable implements AutoCloseable {
     rows = buildRows();
     if (!isUnique) {
       groupRowsByKey();
+      if (!layout.inequalities.isEmpty() && hasFrequentKey()) {
+        inequalityIndex = InequalityIndex.tryBuild(layout, this, rowKeyIds);
+      }
     }
     reservation.forceResize(getRetainedBytes());
   }
@@ -150,6 +172,8 @@ final class JoinTable implements AutoCloseable {
     }
     rowCount = 0;
     isUnique = true;
+    maxRowBytes = 0;
+    inequalityIndex = null;
   }
 
   long getRetainedBytes() {
@@ -184,7 +208,8 @@ final class JoinTable implements AutoCloseable {
   }
 
   private void recordKeyIds(int count) {
-    if (keys.getKeyCount() == rowCount + count) {
+    if (keys.getKeyCount() == rowCount + count
+        && RowWidths.computeRowLimit(maxRowBytes) == Batch.MAX_ROW_COUNT) {
       return;
     }
     if (rowKeyIds.length < rowCount + count) {
@@ -207,13 +232,19 @@ final class JoinTable implements AutoCloseable {
     }
   }
 
+  private boolean hasFrequentKey() {
+    return IntStream.range(0, keys.getKeyCount())
+        .anyMatch(id -> keyOffsets[id + 1] - keyOffsets[id] >= InequalityIndex.MIN_KEY_ROW_COUNT);
+  }
+
   private void groupRowsByKey() {
     int keyCount = keys.getKeyCount();
     if (keyOffsets.length <= keyCount) {
       keyOffsets = new int[VectorBuilder.growLength(keyOffsets.length, keyCount + 1L)];
     }
-    if (rowsByKey.length < rowCount) {
-      rowsByKey = new int[VectorBuilder.growLength(rowsByKey.length, rowCount)];
+    int paddedCount = rowCount + RowPairs.GROUP_SIZE;
+    if (rowsByKey.length < paddedCount) {
+      rowsByKey = new int[VectorBuilder.growLength(rowsByKey.length, paddedCount)];
     }
     Selections.groupRows(rowKeyIds, rowCount, keyCount, keyOffsets, rowsByKey);
   }

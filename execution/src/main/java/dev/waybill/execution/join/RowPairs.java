@@ -2,11 +2,15 @@ package dev.waybill.execution.join;
 
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Selections;
+import dev.waybill.execution.hash.KeyTable;
 
 /** Up to one batch of (probe row, build row) pairs with equal keys. */
 final class RowPairs {
-  final int[] probeRows = new int[Batch.MAX_ROW_COUNT];
-  final int[] buildRows = new int[Batch.MAX_ROW_COUNT];
+  /** The number of elements that {@link #addPairs} may access beyond the last candidate. */
+  static final int GROUP_SIZE = 4;
+
+  final int[] probeRows = new int[Batch.MAX_ROW_COUNT + GROUP_SIZE];
+  final int[] buildRows = new int[Batch.MAX_ROW_COUNT + GROUP_SIZE];
   int count;
 
   /** Whether pair {@code i} has the probe row {@code i}, so that probe columns need no copy. */
@@ -14,7 +18,7 @@ final class RowPairs {
 
   /** Collects the pairs of a table with unique keys. */
   void collectUniqueMatches(int[] keyIds, int rowCount) {
-    isProbeAligned = !containsAbsentKey(keyIds, rowCount);
+    isProbeAligned = !KeyTable.containsAbsentKey(keyIds, rowCount);
     if (isProbeAligned) {
       System.arraycopy(Selections.getAllRows(), 0, probeRows, 0, rowCount);
       System.arraycopy(keyIds, 0, buildRows, 0, rowCount);
@@ -25,18 +29,20 @@ final class RowPairs {
     }
   }
 
-  /** Adds a pair for each of {@code candidates[start, end)} that fits, and returns their count. */
-  int addPairs(int probeRow, int[] candidates, int start, int end) {
-    int addedCount = Math.min(end - start, Batch.MAX_ROW_COUNT - count);
-    // A do-while loop is not unrolled, which suits the few rows of a typical key.
+  /** Adds a pair for each of {@code addedCount} candidates, at least one, from {@code start}. */
+  void addPairs(int probeRow, int[] candidates, int start, int addedCount) {
     int target = count;
     int source = start;
     count += addedCount;
+    // Copying whole groups makes the loop predictable for the few rows of a typical key.
     do {
-      probeRows[target] = probeRow;
-      buildRows[target++] = candidates[source++];
-    } while (target != count);
-    return addedCount;
+      for (int offset = 0; offset < GROUP_SIZE; offset++) {
+        probeRows[target + offset] = probeRow;
+        buildRows[target + offset] = candidates[source + offset];
+      }
+      source += GROUP_SIZE;
+      target += GROUP_SIZE;
+    } while (target < count);
   }
 
   void clear() {
@@ -61,13 +67,5 @@ final class RowPairs {
       selectedCount += ~keyIds[row] >>> 31;
     }
     return selectedCount;
-  }
-
-  private static boolean containsAbsentKey(int[] keyIds, int rowCount) {
-    int idBits = 0;
-    for (int row = 0; row < rowCount; row++) {
-      idBits |= keyIds[row];
-    }
-    return idBits < 0;
   }
 }

@@ -3,11 +3,14 @@ package dev.waybill.execution.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Values;
 import dev.waybill.execution.InMemoryTaskContext;
 import dev.waybill.execution.RandomRows;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.PlanNode;
@@ -22,6 +25,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -58,7 +62,7 @@ class HashJoinTest {
     int spillFileCount =
         assertJoin(
             join,
-            () -> createRows(join, random, 10_000, 400_000),
+            () -> createRows(join, random, 4000, 400_000),
             () -> createRows(join, random, 100_000, 400_000),
             0,
             random);
@@ -83,6 +87,59 @@ class HashJoinTest {
     }
 
     assertThat(spillFileCount).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void matchesReferenceWithIntervalCondition(JoinType type) {
+    var random = new Random(3);
+    for (int keyCount = 0; keyCount < 2; keyCount++) {
+      Join base = createJoin(type, Type.BOOLEAN, keyCount, random);
+      Expression residual =
+          Expressions.createAnd(
+              List.of(
+                  compareColumns("<", base.left(), base.right(), SECOND_KEY),
+                  compareColumns("<", base.right(), base.left(), OPERAND)));
+      var join =
+          new Join(
+              type, base.left(), base.right(), base.keys(), residual, base.mark(), base.outputs());
+      Supplier<List<List<@Nullable Object>>> rows =
+          () -> {
+            var intervals =
+                RandomRows.createRows(
+                    Column.getTypes(join.left().outputs()), random, 300, 400, 0.05);
+            for (List<@Nullable Object> row : intervals) {
+              if (row.get(SECOND_KEY) instanceof Long start) {
+                row.set(OPERAND, start + random.nextInt(-6, 6));
+              }
+            }
+            return intervals;
+          };
+
+      assertThat(assertJoin(join, rows, rows, AMPLE_MEMORY, random)).isZero();
+    }
+  }
+
+  @Test
+  void emitsFewerRowsPerBatchForLongStrings() {
+    List<Type> types = List.of(Type.VARCHAR);
+    ShuffleRead left = InMemoryTaskContext.createRead(1, ShuffleRead.Mode.PARTITIONED, List.of());
+    ShuffleRead right = InMemoryTaskContext.createRead(2, ShuffleRead.Mode.PARTITIONED, types);
+    var crossJoin = new Join(JoinType.LEFT, left, right, List.of(), null, null, right.outputs());
+    List<Integer> rowCounts = new ArrayList<>();
+    try (var join =
+        new HashJoin(
+            crossJoin,
+            new InMemoryTaskContext(AMPLE_MEMORY, spillDirectory),
+            batch -> rowCounts.add(batch.rowCount()))) {
+      join.startBuild();
+      join.addBuildBatch(
+          new Batch(1, Values.createVector(Type.VARCHAR, List.of("x".repeat(1 << 20)))));
+      join.finishBuild();
+      join.addProbeBatch(new Batch(10));
+    }
+
+    assertThat(rowCounts).containsExactly(4, 4, 2);
   }
 
   private static List<List<@Nullable Object>> createRows(

@@ -4,6 +4,7 @@ import dev.waybill.execution.RandomRows;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
 import java.util.ArrayList;
@@ -90,6 +91,10 @@ final class ReferenceJoin {
   }
 
   private @Nullable Boolean evaluateCondition(@Nullable Expression condition) {
+    if (condition instanceof SpecialForm conjunction) {
+      return conjunction.arguments().stream()
+          .allMatch(conjunct -> Objects.equals(evaluateCondition(conjunct), true));
+    }
     if (!(condition instanceof Call call)) {
       return true;
     }

@@ -1,0 +1,45 @@
+package dev.waybill.common.vector;
+
+/** Bounds the bytes of a batch for operators that repeat or regroup rows with long strings. */
+public final class RowWidths {
+  private static final long MAX_BATCH_BYTES = 4 << 20;
+
+  private RowWidths() {}
+
+  /** Returns the sum of the maximum string length of each column. */
+  public static long measureMaxRowBytes(Batch batch) {
+    long rowBytes = 0;
+    for (Vector column : batch.columns()) {
+      if (column instanceof BytesVector strings) {
+        rowBytes += findMaxLength(strings.offsets(), batch.rowCount());
+      } else if (column instanceof DictionaryVector strings) {
+        rowBytes += findMaxLength(strings, batch.rowCount());
+      }
+    }
+    return rowBytes;
+  }
+
+  /** Returns how many rows of {@code rowBytes} one batch should hold. */
+  public static int computeRowLimit(long rowBytes) {
+    return Math.clamp(MAX_BATCH_BYTES / Math.max(1, rowBytes), 1, Batch.MAX_ROW_COUNT);
+  }
+
+  private static int findMaxLength(int[] offsets, int rowCount) {
+    int maxLength = 0;
+    for (int row = 0; row < rowCount; row++) {
+      maxLength = Math.max(maxLength, offsets[row + 1] - offsets[row]);
+    }
+    return maxLength;
+  }
+
+  private static int findMaxLength(DictionaryVector strings, int rowCount) {
+    if (strings.entryCount() <= rowCount) {
+      return findMaxLength(strings.dictionary().offsets(), strings.entryCount());
+    }
+    int maxLength = 0;
+    for (int row = 0; row < rowCount; row++) {
+      maxLength = Math.max(maxLength, strings.getLength(row));
+    }
+    return maxLength;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.waybill.execution.join;
+
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.PhysicalType;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Int128Vector;
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.execution.hash.Hashes;
+import dev.waybill.function.Evaluator;
+import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.PlanNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * A conjunct of a residual that implies {@code buildValue <= probeValue}, or {@code >=} if {@code
+ * isReversed}.
+ */
+record Inequality(Expression buildValue, Expression probeValue, boolean isReversed) {
+  /** Returns at most one inequality of each direction. */
+  static List<Inequality> findInequalities(Join join) {
+    Map<Boolean, Inequality> byDirection = new TreeMap<>();
+    for (Expression conjunct : Expressions.splitConjuncts(join.residual())) {
+      if (conjunct instanceof Call call && Set.of("<", "<=", ">", ">=").contains(call.name())) {
+        for (int buildIndex = 0; buildIndex < 2; buildIndex++) {
+          Expression build = call.arguments().get(buildIndex);
+          Expression probe = call.arguments().get(1 - buildIndex);
+          boolean isReversed = call.name().startsWith(">") == (buildIndex == 0);
+          if (isOperand(build, join.right()) && isOperand(probe, join.left())) {
+            byDirection.putIfAbsent(isReversed, new Inequality(build, probe, isReversed));
+          }
+        }
+      }
+    }
+    return List.copyOf(byDirection.values());
+  }
+
+  /**
+   * Converts one side's values to words such that the inequality implies {@code buildWord <=
+   * probeWord}. Returns false if the evaluation fails, because only an evaluation of the residual
+   * for a pair with equal keys may fail the query.
+   */
+  boolean tryComputeWords(
+      Evaluator evaluator, Batch rows, long nullWord, long[] words, int offset) {
+    Vector values;
+    try {
+      values = evaluator.evaluate(rows);
+    } catch (WaybillException _) {
+      return false;
+    }
+    long inversion = isReversed ? -1 : 0;
+    for (int row = 0; row < rows.rowCount(); row++) {
+      words[offset + row] = values.isNull(row) ? nullWord : computeWord(values, row) ^ inversion;
+    }
+    return true;
+  }
+
+  private long computeWord(Vector values, int row) {
+    if (values instanceof Int128Vector decimals) {
+      long low = decimals.low()[row];
+      long high = decimals.getHigh(row);
+      return high == low >> 63 ? low : Long.MAX_VALUE ^ (high >> 63);
+    }
+    long value = ((LongVector) values).values()[row];
+    if (!buildValue.type().isFloatingPoint()) {
+      return value;
+    }
+    long bits = Hashes.normalizeDouble(value);
+    return bits ^ (bits >> 63 >>> 1);
+  }
+
+  private static boolean isOperand(Expression value, PlanNode input) {
+    Set<Column> columns = Expressions.findColumns(value);
+    return (value.type().getPhysicalType() == PhysicalType.LONG || value.type().isDecimal())
+        && !columns.isEmpty()
+        && input.outputs().containsAll(columns);
+  }
+}
