@@ -1,14 +1,13 @@
 package dev.waybill.execution.join;
 
-import dev.waybill.function.order.OrderKey;
-import dev.waybill.function.order.RowOrder;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.LongVector;
-
 import dev.waybill.execution.sort.RowSorter;
 import dev.waybill.function.Evaluator;
 import dev.waybill.function.ExpressionCompiler;
+import dev.waybill.function.order.OrderKey;
+import dev.waybill.function.order.RowOrder;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.SortKey;
 import java.util.Arrays;
@@ -47,10 +46,11 @@ final class InequalityIndex {
       return null;
     }
     var sorter = new RowSorter();
-var column = new Column(0, Type.BIGINT);
-List<OrderKey> order = RowOrder.of(List.of(column), List.of(new SortKey(column, false, false))).keys();
-var firstWords = new Batch(rowCount, new LongVector(words.words[0], null));
-sorter.startGroupedSort(firstWords, rowKeyIds, table.getKeys().getKeyCount(), order);
+    var column = new Column(0, Type.BIGINT);
+    List<OrderKey> order =
+        RowOrder.of(List.of(column), List.of(new SortKey(column, false, false))).keys();
+    var firstWords = new Batch(rowCount, new LongVector(words.words[0], null));
+    sorter.startGroupedSort(firstWords, rowKeyIds, table.getKeys().getKeyCount(), order);
     int[] rows = sorter.getSortedRows();
     System.arraycopy(rows, 0, table.getRowsByKey(), 0, rowCount);
     return new InequalityIndex(
@@ -157,4 +157,3 @@ sorter.startGroupedSort(firstWords, rowKeyIds, table.getKeys().getKeyCount(), or
     }
   }
 }
-
