@@ -1,5 +1,7 @@
 package dev.waybill.testing;
 
+import dev.waybill.common.memory.MemoryPool;
+import dev.waybill.worker.WorkerMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.benchmark.reference.DuckDbReference;
@@ -66,7 +68,13 @@ public final class EmbeddedCluster implements AutoCloseable {
   }
 
   /** Starts a worker and waits for its registration. */
-  public synchronized WorkerServer addWorker(int threadCount, long memoryBytes) {
+  public WorkerServer addWorker(int threadCount, long memoryBytes) {
+long operatorBytes = new WorkerMemory(memoryBytes, threadCount).getOperatorBytes();
+return addWorker(threadCount, memoryBytes, new MemoryPool(operatorBytes, threadCount));
+}
+
+/** Starts a worker whose operators use {@code operatorPool}, and waits for its registration. */
+public synchronized WorkerServer addWorker(int threadCount, long memoryBytes, MemoryPool operatorPool) {
     var worker =
         WorkerServer.start(
             new WorkerConfig(
@@ -80,8 +88,7 @@ public final class EmbeddedCluster implements AutoCloseable {
                 memoryBytes,
                 WorkerConfig.NO_DISK_LIMIT,
                 security,
-                BUILD_ID,
-                null));
+                BUILD_ID, null), operatorPool);
     workers.add(worker);
     Polling.waitUntil("the worker registers", worker.getRegistration()::isDone);
     return worker;

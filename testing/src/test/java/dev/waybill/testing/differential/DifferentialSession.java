@@ -1,0 +1,192 @@
+package dev.waybill.testing.differential;
+
+import java.math.BigDecimal;
+import java.util.stream.Collectors;
+import dev.waybill.benchmark.reference.DuckDb;
+import dev.waybill.benchmark.reference.DuckDbReference;
+import dev.waybill.testing.EmbeddedCluster;
+import dev.waybill.common.error.ErrorCode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import dev.waybill.common.memory.MemoryPool;
+import java.util.Optional;
+import java.nio.file.Path;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.testing.ResultFiles;
+import java.util.Set;
+import dev.waybill.common.setting.Setting;
+import java.util.TreeMap;
+import dev.waybill.common.error.WaybillException;
+import java.sql.Timestamp;
+
+/** One seeded set of tables, on a cluster of random shape and memory limit, and in DuckDB. */
+final class DifferentialSession implements AutoCloseable {
+  /** How a query compares with the reference. */
+  enum Verdict {
+    EQUAL,
+    EQUAL_AND_EMPTY,
+    /** Equal only with DuckDB's optimizer off, so DuckDB contradicts itself. */
+    EQUAL_TO_UNOPTIMIZED,
+    /** DuckDB rejects the query or fails. */
+    SKIPPED,
+    FAILED,
+    WRONG_ANSWER,
+    /** Two configurations of Waybill are not bit-identical. */
+    NOT_DETERMINISTIC;
+
+    boolean isMismatch() {
+      return compareTo(SKIPPED) > 0;
+    }
+  }
+
+  record Outcome(Verdict verdict, String details) {}
+
+  private static final Map<String, String> SERIAL_SETTINGS = Map.of("shuffle.partitions", "1");
+  private static final int MAX_MINIMIZATION_STEP_COUNT = 200;
+  private static final long WORKER_MEMORY_BYTES = 256 << 20;
+
+  private final long dataSeed;
+  private final EmbeddedCluster cluster;
+  private DuckDbReference reference;
+
+  DifferentialSession(Path directory, long dataSeed) {
+    this.dataSeed = dataSeed;
+    Path dataDirectory = directory.resolve("data");
+    reference = openReference();
+    GeneratedTables.writeFiles(reference.getDatabase(), dataDirectory);
+    cluster = new EmbeddedCluster(directory, dataDirectory, 0, 1, WORKER_MEMORY_BYTES);
+    var choices = new Choices(dataSeed, Set.of());
+    // The smaller limits make operators spill, although the tables are small.
+    long operatorBytes = choices.pickElement(List.of(64L << 20, 2L << 20, 512L << 10, 128L << 10));
+    int threadCount = 1 + choices.pickIndex(2);
+    for (int remainingCount = 1 + choices.pickIndex(3); remainingCount > 0; remainingCount--) {
+      cluster.addWorker(threadCount, WORKER_MEMORY_BYTES, new MemoryPool(operatorBytes, threadCount));
+    }
+  }
+
+  /** Checks the query with {@code seed}. A mismatch is reported for a minimized query. */
+  Outcome checkSeed(long seed) {
+    Map<String, String> settings = pickSettings(new Choices(~seed, Set.of()));
+    Set<Long> simplifiedSeeds = new HashSet<>();
+    var choices = new Choices(seed, simplifiedSeeds);
+    String sql = QueryGenerator.generateStatement(choices);
+    Outcome outcome = checkQuery(sql, settings);
+    boolean hasTimedOut = outcome.details().startsWith(ErrorCode.QUERY_TIMEOUT.name());
+    int remainingStepCount = outcome.verdict().isMismatch() && !hasTimedOut ? MAX_MINIMIZATION_STEP_COUNT : 0;
+    for (Iterator<Long> nodes = choices.listVisitedSeeds().iterator(); nodes.hasNext() && remainingStepCount > 0; ) {
+      long nodeSeed = nodes.next();
+      simplifiedSeeds.add(nodeSeed);
+      String candidate = QueryGenerator.generateStatement(new Choices(seed, simplifiedSeeds));
+      if (candidate.length() < sql.length()) {
+        remainingStepCount--;
+        Outcome candidateOutcome = checkQuery(candidate, settings);
+        if (candidateOutcome.verdict() == outcome.verdict()) {
+          sql = candidate;
+          outcome = candidateOutcome;
+          continue;
+        }
+      }
+      simplifiedSeeds.remove(nodeSeed);
+    }
+    return new Outcome(outcome.verdict(), "Seed %d %s: %s\n  %s\n  %s".formatted(seed, outcome.verdict(), outcome.details().replace('\n', ' '), sql, settings));
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+    reference.close();
+  }
+
+  Outcome checkQuery(String sql, Map<String, String> settings) {
+    try {
+      return compareResults(sql, settings);
+    } catch (WaybillException e) {
+      return new Outcome(Verdict.FAILED, e.getCode() + " " + e.getMessage());
+    } catch (DuckDb.DuckDbException e) {
+      if (!e.getMessage().contains("Binder Error") && !e.getMessage().contains("Not implemented")) {
+        // An internal error invalidates the whole database.
+        reference.close();
+        reference = openReference();
+      }
+      return new Outcome(Verdict.SKIPPED, e.getMessage());
+    }
+  }
+
+  private Outcome compareResults(String sql, Map<String, String> settings) {
+    List<List<Object>> expectedRows = normalizeRows(reference.getDatabase().queryRows(sql));
+    List<Path> files = cluster.getResultFiles(cluster.runQuery(sql, settings));
+    List<List<Object>> rows = ResultFiles.readRows(files);
+    boolean isIdentical =
+        QueryGenerator.isOrdered(sql) ? expectedRows.equals(normalizeRows(rows)) : countRows(expectedRows).equals(countRows(normalizeRows(rows)));
+    if (isIdentical && rows.stream().noneMatch(row -> row.stream().anyMatch(Double.class::isInstance))) {
+      return new Outcome(rows.isEmpty() ? Verdict.EQUAL_AND_EMPTY : Verdict.EQUAL, "");
+    }
+    Optional<String> difference = isIdentical ? Optional.empty() : reference.findDifference(sql, files);
+    if (difference.isPresent() && !equalsUnoptimizedAnswer(sql, files)) {
+      return new Outcome(Verdict.WRONG_ANSWER, difference.get());
+    }
+    // DuckDB does not determine the last bits or the sign of zero, but our configurations agree.
+    Map<List<Object>, Long> serialRows = countRows(cluster.queryRows(sql, SERIAL_SETTINGS));
+    if (!countRows(rows).equals(serialRows)) {
+      serialRows.entrySet().removeAll(countRows(rows).entrySet());
+      return new Outcome(Verdict.NOT_DETERMINISTIC, "Only with %s: %s".formatted(SERIAL_SETTINGS, serialRows.entrySet().stream().findFirst()));
+    }
+    return new Outcome(difference.isPresent() ? Verdict.EQUAL_TO_UNOPTIMIZED : Verdict.EQUAL, difference.orElse(""));
+  }
+
+  private DuckDbReference openReference() {
+    var opened = new DuckDbReference(1);
+    GeneratedTables.createTables(opened.getDatabase(), dataSeed);
+    return opened;
+  }
+
+  private boolean equalsUnoptimizedAnswer(String sql, List<Path> files) {
+    reference.getDatabase().execute("PRAGMA disable_optimizer");
+    try {
+      return reference.findDifference(sql, files).isEmpty();
+    } catch (DuckDb.DuckDbException _) {
+      return false;
+    } finally {
+      reference.getDatabase().execute("PRAGMA enable_optimizer");
+    }
+  }
+
+  /** Gives equal values from JDBC and from Parquet the same boxed form. */
+  private static List<List<Object>> normalizeRows(List<List<Object>> rows) {
+    return rows.stream().map(row -> row.stream().map(DifferentialSession::normalizeValue).toList()).toList();
+  }
+
+  private static Object normalizeValue(Object value) {
+    return switch (value) {
+      case Double _, Float _ -> ((Number) value).doubleValue();
+      case Number number -> new BigDecimal(number.toString());
+      case Timestamp timestamp -> timestamp.toLocalDateTime();
+      case null, default -> value;
+    };
+  }
+
+  private static Map<List<Object>, Long> countRows(List<List<Object>> rows) {
+    return rows.stream().collect(Collectors.groupingBy(row -> row, HashMap::new, Collectors.counting()));
+  }
+
+  private static Map<String, String> pickSettings(Choices choices) {
+    Map<String, String> settings = new TreeMap<>();
+    for (Setting<?> setting : QuerySettings.listSettings()) {
+      if (QuerySettings.DEFAULTS.get(setting) instanceof Boolean isEnabled && choices.isPicked(setting.equals(QuerySettings.JOIN_BROADCAST) ? 50 : 12)) {
+        settings.put(setting.key(), Boolean.toString(!isEnabled));
+      }
+    }
+    settings.put(QuerySettings.QUERY_TIMEOUT.key(), "60s");
+    settings.put(QuerySettings.SHUFFLE_PARTITIONS.key(), choices.pickText("auto", "auto", "2", "3", "7", "16"));
+    if (choices.isPicked(85)) {
+      settings.put(QuerySettings.SINGLE_TASK_ROWS.key(), "0");
+    }
+    if (choices.isPicked(20)) {
+      settings.put("join.broadcast_limit", choices.pickText("1k", "16k"));
+    }
+    return settings;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.waybill.testing.differential;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.waybill.testing.differential.DifferentialSession.Outcome;
+import dev.waybill.testing.differential.DifferentialSession.Verdict;
+
+/**
+ * Compares generated queries with DuckDB. {@code waybill.differential.queries} sets their count and
+ * {@code waybill.differential.seed} the first seed, so one query reproduces with a count of 1.
+ */
+class DifferentialTest {
+  private static final long FIRST_SEED = Long.getLong("waybill.differential.seed", 0);
+  private static final int QUERY_COUNT = Integer.getInteger("waybill.differential.queries", 300);
+  private static final int SEEDS_PER_SESSION = 250;
+
+  private final Map<Verdict, Integer> verdictCounts = new EnumMap<>(Verdict.class);
+  private final List<String> mismatches = new ArrayList<>();
+
+  @Test
+  void generatedQueriesEqualReference(@TempDir Path directory) throws IOException {
+    long endSeed = FIRST_SEED + QUERY_COUNT;
+    for (long dataSeed = FIRST_SEED / SEEDS_PER_SESSION; dataSeed * SEEDS_PER_SESSION < endSeed; dataSeed++) {
+      Path sessionDirectory = directory.resolve("session-" + dataSeed);
+      try (var session = new DifferentialSession(sessionDirectory, dataSeed)) {
+        LongStream.range(Math.max(FIRST_SEED, dataSeed * SEEDS_PER_SESSION), Math.min(endSeed, (dataSeed + 1) * SEEDS_PER_SESSION))
+            .forEach(seed -> recordOutcome(session.checkSeed(seed)));
+      }
+      deleteDirectory(sessionDirectory);
+      System.out.println("Verdicts: " + verdictCounts);
+    }
+
+    assertThat(mismatches).isEmpty();
+    assertThat(verdictCounts.getOrDefault(Verdict.SKIPPED, 0)).isLessThanOrEqualTo(QUERY_COUNT / 20);
+  }
+
+  private void recordOutcome(Outcome outcome) {
+    verdictCounts.merge(outcome.verdict(), 1, Integer::sum);
+    if (outcome.verdict().compareTo(Verdict.EQUAL_AND_EMPTY) > 0) {
+      System.out.println(outcome.details());
+    }
+    if (outcome.verdict().isMismatch()) {
+      mismatches.add(outcome.details());
+    }
+  }
+
+  private static void deleteDirectory(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList().reversed()) {
+        Files.delete(path);
+      }
+    }
+  }
+}
