@@ -1,11 +1,10 @@
 package dev.waybill.testing;
 
-import dev.waybill.common.memory.MemoryPool;
-import dev.waybill.worker.WorkerMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.benchmark.reference.DuckDbReference;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.CoordinatorConfig;
 import dev.waybill.coordinator.CoordinatorServer;
@@ -15,6 +14,7 @@ import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.scheduler.SchedulerOptions;
 import dev.waybill.protocol.transport.TransportSecurity;
 import dev.waybill.worker.WorkerConfig;
+import dev.waybill.worker.WorkerMemory;
 import dev.waybill.worker.WorkerServer;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -69,12 +69,13 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   /** Starts a worker and waits for its registration. */
   public WorkerServer addWorker(int threadCount, long memoryBytes) {
-long operatorBytes = new WorkerMemory(memoryBytes, threadCount).getOperatorBytes();
-return addWorker(threadCount, memoryBytes, new MemoryPool(operatorBytes, threadCount));
-}
+    long operatorBytes = new WorkerMemory(memoryBytes, threadCount).getOperatorBytes();
+    return addWorker(threadCount, memoryBytes, new MemoryPool(operatorBytes, threadCount));
+  }
 
-/** Starts a worker whose operators use {@code operatorPool}, and waits for its registration. */
-public synchronized WorkerServer addWorker(int threadCount, long memoryBytes, MemoryPool operatorPool) {
+  /** Starts a worker whose operators use {@code operatorPool}, and waits for its registration. */
+  public synchronized WorkerServer addWorker(
+      int threadCount, long memoryBytes, MemoryPool operatorPool) {
     var worker =
         WorkerServer.start(
             new WorkerConfig(
@@ -88,7 +89,9 @@ public synchronized WorkerServer addWorker(int threadCount, long memoryBytes, Me
                 memoryBytes,
                 WorkerConfig.NO_DISK_LIMIT,
                 security,
-                BUILD_ID, null), operatorPool);
+                BUILD_ID,
+                null),
+            operatorPool);
     workers.add(worker);
     Polling.waitUntil("the worker registers", worker.getRegistration()::isDone);
     return worker;

@@ -10,6 +10,7 @@ import dev.waybill.function.kernel.Kernel;
 import dev.waybill.function.kernel.RowKernel;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Expression;
+import java.util.Arrays;
 import java.util.List;
 
 /** The conversions between types. */
@@ -65,7 +66,7 @@ public final class Casts {
     return (arguments, rowCount) -> {
       Vector result = conversion.apply(arguments, rowCount);
       boolean[] nulls = result.nulls();
-      if (nulls != null && nulls != arguments[0].nulls()) {
+      if (nulls != null && !Arrays.equals(nulls, arguments[0].nulls())) {
         for (int row = 0; row < rowCount; row++) {
           if (nulls[row] && !arguments[0].isNull(row)) {
             throw new WaybillException(

@@ -94,7 +94,8 @@ final class DateTimeParser {
     if (isAtEnd() || skipText("Z")) {
       return ZoneOffset.UTC;
     }
-    if (skipSpaces() && Timestamps.findZone(text.substring(position)) instanceof ZoneId zone) {
+    ZoneId zone = skipSpaces() ? Timestamps.findZone(text.substring(position)) : null;
+    if (zone != null) {
       position = text.length();
       return zone;
     }

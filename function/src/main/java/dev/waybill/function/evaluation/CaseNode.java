@@ -11,6 +11,7 @@ final class CaseNode extends ValueNode {
   private final BranchMerger merger;
   private final RowIndexes remainingRows = new RowIndexes();
   private final RowIndexes matchedRows = new RowIndexes();
+  private final RowSubtractor subtractor = new RowSubtractor();
 
   CaseNode(Scope scope, List<Selector> conditions, List<LazyOperand> results, BranchMerger merger) {
     super(scope);
@@ -36,7 +37,7 @@ final class CaseNode extends ValueNode {
       writeBranch(index, matched, matchedCount);
       if (isElseLazy || index < elseIndex - 1) {
         int[] remaining = remainingRows.reserve(rowCount);
-        count = RowIndexes.subtractRows(rows, count, matched, matchedCount, remaining);
+        count = subtractor.subtractRows(rows, count, matched, matchedCount, remaining);
         rows = remaining;
       }
     }

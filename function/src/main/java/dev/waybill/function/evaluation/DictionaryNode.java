@@ -28,8 +28,11 @@ final class DictionaryNode extends ValueNode {
   @Override
   @SuppressWarnings("ReferenceEquality") // Results are cached by identity.
   Vector computeVector(int rowCount) {
-    if (!(column.getVector() instanceof DictionaryVector input)
-        || !(cache.findResults(input, rowCount) instanceof Vector results)) {
+    if (!(column.getVector() instanceof DictionaryVector input)) {
+      return fallback.getVector();
+    }
+    Vector results = cache.findResults(input, rowCount);
+    if (results == null) {
       return fallback.getVector();
     }
     if (lookupTable == null || results != cachedResults) {

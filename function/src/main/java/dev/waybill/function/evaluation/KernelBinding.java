@@ -58,10 +58,12 @@ record KernelBinding(Kernel kernel, List<Expression> arguments) {
   }
 
   private static KernelBinding bindCall(Call call) {
-    if (KeyRange.fromCondition(call) instanceof KeyRange range) {
+    KeyRange range = KeyRange.fromCondition(call);
+    if (range != null) {
       return bindRange(range);
     }
-    return call.name().equals("=") && bindSet(call.arguments()) instanceof KernelBinding set
+    KernelBinding set = call.name().equals("=") ? bindSet(call.arguments()) : null;
+    return set != null
         ? set
         : new KernelBinding(FunctionCatalog.getFunction(call).createKernel(call), call.arguments());
   }

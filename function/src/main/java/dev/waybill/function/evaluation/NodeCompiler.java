@@ -103,7 +103,8 @@ final class NodeCompiler {
     if (expression instanceof Column column) {
       return new ValueNode.Input(scope, findInputIndex(column));
     }
-    if (findDictionaryColumn(expression) instanceof Column column) {
+    Column column = findDictionaryColumn(expression);
+    if (column != null) {
       return new DictionaryNode(
           new DictionaryCache(expression, column),
           compileValue(column),

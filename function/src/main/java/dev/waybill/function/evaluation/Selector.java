@@ -52,6 +52,7 @@ interface Selector {
     private final List<Selector> operands;
     private final RowIndexes remainingRows = new RowIndexes();
     private final RowIndexes matchedRows = new RowIndexes();
+    private final RowSubtractor subtractor = new RowSubtractor();
 
     Union(List<Selector> operands) {
       this.operands = operands;
@@ -65,9 +66,9 @@ interface Selector {
       for (int index = 0; index < operands.size() && remainingCount > 0; index++) {
         int matchedCount = operands.get(index).selectRows(remaining, remainingCount, matched);
         remainingCount =
-            RowIndexes.subtractRows(remaining, remainingCount, matched, matchedCount, remaining);
+            subtractor.subtractRows(remaining, remainingCount, matched, matchedCount, remaining);
       }
-      return RowIndexes.subtractRows(rows, count, remaining, remainingCount, output);
+      return subtractor.subtractRows(rows, count, remaining, remainingCount, output);
     }
   }
 

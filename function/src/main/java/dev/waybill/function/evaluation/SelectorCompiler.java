@@ -34,7 +34,8 @@ final class SelectorCompiler {
     if (isCall(condition, "is_null") && (seesAllRows || nodes.isAvailable(arguments.getFirst()))) {
       return new Selector.ByNullFlag(nodes.compileValue(arguments.getFirst()), expected);
     }
-    if (nodes.findDictionaryColumn(condition) instanceof Column column) {
+    Column column = nodes.findDictionaryColumn(condition);
+    if (column != null) {
       Selector fallback =
           new SelectorCompiler(nodes.disableDictionaries())
               .compileCondition(condition, expected, seesAllRows);
@@ -59,7 +60,8 @@ final class SelectorCompiler {
     boolean isConjunction = form.form() == Form.AND;
     Map<Expression, KeyRange> pendingRanges = new HashMap<>();
     for (Expression operand : form.arguments()) {
-      if (isConjunction && KeyRange.fromCondition(operand) instanceof KeyRange range) {
+      KeyRange range = KeyRange.fromCondition(operand);
+      if (range != null) {
         pendingRanges.put(
             range.operand(), range.intersect(pendingRanges.getOrDefault(range.operand(), range)));
       }
@@ -67,9 +69,11 @@ final class SelectorCompiler {
     List<Selector> selectors = new ArrayList<>();
     for (Expression operand : form.arguments()) {
       boolean operandSeesAllRows = seesAllRows && selectors.isEmpty();
-      if (!isConjunction || !(KeyRange.fromCondition(operand) instanceof KeyRange range)) {
+      KeyRange range = isConjunction ? KeyRange.fromCondition(operand) : null;
+      KeyRange merged = range == null ? null : pendingRanges.remove(range.operand());
+      if (range == null) {
         selectors.add(compileCondition(operand, expected, operandSeesAllRows));
-      } else if (pendingRanges.remove(range.operand()) instanceof KeyRange merged) {
+      } else if (merged != null) {
         selectors.add(
             compilePredicate(KernelBinding.bindRange(merged), expected, operandSeesAllRows));
       }

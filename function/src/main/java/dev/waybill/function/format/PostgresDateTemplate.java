@@ -33,7 +33,8 @@ public final class PostgresDateTemplate {
       LongFunction<String> field =
           createField(token.group("keyword"), token.group("compact") != null);
       parts.add(field);
-      if (token.group("ordinal") instanceof String suffix) {
+      String suffix = token.group("ordinal");
+      if (suffix != null) {
         parts.add(timestamp -> copyLetterCase(suffix, getOrdinalSuffix(field.apply(timestamp))));
       }
     }

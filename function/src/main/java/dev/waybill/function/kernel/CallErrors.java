@@ -32,11 +32,15 @@ final class CallErrors {
             .formatted(formatCall(call, arguments, row), call.type()));
   }
 
-  static WaybillException createArgumentError(
-      Call call, Vector[] arguments, int row, String reason) {
+  static WaybillException translateFailure(
+      Call call, Vector[] arguments, int row, RuntimeException failure) {
+    if (!(failure instanceof IllegalArgumentException)) {
+      return createOverflowError(call, arguments, row);
+    }
     return new WaybillException(
         ErrorCode.INVALID_ARGUMENT,
-        "Invalid argument in %s: %s".formatted(formatCall(call, arguments, row), reason));
+        "Invalid argument in %s: %s"
+            .formatted(formatCall(call, arguments, row), failure.getMessage()));
   }
 
   private static String formatCall(Call call, Vector[] arguments, int row) {

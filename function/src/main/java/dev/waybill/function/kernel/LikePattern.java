@@ -2,6 +2,7 @@ package dev.waybill.function.kernel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,23 +76,23 @@ public final class LikePattern {
   }
 
   /**
-   * Returns the bytes before, between and after the {@code %} wildcards as Latin-1 strings, or no
-   * element if the pattern has a {@code _} wildcard.
+   * Returns the bytes before, between and after the {@code %} wildcards, or no element if the
+   * pattern has a {@code _} wildcard.
    */
-  List<String> splitSegments() {
-    List<String> segments = new ArrayList<>();
-    var segment = new StringBuilder();
+  List<byte[]> splitSegments() {
+    List<byte[]> segments = new ArrayList<>();
+    var segment = new ByteArrayOutputStream();
     for (int token : tokens) {
       if (token == ANY_CHARACTER) {
         return List.of();
       } else if (token == ANY_STRING) {
-        segments.add(segment.toString());
-        segment.setLength(0);
+        segments.add(segment.toByteArray());
+        segment.reset();
       } else {
-        segment.append((char) (token & 0xff));
+        segment.write(token);
       }
     }
-    segments.add(segment.toString());
+    segments.add(segment.toByteArray());
     return List.copyOf(segments);
   }
 }

@@ -1,18 +1,15 @@
 package dev.waybill.function.kernel;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.BytesVectorBuilder;
 import dev.waybill.common.vector.StringVector;
 import dev.waybill.common.vector.Vector;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
  * LIKE with a constant pattern. Segments between {@code %} wildcards are searched in the bytes of
- * the whole batch at once, as a Latin-1 string, because {@link String#indexOf} uses SIMD.
+ * the whole batch at once, so a row without the first segment costs no search of its own.
  */
 public final class LikePredicate extends PredicateKernel {
   /** Rows are copied together before a search if fewer than one in this many is a candidate. */
@@ -22,17 +19,17 @@ public final class LikePredicate extends PredicateKernel {
   private final boolean isSegmented;
   private final byte[] prefix;
   private final byte[] suffix;
-  private final String[] innerSegments;
+  private final byte[][] innerSegments;
   private final BytesVectorBuilder gathered = new BytesVectorBuilder();
 
   public LikePredicate(LikePattern pattern) {
     this.pattern = pattern;
-    List<String> segments = new ArrayList<>(pattern.splitSegments());
+    List<byte[]> segments = new ArrayList<>(pattern.splitSegments());
     isSegmented = segments.size() >= 2;
-    prefix = (isSegmented ? segments.removeFirst() : "").getBytes(ISO_8859_1);
-    suffix = (isSegmented ? segments.removeLast() : "").getBytes(ISO_8859_1);
-    segments.removeAll(List.of(""));
-    innerSegments = segments.toArray(new String[0]);
+    prefix = isSegmented ? segments.removeFirst() : new byte[0];
+    suffix = isSegmented ? segments.removeLast() : new byte[0];
+    segments.removeIf(segment -> segment.length == 0);
+    innerSegments = segments.toArray(new byte[0][]);
   }
 
   @Override
@@ -70,24 +67,23 @@ public final class LikePredicate extends PredicateKernel {
   /** The value of {@code rows[index]} is row {@code sourceRows[index]} of {@code source}. */
   private int selectBySearch(
       BytesVector source, int[] sourceRows, boolean expected, int[] rows, int count, int[] output) {
-    int base = source.getStart(sourceRows[0]);
-    var text =
-        new String(source.data(), base, source.getEnd(sourceRows[count - 1]) - base, ISO_8859_1);
+    byte[] data = source.data();
+    int batchEnd = source.getEnd(sourceRows[count - 1]);
     int nextOccurrence = -1;
     int outputCount = 0;
     for (int index = 0; index < count; index++) {
       int start = source.getStart(sourceRows[index]);
       int end = source.getEnd(sourceRows[index]);
-      int searchStart = start - base + prefix.length;
-      int searchEnd = end - base - suffix.length;
+      int searchStart = start + prefix.length;
+      int searchEnd = end - suffix.length;
       if (nextOccurrence < searchStart) {
-        int occurrence = text.indexOf(innerSegments[0], searchStart);
+        int occurrence = Utf8.findBytes(data, searchStart, batchEnd, innerSegments[0]);
         nextOccurrence = occurrence < 0 ? Integer.MAX_VALUE : occurrence;
       }
       boolean matches =
-          nextOccurrence <= searchEnd - innerSegments[0].length()
-              && matchesAffixes(source.data(), start, end)
-              && matchesLaterSegments(text, nextOccurrence, searchEnd);
+          nextOccurrence <= searchEnd - innerSegments[0].length
+              && matchesAffixes(data, start, end)
+              && matchesLaterSegments(data, nextOccurrence, searchEnd);
       output[outputCount] = rows[index];
       outputCount += matches == expected ? 1 : 0;
     }
@@ -96,15 +92,16 @@ public final class LikePredicate extends PredicateKernel {
 
   private boolean matchesAffixes(byte[] data, int start, int end) {
     return end - start >= prefix.length + suffix.length
-        && Arrays.equals(prefix, 0, prefix.length, data, start, start + prefix.length)
-        && Arrays.equals(suffix, 0, suffix.length, data, end - suffix.length, end);
+        && Utf8.matchesAt(data, start, prefix)
+        && Utf8.matchesAt(data, end - suffix.length, suffix);
   }
 
-  private boolean matchesLaterSegments(String text, int firstOccurrence, int end) {
+  private boolean matchesLaterSegments(byte[] data, int firstOccurrence, int end) {
     int occurrence = firstOccurrence;
     for (int index = 1; index < innerSegments.length && occurrence >= 0; index++) {
       occurrence =
-          text.indexOf(innerSegments[index], occurrence + innerSegments[index - 1].length(), end);
+          Utf8.findBytes(
+              data, occurrence + innerSegments[index - 1].length, end, innerSegments[index]);
     }
     return occurrence >= 0;
   }

@@ -19,6 +19,7 @@ public final class ResultBuffer {
   }
 
   /** Returns writable NULL flags that start as a copy of {@code source}. */
+  @SuppressWarnings("ReferenceEquality") // The source may be an earlier result.
   public boolean[] copyNulls(boolean @Nullable [] source, int rowCount) {
     if (nulls.length < rowCount) {
       nulls = new boolean[roundUpCapacity(rowCount)];

@@ -3,7 +3,6 @@ package dev.waybill.function.kernel;
 import dev.waybill.common.math.Int128;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
-import dev.waybill.common.type.TypeKind;
 import dev.waybill.common.vector.BytesVectorBuilder;
 import dev.waybill.common.vector.Int128Vector;
 import dev.waybill.common.vector.Int128VectorBuilder;
@@ -145,10 +144,7 @@ public final class Row {
 
   /** Like {@link #setLong}, but overflows if the result type cannot hold {@code value}. */
   public void setCheckedLong(long value) {
-    if (value < Words.getMinimum(call.type()) || value > Words.getMaximum(call.type())) {
-      throw new ArithmeticException();
-    }
-    setLong(value);
+    setLong(Words.checkRange(call.type(), value));
   }
 
   public void setBoolean(boolean value) {
@@ -157,7 +153,7 @@ public final class Row {
 
   /** Sets a DOUBLE result, or a REAL result after rounding. */
   public void setDouble(double value) {
-    setLong(Double.doubleToLongBits(call.type().kind() == TypeKind.REAL ? (float) value : value));
+    setLong(Words.encodeDouble(call.type(), value));
   }
 
   /** Sets an integer or DECIMAL result, rounded half away from zero, or overflows. */

@@ -37,25 +37,12 @@ public final class RowIndexes {
     return outputCount;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Selections are often narrowed in one array.
   public static int copyRows(int[] rows, int count, int[] output) {
     if (rows != output) {
       System.arraycopy(rows, 0, output, 0, count);
     }
     return count;
-  }
-
-  /** Copies {@code rows} without its subset {@code removed} to {@code output}. */
-  public static int subtractRows(
-      int[] rows, int count, int[] removed, int removedCount, int[] output) {
-    int index = 0;
-    int removedIndex = 0;
-    for (; removedIndex < removedCount; index++) {
-      int row = rows[index];
-      output[index - removedIndex] = row;
-      removedIndex += (removed[removedIndex] - row - 1) >>> 31;
-    }
-    System.arraycopy(rows, index, output, index - removedCount, count - index);
-    return count - removedCount;
   }
 
   private static int[] createIdentity(int count) {

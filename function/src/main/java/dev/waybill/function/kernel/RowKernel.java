@@ -39,11 +39,8 @@ public final class RowKernel implements Kernel {
           function.computeRow(row);
         }
       }
-    } catch (ArithmeticException | DateTimeException _) {
-      throw CallErrors.createOverflowError(call, arguments, rowIndex);
-    } catch (IllegalArgumentException e) {
-      throw CallErrors.createArgumentError(
-          call, arguments, rowIndex, String.valueOf(e.getMessage()));
+    } catch (ArithmeticException | DateTimeException | IllegalArgumentException e) {
+      throw CallErrors.translateFailure(call, arguments, rowIndex, e);
     }
     return result.build();
   }

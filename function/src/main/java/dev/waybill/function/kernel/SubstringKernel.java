@@ -1,13 +1,11 @@
 package dev.waybill.function.kernel;
 
-import dev.waybill.common.vector.BytesVector;
-import dev.waybill.common.vector.BytesVectorBuilder;
 import dev.waybill.common.vector.StringVector;
 import dev.waybill.common.vector.Vector;
 
 /** {@code substring(text, position[, length])} on UTF-8 bytes. */
 public final class SubstringKernel implements Kernel {
-  private final BytesVectorBuilder result = new BytesVectorBuilder();
+  private final StringResultBuffer result = new StringResultBuffer();
   private final ResultBuffer nullBuffer = new ResultBuffer();
 
   @Override
@@ -16,16 +14,14 @@ public final class SubstringKernel implements Kernel {
     byte[] data = strings.data();
     long[] positions = Words.getLow(arguments[1]);
     long[] lengths = arguments.length > 2 ? Words.getLow(arguments[2]) : null;
-    result.reset();
-    result.reserveRows(rowCount);
+    result.startBatch(rowCount);
     for (int row = 0; row < rowCount; row++) {
       long length = lengths == null ? Integer.MAX_VALUE : clampToInt(lengths[row]);
       appendSubstring(
           data, strings.getStart(row), strings.getEnd(row), clampToInt(positions[row]), length);
+      result.finishRow(row);
     }
-    BytesVector values = result.build();
-    return new BytesVector(
-        values.data(), values.offsets(), nullBuffer.mergeNulls(arguments, rowCount));
+    return result.finishBatch(nullBuffer.mergeNulls(arguments, rowCount));
   }
 
   /** A negative position counts from the end, and a negative length extends to the left. */

@@ -3,6 +3,7 @@ package dev.waybill.function.kernel;
 import dev.waybill.common.math.Decimals;
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
+import dev.waybill.common.type.TypeKind;
 import dev.waybill.common.vector.Int128Vector;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Vector;
@@ -48,5 +49,18 @@ public final class Words {
   public static long getMinimum(Type type) {
     long maximum = getMaximum(type);
     return type.isDecimal() && maximum != Long.MAX_VALUE ? -maximum : ~maximum;
+  }
+
+  /** Returns {@code value}, or throws ArithmeticException if {@code type} cannot hold it. */
+  public static long checkRange(Type type, long value) {
+    if (value < getMinimum(type) || value > getMaximum(type)) {
+      throw new ArithmeticException();
+    }
+    return value;
+  }
+
+  /** Returns the encoding of a DOUBLE, or of a REAL after rounding. */
+  public static long encodeDouble(Type type, double value) {
+    return Double.doubleToLongBits(type.kind() == TypeKind.REAL ? (float) value : value);
   }
 }

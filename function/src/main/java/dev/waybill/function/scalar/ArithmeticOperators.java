@@ -21,7 +21,11 @@ import dev.waybill.function.cast.Casts;
 import dev.waybill.function.kernel.ExactArithmeticKernel;
 import dev.waybill.function.kernel.FloatingPointArithmeticKernel;
 import dev.waybill.function.kernel.IntegerDivisionKernel;
+import dev.waybill.function.kernel.Kernel;
 import dev.waybill.function.kernel.RowFunction;
+import dev.waybill.function.kernel.RowKernel;
+import dev.waybill.function.kernel.WordKernel;
+import dev.waybill.function.kernel.Words;
 import dev.waybill.function.time.Intervals;
 import dev.waybill.function.time.Timestamps;
 import dev.waybill.plan.expression.Call;
@@ -119,13 +123,8 @@ final class ArithmeticOperators {
   /** Adds the overloads that move a value forward ({@code sign} 1) or backward (-1) in time. */
   private static void addOffsetOverloads(ScalarFunction operator, int sign) {
     for (Type type : Signature.TIMESTAMP_TYPES) {
-      operator.addRows(
-          Signature.of(type, INTERVAL),
-          type,
-          row ->
-              row.setLong(
-                  Timestamps.addInterval(
-                      row.getLong(0), Intervals.multiply(row.getInterval(1), sign))));
+      operator.addKernel(
+          Signature.of(type, INTERVAL), type, call -> createOffsetKernel(call, sign));
     }
     operator
         .addKernel(Signature.of(DATE, INTEGER), DATE, ExactArithmeticKernel::new)
@@ -147,6 +146,21 @@ final class ArithmeticOperators {
                             + sign * (row.getInterval(1).micros() % Interval.MICROS_PER_DAY))));
   }
 
+  private static Kernel createOffsetKernel(Call call, int sign) {
+    return call.arguments().get(1) instanceof Literal literal
+            && literal.getValue() instanceof Interval interval
+        ? new WordKernel(
+            call,
+            (timestamp, _) -> Timestamps.addInterval(timestamp, Intervals.multiply(interval, sign)))
+        : new RowKernel(
+            call,
+            true,
+            row ->
+                row.setLong(
+                    Timestamps.addInterval(
+                        row.getLong(0), Intervals.multiply(row.getInterval(1), sign))));
+  }
+
   private static void addCommuted(ScalarFunction operator, Type left, Type right) {
     operator.addMacro(
         Signature.of(left, right), arguments -> operator.resolveCall(arguments.reversed()));
@@ -157,11 +171,11 @@ final class ArithmeticOperators {
     ScalarFunction negate =
         functions.define("negate", "`-x`.").failOnlyIf(call -> !call.type().isFloatingPoint());
     for (Type type : Signature.INTEGER_TYPES) {
-      negate.addRows(
-          Signature.of(type), type, row -> row.setCheckedLong(Math.negateExact(row.getLong(0))));
+      negate.addWords(
+          Signature.of(type), type, (value, _) -> Words.checkRange(type, Math.negateExact(value)));
     }
     for (Type type : Signature.FLOATING_POINT_TYPES) {
-      negate.addRows(Signature.of(type), type, row -> row.setDouble(-row.getDouble(0)));
+      negate.addWords(Signature.of(type), type, (bits, _) -> bits ^ Long.MIN_VALUE);
     }
     negate
         .addMacro(

@@ -20,6 +20,7 @@ import dev.waybill.function.kernel.DayLookupKernel;
 import dev.waybill.function.kernel.Kernel;
 import dev.waybill.function.kernel.Row;
 import dev.waybill.function.kernel.RowKernel;
+import dev.waybill.function.kernel.WordKernel;
 import dev.waybill.function.time.DateField;
 import dev.waybill.function.time.Timestamps;
 import dev.waybill.plan.expression.Call;
@@ -69,11 +70,7 @@ final class DateFieldFunctions {
       difference.addKernel(
           signature,
           arguments -> difference.createCall(normalizeField(arguments), BIGINT),
-          call ->
-              createRowKernel(
-                  call,
-                  (field, row) ->
-                      row.setLong(field.countBoundaries(row.getLong(1), row.getLong(2)))));
+          DateFieldFunctions::createDifferenceKernel);
       elapsed.addKernel(
           signature,
           arguments -> elapsed.createCall(normalizeField(arguments), BIGINT),
@@ -189,6 +186,12 @@ final class DateFieldFunctions {
           true,
           row -> row.setDouble(extractEpoch(row) / SECONDS_PER_DAY + JULIAN_DAY_OF_EPOCH));
     }
+    if (field != null
+        && field.isTimeField()
+        && Signature.TIMESTAMP_TYPES.contains(call.arguments().get(1).type())) {
+      return new WordKernel(
+          call, (timestamp, _) -> field.extractFromTime(Timestamps.getTimeOfDay(timestamp)));
+    }
     return field != null && !field.isTimeField() && hasDate(call)
         ? new DayLookupKernel(call.arguments().get(1).type(), field::extractFromDate)
         : createRowKernel(call, DateFieldFunctions::extractField);
@@ -225,10 +228,22 @@ final class DateFieldFunctions {
           call, (field, row) -> row.setInterval(field.truncateInterval(row.getInterval(1))));
     }
     DateField unit = findConstantField(call.arguments());
-    return unit != null && unit.isIntervalUnit() && !unit.isTimeField()
+    if (unit == null) {
+      return createRowKernel(
+          call, (field, row) -> row.setLong(field.truncateTimestamp(row.getLong(1))));
+    }
+    return unit.isIntervalUnit() && !unit.isTimeField()
         ? new DayLookupKernel(
             call.type(), date -> unit.truncateDate(date).toEpochDay() * MICROS_PER_DAY)
+        : new WordKernel(call, (timestamp, _) -> unit.truncateTimestamp(timestamp));
+  }
+
+  private static Kernel createDifferenceKernel(Call call) {
+    DateField unit = findConstantField(call.arguments());
+    return unit != null
+        ? new WordKernel(call, unit::countBoundaries)
         : createRowKernel(
-            call, (field, row) -> row.setLong(field.truncateTimestamp(row.getLong(1))));
+            call,
+            (field, row) -> row.setLong(field.countBoundaries(row.getLong(1), row.getLong(2))));
   }
 }

@@ -30,7 +30,8 @@ public enum FunctionCatalog {
 
   public static @Nullable ScalarFunction findFunction(String name) {
     for (FunctionCatalog category : values()) {
-      if (category.getFunctions().findFunction(name) instanceof ScalarFunction function) {
+      ScalarFunction function = category.getFunctions().findFunction(name);
+      if (function != null) {
         return function;
       }
     }

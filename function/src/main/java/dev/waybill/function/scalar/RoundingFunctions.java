@@ -4,14 +4,19 @@ import static dev.waybill.common.type.Type.DOUBLE;
 import static dev.waybill.common.type.Type.INTEGER;
 import static dev.waybill.common.type.Type.TINYINT;
 import static dev.waybill.function.scalar.Signature.DECIMAL;
+import static java.lang.Double.longBitsToDouble;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.math.Decimals;
+import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.kernel.Row;
+import dev.waybill.function.kernel.RowKernel;
+import dev.waybill.function.kernel.WordKernel;
+import dev.waybill.function.kernel.Words;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import java.math.BigDecimal;
@@ -57,16 +62,19 @@ final class RoundingFunctions {
             .failOnlyIf(call -> call.type().isInteger());
     ScalarFunction sign = functions.define("sign", "-1, 0 or 1.").markInfallible();
     for (Type type : Signature.INTEGER_TYPES) {
-      abs.addRows(
-          Signature.of(type), type, row -> row.setCheckedLong(Math.absExact(row.getLong(0))));
+      abs.addWords(
+          Signature.of(type), type, (value, _) -> Words.checkRange(type, Math.absExact(value)));
     }
     for (Type type : Signature.FLOATING_POINT_TYPES) {
-      abs.addRows(Signature.of(type), type, row -> row.setDouble(Math.abs(row.getDouble(0))));
+      abs.addWords(Signature.of(type), type, (bits, _) -> bits & Long.MAX_VALUE);
     }
-    abs.addRows(
+    abs.addKernel(
         Signature.of(DECIMAL),
         arguments -> abs.createCall(arguments, arguments.getFirst().type()),
-        row -> row.setDecimal(row.getDecimal(0).abs()));
+        call ->
+            call.type().getPhysicalType() == PhysicalType.LONG
+                ? new WordKernel(call, (value, _) -> Math.abs(value))
+                : new RowKernel(call, true, row -> row.setDecimal(row.getDecimal(0).abs())));
     sign.addRows(
         Signature.of(DOUBLE), TINYINT, row -> row.setLong((long) Math.signum(row.getDouble(0))));
   }
@@ -74,10 +82,11 @@ final class RoundingFunctions {
   private static void defineRounding(
       ScalarFunction function, RoundingMode mode, DoubleUnaryOperator roundToInteger) {
     for (Type type : Signature.FLOATING_POINT_TYPES) {
-      function.addRows(
+      function.addWords(
           Signature.of(type),
           type,
-          row -> row.setDouble(roundToInteger.applyAsDouble(row.getDouble(0))));
+          (bits, _) ->
+              Words.encodeDouble(type, roundToInteger.applyAsDouble(longBitsToDouble(bits))));
     }
     function.addRows(
         Signature.of(DECIMAL),
@@ -90,10 +99,12 @@ final class RoundingFunctions {
     defineRounding(function, mode, roundToInteger);
     function.failOnlyIf(call -> !call.type().isFloatingPoint() && call.arguments().size() > 1);
     for (Type type : Signature.FLOATING_POINT_TYPES) {
-      function.addRows(
+      function.addWords(
           Signature.of(type, INTEGER),
           type,
-          row -> row.setDouble(roundDouble(row.getDouble(0), row.getLong(1), roundToInteger)));
+          (bits, digitCount) ->
+              Words.encodeDouble(
+                  type, roundDouble(longBitsToDouble(bits), digitCount, roundToInteger)));
     }
     for (Type type : Signature.INTEGER_TYPES) {
       function

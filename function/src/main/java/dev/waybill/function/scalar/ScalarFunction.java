@@ -6,10 +6,12 @@ import dev.waybill.common.type.Type;
 import dev.waybill.function.kernel.Kernel;
 import dev.waybill.function.kernel.RowFunction;
 import dev.waybill.function.kernel.RowKernel;
+import dev.waybill.function.kernel.WordKernel;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +111,11 @@ public final class ScalarFunction {
 
   ScalarFunction addRows(Signature signature, Binder binder, RowFunction function) {
     return addKernel(signature, binder, call -> new RowKernel(call, propagatesNull, function));
+  }
+
+  /** Adds an overload that is computed by a {@link WordKernel}. */
+  ScalarFunction addWords(Signature signature, Type resultType, LongBinaryOperator operator) {
+    return addKernel(signature, resultType, call -> new WordKernel(call, operator));
   }
 
   ScalarFunction addKernel(Signature signature, Type resultType, KernelFactory factory) {

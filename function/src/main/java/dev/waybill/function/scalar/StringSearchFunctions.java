@@ -13,11 +13,13 @@ import dev.waybill.function.kernel.LikePattern;
 import dev.waybill.function.kernel.LikePredicate;
 import dev.waybill.function.kernel.Row;
 import dev.waybill.function.kernel.RowKernel;
+import dev.waybill.function.kernel.Utf8;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -102,10 +104,10 @@ final class StringSearchFunctions {
             BOOLEAN,
             call ->
                 call.arguments().get(1) instanceof Literal part
-                        && LikePattern.parse(
-                                before + part.text().replaceAll("[%_!]", "!$0") + after, "!")
-                            instanceof LikePattern pattern
-                    ? new LikePredicate(pattern)
+                    ? new LikePredicate(
+                        Objects.requireNonNull(
+                            LikePattern.parse(
+                                before + part.text().replaceAll("[%_!]", "!$0") + after, "!")))
                     : new RowKernel(
                         call,
                         true,
@@ -121,7 +123,8 @@ final class StringSearchFunctions {
   }
 
   private static Kernel createLikeKernel(Call call) {
-    if (findConstantPattern(call) instanceof LikePattern pattern) {
+    LikePattern pattern = findConstantPattern(call);
+    if (pattern != null) {
       return new LikePredicate(pattern);
     }
     var patterns = new ArgumentCache<>(call, StringSearchFunctions::parseLikePattern, 1, 2);
@@ -143,6 +146,23 @@ final class StringSearchFunctions {
   }
 
   private static void selectField(Row row) {
+    if (row.getLong(2) <= 0 || row.getLength(1) == 0) {
+      selectFromAllFields(row);
+      return;
+    }
+    byte[] data = row.getData(0);
+    byte[] separator = row.getBytes(1);
+    int end = row.getEnd(0);
+    int fieldStart = row.getStart(0);
+    int fieldEnd = Utf8.findBytes(data, fieldStart, end, separator);
+    for (long position = 1; position < row.getLong(2) && fieldStart < end; position++) {
+      fieldStart = fieldEnd < 0 ? end : fieldEnd + separator.length;
+      fieldEnd = Utf8.findBytes(data, fieldStart, end, separator);
+    }
+    row.setBytes(data, fieldStart, fieldEnd < 0 ? end : fieldEnd);
+  }
+
+  private static void selectFromAllFields(Row row) {
     String text = row.getString(0);
     String separator = row.getString(1);
     List<String> fields = new ArrayList<>();

@@ -1,11 +1,12 @@
 package dev.waybill.testing.differential;
 
-import java.util.List;
 import static dev.waybill.testing.differential.TermType.BOOLEAN;
 import static dev.waybill.testing.differential.TermType.DECIMAL;
 import static dev.waybill.testing.differential.TermType.DOUBLE;
 import static dev.waybill.testing.differential.TermType.INTEGER;
 import static dev.waybill.testing.differential.TermType.VARCHAR;
+
+import java.util.List;
 
 /** Generates aggregate and window calls whose results do not depend on the order of the rows. */
 final class AggregateGenerator {
@@ -21,25 +22,40 @@ final class AggregateGenerator {
 
   Term createAggregate(Choices choices) {
     if (!choices.isPicked(10)) {
-      return addFilter(choices, createBasicAggregate(choices, choices.isPicked(25) ? "DISTINCT " : ""));
+      return addFilter(
+          choices, createBasicAggregate(choices, choices.isPicked(25) ? "DISTINCT " : ""));
     }
     Term text = terms.createTerm(choices, VARCHAR, 1);
     Term integer = terms.createTerm(choices, INTEGER, 1);
     return switch (choices.pickIndex(4)) {
-      case 0 -> text.withSql("md5(string_agg(%1$s, ',' ORDER BY %1$s || ''%2$s))".formatted(text, choices.pickText("", " DESC")));
-      case 1 -> new Term("median(CAST(%s AS DOUBLE))".formatted(integer.limitMagnitude(10_000)), DOUBLE, 0);
-      case 2 -> integer.withSql("first(%1$s ORDER BY %2$s || '', %1$s + 0 DESC)".formatted(integer, text));
+      case 0 ->
+          text.withSql(
+              "md5(string_agg(%1$s, ',' ORDER BY %1$s || ''%2$s))"
+                  .formatted(text, choices.pickText("", " DESC")));
+      case 1 ->
+          new Term(
+              "median(CAST(%s AS DOUBLE))".formatted(integer.limitMagnitude(10_000)), DOUBLE, 0);
+      case 2 ->
+          integer.withSql(
+              "first(%1$s ORDER BY %2$s || '', %1$s + 0 DESC)".formatted(integer, text));
       default -> addFilter(choices, integer.withSql("quantile_disc(%s, 0.25)".formatted(integer)));
     };
   }
 
   /** Returns an aggregate with rounding errors, which only the outermost select list may have. */
   Term createInexactAggregate(Choices choices) {
-    String template = choices.pickText("avg({|DISTINCT }$INTEGER)", "avg($DECIMAL)", "{sum|avg}(abs($DOUBLE) % 1000)", "{var_pop|var_samp|stddev_samp}($INTEGER % 100)");
+    String template =
+        choices.pickText(
+            "avg({|DISTINCT }$INTEGER)",
+            "avg($DECIMAL)",
+            "{sum|avg}(abs($DOUBLE) % 1000)",
+            "{var_pop|var_samp|stddev_samp}($INTEGER % 100)");
     return addFilter(choices, new Term(terms.expandTemplate(choices, template, 1), DOUBLE, 0));
   }
 
-  /** At most one call depends on the order of peers, because equal rows could pair up either way. */
+  /**
+   * At most one call depends on the order of peers, because equal rows could pair up either way.
+   */
   List<Term> createWindowCalls(Choices choices) {
     List<Term> calls = choices.createList(0, 2, this::createPeerWindowCall);
     if (choices.isPicked(60) || calls.isEmpty()) {
@@ -49,7 +65,8 @@ final class AggregateGenerator {
   }
 
   static String pickSortOrder(Choices choices) {
-    return choices.pickText("", "", " DESC") + choices.pickText("", "", " NULLS FIRST", " NULLS LAST");
+    return choices.pickText("", "", " DESC")
+        + choices.pickText("", "", " NULLS FIRST", " NULLS LAST");
   }
 
   private Term createBasicAggregate(Choices choices, String quantifier) {
@@ -61,14 +78,21 @@ final class AggregateGenerator {
       case 5, 6 -> {
         Term number = terms.createTerm(choices, choices.pickElement(List.of(INTEGER, DECIMAL)), 1);
         Term addend = number.magnitude() > MAX_SUMMED_MAGNITUDE ? number.limitMagnitude(0) : number;
-        yield new Term("sum(" + quantifier + addend + ")", addend.type(), addend.magnitude() * input.maxRowCount());
+        yield new Term(
+            "sum(" + quantifier + addend + ")",
+            addend.type(),
+            addend.magnitude() * input.maxRowCount());
       }
-      default -> new Term(terms.expandTemplate(choices, "{bool_and|bool_or}($BOOLEAN)", 1), BOOLEAN, 0);
+      default ->
+          new Term(terms.expandTemplate(choices, "{bool_and|bool_or}($BOOLEAN)", 1), BOOLEAN, 0);
     };
   }
 
   private Term addFilter(Choices choices, Term aggregate) {
-    return choices.isPicked(15) ? aggregate.withSql("%s FILTER (WHERE %s)".formatted(aggregate, terms.createTerm(choices, BOOLEAN, 1))) : aggregate;
+    return choices.isPicked(15)
+        ? aggregate.withSql(
+            "%s FILTER (WHERE %s)".formatted(aggregate, terms.createTerm(choices, BOOLEAN, 1)))
+        : aggregate;
   }
 
   private Term createPeerWindowCall(Choices choices) {
@@ -77,7 +101,10 @@ final class AggregateGenerator {
     String order = "ORDER BY " + key + pickSortOrder(choices);
     if (choices.isPicked(35)) {
       String name = choices.pickText("rank", "dense_rank", "rank", "percent_rank", "cume_dist");
-      return new Term("%s() OVER (%s%s)".formatted(name, partition, order), name.matches("(dense_)?rank") ? INTEGER : DOUBLE, input.maxRowCount());
+      return new Term(
+          "%s() OVER (%s%s)".formatted(name, partition, order),
+          name.matches("(dense_)?rank") ? INTEGER : DOUBLE,
+          input.maxRowCount());
     }
     String offset =
         switch (key.type()) {
@@ -85,8 +112,14 @@ final class AggregateGenerator {
           case DATE, TIMESTAMP -> "INTERVAL '2' DAY";
           default -> "UNBOUNDED";
         };
-    String frame = choices.pickText("", order, order + " RANGE " + pickFrame(choices, offset), order + " GROUPS " + pickFrame(choices, "1"));
-    Term call = addFilter(choices, createBasicAggregate(choices, choices.isPicked(10) ? "DISTINCT " : ""));
+    String frame =
+        choices.pickText(
+            "",
+            order,
+            order + " RANGE " + pickFrame(choices, offset),
+            order + " GROUPS " + pickFrame(choices, "1"));
+    Term call =
+        addFilter(choices, createBasicAggregate(choices, choices.isPicked(10) ? "DISTINCT " : ""));
     return call.withSql("%s OVER (%s%s)".formatted(call, partition, frame));
   }
 
@@ -94,18 +127,44 @@ final class AggregateGenerator {
     List<Term> keys = choices.createList(0, 2, child -> child.pickElement(input.columns()));
     keys.addAll(input.hasUniqueFirstColumn() ? input.columns().subList(0, 1) : input.columns());
     Choices orders = choices.createChild();
-    String window = createPartitionClause(choices.createChild()) + "ORDER BY " + Term.joinElements(keys.stream().distinct().map(key -> key + pickSortOrder(orders)).toList());
+    String window =
+        createPartitionClause(choices.createChild())
+            + "ORDER BY "
+            + Term.joinElements(
+                keys.stream().distinct().map(key -> key + pickSortOrder(orders)).toList());
     Term value = terms.createAnyTerm(choices.createChild(), 1);
     String nullTreatment = choices.isPicked(20) ? " IGNORE NULLS" : "";
     int kind = choices.pickIndex(7);
     Term call =
         switch (kind) {
-          case 0, 1 -> new Term(choices.pickText("row_number()", "row_number()", "ntile(3)"), INTEGER, input.maxRowCount());
-          case 2, 3 -> value.withSql(choices.pickText("lag(", "lead(") + value + choices.pickText("", ", 2", ", 1, " + value) + nullTreatment + ")");
-          case 4 -> value.withSql(choices.pickText("first_value(" + value, "last_value(" + value, "nth_value(" + value + ", 2") + nullTreatment + ")");
+          case 0, 1 ->
+              new Term(
+                  choices.pickText("row_number()", "row_number()", "ntile(3)"),
+                  INTEGER,
+                  input.maxRowCount());
+          case 2, 3 ->
+              value.withSql(
+                  choices.pickText("lag(", "lead(")
+                      + value
+                      + choices.pickText("", ", 2", ", 1, " + value)
+                      + nullTreatment
+                      + ")");
+          case 4 ->
+              value.withSql(
+                  choices.pickText(
+                          "first_value(" + value,
+                          "last_value(" + value,
+                          "nth_value(" + value + ", 2")
+                      + nullTreatment
+                      + ")");
           default -> addFilter(choices, createBasicAggregate(choices, ""));
         };
-    return call.withSql("%s OVER (%s%s)".formatted(call, window, kind < 4 ? "" : " ROWS " + pickFrame(choices, choices.pickText("1", "3"))));
+    return call.withSql(
+        "%s OVER (%s%s)"
+            .formatted(
+                call,
+                window,
+                kind < 4 ? "" : " ROWS " + pickFrame(choices, choices.pickText("1", "3"))));
   }
 
   private String createPartitionClause(Choices choices) {
@@ -115,8 +174,15 @@ final class AggregateGenerator {
 
   private static String pickFrame(Choices choices, String offset) {
     return "BETWEEN "
-        + choices.pickText("UNBOUNDED PRECEDING AND CURRENT ROW", "# PRECEDING AND CURRENT ROW", "# PRECEDING AND # FOLLOWING", "CURRENT ROW AND UNBOUNDED FOLLOWING",
-                "UNBOUNDED PRECEDING AND # PRECEDING", "# FOLLOWING AND UNBOUNDED FOLLOWING", "UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING")
+        + choices
+            .pickText(
+                "UNBOUNDED PRECEDING AND CURRENT ROW",
+                "# PRECEDING AND CURRENT ROW",
+                "# PRECEDING AND # FOLLOWING",
+                "CURRENT ROW AND UNBOUNDED FOLLOWING",
+                "UNBOUNDED PRECEDING AND # PRECEDING",
+                "# FOLLOWING AND UNBOUNDED FOLLOWING",
+                "UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING")
             .replace("#", offset)
             .replaceAll("^UNBOUNDED FOLLOWING|UNBOUNDED PRECEDING$", "CURRENT ROW");
   }

@@ -1,10 +1,10 @@
 package dev.waybill.testing.differential;
 
 import java.util.ArrayList;
-import java.util.function.Function;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 
 /**
  * The random decisions of one node of a generated query. Each node has its own seed, so that
@@ -22,7 +22,8 @@ final class Choices {
     this(seed, simplifiedSeeds, new ArrayList<>(), false);
   }
 
-  private Choices(long seed, Set<Long> simplifiedSeeds, List<Long> visitedSeeds, boolean isParentSimplified) {
+  private Choices(
+      long seed, Set<Long> simplifiedSeeds, List<Long> visitedSeeds, boolean isParentSimplified) {
     decisions = new SplittableRandom(seed);
     childSeeds = decisions.split();
     this.simplifiedSeeds = simplifiedSeeds;

@@ -1,26 +1,26 @@
 package dev.waybill.testing.differential;
 
-import java.math.BigDecimal;
-import java.util.stream.Collectors;
 import dev.waybill.benchmark.reference.DuckDb;
 import dev.waybill.benchmark.reference.DuckDbReference;
-import dev.waybill.testing.EmbeddedCluster;
 import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.memory.MemoryPool;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.setting.Setting;
+import dev.waybill.testing.EmbeddedCluster;
+import dev.waybill.testing.ResultFiles;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.Timestamp;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import dev.waybill.common.memory.MemoryPool;
 import java.util.Optional;
-import java.nio.file.Path;
-import dev.waybill.common.setting.QuerySettings;
-import dev.waybill.testing.ResultFiles;
 import java.util.Set;
-import dev.waybill.common.setting.Setting;
 import java.util.TreeMap;
-import dev.waybill.common.error.WaybillException;
-import java.sql.Timestamp;
+import java.util.stream.Collectors;
 
 /** One seeded set of tables, on a cluster of random shape and memory limit, and in DuckDB. */
 final class DifferentialSession implements AutoCloseable {
@@ -63,7 +63,8 @@ final class DifferentialSession implements AutoCloseable {
     long operatorBytes = choices.pickElement(List.of(64L << 20, 2L << 20, 512L << 10, 128L << 10));
     int threadCount = 1 + choices.pickIndex(2);
     for (int remainingCount = 1 + choices.pickIndex(3); remainingCount > 0; remainingCount--) {
-      cluster.addWorker(threadCount, WORKER_MEMORY_BYTES, new MemoryPool(operatorBytes, threadCount));
+      cluster.addWorker(
+          threadCount, WORKER_MEMORY_BYTES, new MemoryPool(operatorBytes, threadCount));
     }
   }
 
@@ -75,8 +76,10 @@ final class DifferentialSession implements AutoCloseable {
     String sql = QueryGenerator.generateStatement(choices);
     Outcome outcome = checkQuery(sql, settings);
     boolean hasTimedOut = outcome.details().startsWith(ErrorCode.QUERY_TIMEOUT.name());
-    int remainingStepCount = outcome.verdict().isMismatch() && !hasTimedOut ? MAX_MINIMIZATION_STEP_COUNT : 0;
-    for (Iterator<Long> nodes = choices.listVisitedSeeds().iterator(); nodes.hasNext() && remainingStepCount > 0; ) {
+    int remainingStepCount =
+        outcome.verdict().isMismatch() && !hasTimedOut ? MAX_MINIMIZATION_STEP_COUNT : 0;
+    for (Iterator<Long> nodes = choices.listVisitedSeeds().iterator();
+        nodes.hasNext() && remainingStepCount > 0; ) {
       long nodeSeed = nodes.next();
       simplifiedSeeds.add(nodeSeed);
       String candidate = QueryGenerator.generateStatement(new Choices(seed, simplifiedSeeds));
@@ -91,7 +94,11 @@ final class DifferentialSession implements AutoCloseable {
       }
       simplifiedSeeds.remove(nodeSeed);
     }
-    return new Outcome(outcome.verdict(), "Seed %d %s: %s\n  %s\n  %s".formatted(seed, outcome.verdict(), outcome.details().replace('\n', ' '), sql, settings));
+    return new Outcome(
+        outcome.verdict(),
+        "Seed %d %s: %s\n  %s\n  %s"
+            .formatted(
+                seed, outcome.verdict(), outcome.details().replace('\n', ' '), sql, settings));
   }
 
   @Override
@@ -120,11 +127,15 @@ final class DifferentialSession implements AutoCloseable {
     List<Path> files = cluster.getResultFiles(cluster.runQuery(sql, settings));
     List<List<Object>> rows = ResultFiles.readRows(files);
     boolean isIdentical =
-        QueryGenerator.isOrdered(sql) ? expectedRows.equals(normalizeRows(rows)) : countRows(expectedRows).equals(countRows(normalizeRows(rows)));
-    if (isIdentical && rows.stream().noneMatch(row -> row.stream().anyMatch(Double.class::isInstance))) {
+        QueryGenerator.isOrdered(sql)
+            ? expectedRows.equals(normalizeRows(rows))
+            : countRows(expectedRows).equals(countRows(normalizeRows(rows)));
+    if (isIdentical
+        && rows.stream().noneMatch(row -> row.stream().anyMatch(Double.class::isInstance))) {
       return new Outcome(rows.isEmpty() ? Verdict.EQUAL_AND_EMPTY : Verdict.EQUAL, "");
     }
-    Optional<String> difference = isIdentical ? Optional.empty() : reference.findDifference(sql, files);
+    Optional<String> difference =
+        isIdentical ? Optional.empty() : reference.findDifference(sql, files);
     if (difference.isPresent() && !equalsUnoptimizedAnswer(sql, files)) {
       return new Outcome(Verdict.WRONG_ANSWER, difference.get());
     }
@@ -132,9 +143,14 @@ final class DifferentialSession implements AutoCloseable {
     Map<List<Object>, Long> serialRows = countRows(cluster.queryRows(sql, SERIAL_SETTINGS));
     if (!countRows(rows).equals(serialRows)) {
       serialRows.entrySet().removeAll(countRows(rows).entrySet());
-      return new Outcome(Verdict.NOT_DETERMINISTIC, "Only with %s: %s".formatted(SERIAL_SETTINGS, serialRows.entrySet().stream().findFirst()));
+      return new Outcome(
+          Verdict.NOT_DETERMINISTIC,
+          "Only with %s: %s"
+              .formatted(SERIAL_SETTINGS, serialRows.entrySet().stream().findFirst()));
     }
-    return new Outcome(difference.isPresent() ? Verdict.EQUAL_TO_UNOPTIMIZED : Verdict.EQUAL, difference.orElse(""));
+    return new Outcome(
+        difference.isPresent() ? Verdict.EQUAL_TO_UNOPTIMIZED : Verdict.EQUAL,
+        difference.orElse(""));
   }
 
   private DuckDbReference openReference() {
@@ -156,7 +172,9 @@ final class DifferentialSession implements AutoCloseable {
 
   /** Gives equal values from JDBC and from Parquet the same boxed form. */
   private static List<List<Object>> normalizeRows(List<List<Object>> rows) {
-    return rows.stream().map(row -> row.stream().map(DifferentialSession::normalizeValue).toList()).toList();
+    return rows.stream()
+        .map(row -> row.stream().map(DifferentialSession::normalizeValue).toList())
+        .toList();
   }
 
   private static Object normalizeValue(Object value) {
@@ -169,18 +187,22 @@ final class DifferentialSession implements AutoCloseable {
   }
 
   private static Map<List<Object>, Long> countRows(List<List<Object>> rows) {
-    return rows.stream().collect(Collectors.groupingBy(row -> row, HashMap::new, Collectors.counting()));
+    return rows.stream()
+        .collect(Collectors.groupingBy(row -> row, HashMap::new, Collectors.counting()));
   }
 
   private static Map<String, String> pickSettings(Choices choices) {
     Map<String, String> settings = new TreeMap<>();
     for (Setting<?> setting : QuerySettings.listSettings()) {
-      if (QuerySettings.DEFAULTS.get(setting) instanceof Boolean isEnabled && choices.isPicked(setting.equals(QuerySettings.JOIN_BROADCAST) ? 50 : 12)) {
+      if (QuerySettings.DEFAULTS.get(setting) instanceof Boolean isEnabled
+          && choices.isPicked(setting.equals(QuerySettings.JOIN_BROADCAST) ? 50 : 12)) {
         settings.put(setting.key(), Boolean.toString(!isEnabled));
       }
     }
     settings.put(QuerySettings.QUERY_TIMEOUT.key(), "60s");
-    settings.put(QuerySettings.SHUFFLE_PARTITIONS.key(), choices.pickText("auto", "auto", "2", "3", "7", "16"));
+    settings.put(
+        QuerySettings.SHUFFLE_PARTITIONS.key(),
+        choices.pickText("auto", "auto", "2", "3", "7", "16"));
     if (choices.isPicked(85)) {
       settings.put(QuerySettings.SINGLE_TASK_ROWS.key(), "0");
     }

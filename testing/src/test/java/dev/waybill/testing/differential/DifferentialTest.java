@@ -1,19 +1,20 @@
 package dev.waybill.testing.differential;
 
-import java.util.ArrayList;
-import java.util.EnumMap;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.waybill.testing.differential.DifferentialSession.Outcome;
 import dev.waybill.testing.differential.DifferentialSession.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Compares generated queries with DuckDB. {@code waybill.differential.queries} sets their count and
@@ -30,10 +31,14 @@ class DifferentialTest {
   @Test
   void generatedQueriesEqualReference(@TempDir Path directory) throws IOException {
     long endSeed = FIRST_SEED + QUERY_COUNT;
-    for (long dataSeed = FIRST_SEED / SEEDS_PER_SESSION; dataSeed * SEEDS_PER_SESSION < endSeed; dataSeed++) {
+    for (long dataSeed = FIRST_SEED / SEEDS_PER_SESSION;
+        dataSeed * SEEDS_PER_SESSION < endSeed;
+        dataSeed++) {
       Path sessionDirectory = directory.resolve("session-" + dataSeed);
       try (var session = new DifferentialSession(sessionDirectory, dataSeed)) {
-        LongStream.range(Math.max(FIRST_SEED, dataSeed * SEEDS_PER_SESSION), Math.min(endSeed, (dataSeed + 1) * SEEDS_PER_SESSION))
+        LongStream.range(
+                Math.max(FIRST_SEED, dataSeed * SEEDS_PER_SESSION),
+                Math.min(endSeed, (dataSeed + 1) * SEEDS_PER_SESSION))
             .forEach(seed -> recordOutcome(session.checkSeed(seed)));
       }
       deleteDirectory(sessionDirectory);
@@ -41,7 +46,8 @@ class DifferentialTest {
     }
 
     assertThat(mismatches).isEmpty();
-    assertThat(verdictCounts.getOrDefault(Verdict.SKIPPED, 0)).isLessThanOrEqualTo(QUERY_COUNT / 20);
+    assertThat(verdictCounts.getOrDefault(Verdict.SKIPPED, 0))
+        .isLessThanOrEqualTo(QUERY_COUNT / 20);
   }
 
   private void recordOutcome(Outcome outcome) {

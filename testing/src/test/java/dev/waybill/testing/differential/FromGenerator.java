@@ -34,26 +34,44 @@ final class FromGenerator {
     return result;
   }
 
-  /** Returns a comparison, usually an equality, of a term of {@code left} and one of {@code right}. */
+  /**
+   * Returns a comparison, usually an equality, of a term of {@code left} and one of {@code right}.
+   */
   String createLink(Choices choices, List<Term> left, List<Term> right) {
-    TermType type = choices.isPicked(50) ? choices.pickElement(right).type() : right.getFirst().type();
+    TermType type =
+        choices.isPicked(50) ? choices.pickElement(right).type() : right.getFirst().type();
     TermType leftType = type == TermType.DECIMAL && choices.isPicked(30) ? TermType.INTEGER : type;
     int depth = choices.isPicked(20) ? 1 : 0;
-    String operator = choices.isPicked(25) ? choices.pickText("IS NOT DISTINCT FROM", TermGenerator.pickComparison(choices)) : "=";
-    return "(%s %s %s)".formatted(createTerm(choices, left, leftType, depth), operator, createTerm(choices, right, type, depth));
+    String operator =
+        choices.isPicked(25)
+            ? choices.pickText("IS NOT DISTINCT FROM", TermGenerator.pickComparison(choices))
+            : "=";
+    return "(%s %s %s)"
+        .formatted(
+            createTerm(choices, left, leftType, depth),
+            operator,
+            createTerm(choices, right, type, depth));
   }
 
   private Relation createItem(Choices choices, TermScope outer) {
     String alias = "t" + aliasCount++;
     if (choices.isPicked(25) && outer.queryDepth() > 0) {
-      Relation query = queries.createQuery(choices.createChild(), outer.enterSubquery(choices.isPicked(30)), List.of());
+      Relation query =
+          queries.createQuery(
+              choices.createChild(), outer.enterSubquery(choices.isPicked(30)), List.of());
       return query.createReference("(" + query.sql() + ")", alias);
     }
-    List<Relation> candidates = choices.isPicked(50) ? filterBySize(commonTables, outer) : List.of();
+    List<Relation> candidates =
+        choices.isPicked(50) ? filterBySize(commonTables, outer) : List.of();
     if (candidates.isEmpty()) {
       boolean allowsTinyTables = choices.isPicked(20);
-      candidates = filterBySize(GeneratedTables.TABLES, outer).stream()
-          .filter(table -> allowsTinyTables || table.maxRowCount() > 1 || getRowLimit(outer) < GeneratedTables.TABLES.getFirst().maxRowCount()).toList();
+      candidates =
+          filterBySize(GeneratedTables.TABLES, outer).stream()
+              .filter(table ->
+                  allowsTinyTables
+                      || table.maxRowCount() > 1
+                      || getRowLimit(outer) < GeneratedTables.TABLES.getFirst().maxRowCount())
+              .toList();
     }
     Relation table = choices.createChild().pickElement(candidates);
     return table.createReference(table.sql(), alias);
@@ -63,7 +81,8 @@ final class FromGenerator {
     if (choices.isPicked(6) && outer.queryDepth() > 0) {
       return createLateralJoin(choices, outer, left);
     }
-    var uncorrelated = new TermScope(List.of(), List.of(), outer.evaluationCount(), outer.queryDepth());
+    var uncorrelated =
+        new TermScope(List.of(), List.of(), outer.evaluationCount(), outer.queryDepth());
     Relation right = createItem(choices.createChild(), uncorrelated);
     List<Term> columns = concatenateColumns(left, right);
     long pairCount = left.maxRowCount() * right.maxRowCount();
@@ -71,7 +90,10 @@ final class FromGenerator {
     if (pairCount <= getRowLimit(outer)) {
       conditions.add(createLink(choices.createChild(), left.columns(), right.columns()));
     } else if (right.hasUniqueFirstColumn()) {
-      conditions.add(createTerm(choices, left.columns(), TermType.INTEGER, 0) + " = " + right.columns().getFirst());
+      conditions.add(
+          createTerm(choices, left.columns(), TermType.INTEGER, 0)
+              + " = "
+              + right.columns().getFirst());
       pairCount = 0;
     } else {
       return left;
@@ -83,21 +105,40 @@ final class FromGenerator {
     if (choices.isPicked(25)) {
       conditions.add(createTerm(choices, columns, TermType.BOOLEAN, 2).sql());
     }
-    String condition = String.join(choices.isPicked(10) && pairCount > 0 ? " OR " : " AND ", conditions);
-    String join = choices.isPicked(5) && pairCount > 0 ? "CROSS JOIN " + right.sql() : "%s JOIN %s ON %s".formatted(type, right.sql(), condition);
-    return new Relation(left.sql() + " " + join, columns, pairCount + left.maxRowCount() + right.maxRowCount(), false);
+    String condition =
+        String.join(choices.isPicked(10) && pairCount > 0 ? " OR " : " AND ", conditions);
+    String join =
+        choices.isPicked(5) && pairCount > 0
+            ? "CROSS JOIN " + right.sql()
+            : "%s JOIN %s ON %s".formatted(type, right.sql(), condition);
+    return new Relation(
+        left.sql() + " " + join,
+        columns,
+        pairCount + left.maxRowCount() + right.maxRowCount(),
+        false);
   }
 
   private Relation createLateralJoin(Choices choices, TermScope outer, Relation left) {
-    var scope = new TermScope(List.of(), left.columns(), outer.evaluationCount() * Math.max(1, left.maxRowCount()), outer.queryDepth() - 1);
+    var scope =
+        new TermScope(
+            List.of(),
+            left.columns(),
+            outer.evaluationCount() * Math.max(1, left.maxRowCount()),
+            outer.queryDepth() - 1);
     Relation query = queries.createQuery(choices.createChild(), scope, List.of());
     Relation right = query.createReference("LATERAL (" + query.sql() + ")", "t" + aliasCount++);
-    String join = choices.pickText(" CROSS JOIN %s", " LEFT JOIN %s ON TRUE").formatted(right.sql());
-    return new Relation(left.sql() + join, concatenateColumns(left, right), left.maxRowCount() * Math.max(1, right.maxRowCount()), false);
+    String join =
+        choices.pickText(" CROSS JOIN %s", " LEFT JOIN %s ON TRUE").formatted(right.sql());
+    return new Relation(
+        left.sql() + join,
+        concatenateColumns(left, right),
+        left.maxRowCount() * Math.max(1, right.maxRowCount()),
+        false);
   }
 
   private Term createTerm(Choices choices, List<Term> columns, TermType type, int depth) {
-    return new TermGenerator(queries, TermScope.withoutSubqueries(columns)).createTerm(choices, type, depth);
+    return new TermGenerator(queries, TermScope.withoutSubqueries(columns))
+        .createTerm(choices, type, depth);
   }
 
   private static List<Term> concatenateColumns(Relation left, Relation right) {

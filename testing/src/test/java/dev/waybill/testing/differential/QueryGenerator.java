@@ -1,9 +1,10 @@
 package dev.waybill.testing.differential;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.List;
 import static dev.waybill.testing.differential.Term.joinElements;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Generates one well-typed query that has exactly one correct result, as a multiset of rows. */
 final class QueryGenerator {
@@ -20,18 +21,23 @@ final class QueryGenerator {
     Choices with = choices.createChild();
     List<String> commonTables =
         with.isPicked(15)
-            ? with.createList(1, 2, child -> generator.fromGenerator.defineCommonTable(generator.createQuery(child, scope.enterSubquery(false), List.of())))
+            ? with.createList(
+                1,
+                2,
+                child ->
+                    generator.fromGenerator.defineCommonTable(
+                        generator.createQuery(child, scope.enterSubquery(false), List.of())))
             : List.of();
     String query = generator.createQuery(choices.createChild(), scope, List.of()).sql();
     return commonTables.isEmpty() ? query : "WITH " + joinElements(commonTables) + " " + query;
   }
 
   /** Returns whether a generated {@code statement} defines the order of its rows. */
-static boolean isOrdered(String statement) {
-return statement.lastIndexOf("ORDER BY") > statement.lastIndexOf(')');
-}
+  static boolean isOrdered(String statement) {
+    return statement.lastIndexOf("ORDER BY") > statement.lastIndexOf(')');
+  }
 
-/** Returns a query with columns of {@code types}, or with any columns if that list is empty. */
+  /** Returns a query with columns of {@code types}, or with any columns if that list is empty. */
   Relation createQuery(Choices choices, TermScope outer, List<TermType> types) {
     boolean isOutermost = outer.queryDepth() == MAX_QUERY_DEPTH;
     boolean hasLimit = choices.isPicked(15);
@@ -48,20 +54,32 @@ return statement.lastIndexOf("ORDER BY") > statement.lastIndexOf(')');
     for (int ordinal = 1; ordinal <= body.columns().size(); ordinal++) {
       keys.add(order.pickIndex(ordinal), ordinal + AggregateGenerator.pickSortOrder(order));
     }
-    long limit = hasLimit ? choices.pickElement(List.of(5, 1, 3, 20, 100, 2500, 0)) : Long.MAX_VALUE;
+    long limit =
+        hasLimit ? choices.pickElement(List.of(5, 1, 3, 20, 100, 2500, 0)) : Long.MAX_VALUE;
     String suffix = hasLimit ? " LIMIT " + limit + choices.pickText("", "", " OFFSET 2") : "";
-    return new Relation(body.sql() + " ORDER BY " + joinElements(keys) + suffix, body.columns(), Math.min(limit, body.maxRowCount()), false);
+    return new Relation(
+        body.sql() + " ORDER BY " + joinElements(keys) + suffix,
+        body.columns(),
+        Math.min(limit, body.maxRowCount()),
+        false);
   }
 
   Term createScalarSubquery(Choices choices, TermScope outer, TermType type) {
     if (choices.isPicked(30)) {
       Relation query = createSelect(choices.createChild(), outer, List.of(type), false);
-      return query.columns().getFirst().withSql("(%s ORDER BY 1%s LIMIT 1)".formatted(query.sql(), AggregateGenerator.pickSortOrder(choices)));
+      return query
+          .columns()
+          .getFirst()
+          .withSql(
+              "(%s ORDER BY 1%s LIMIT 1)"
+                  .formatted(query.sql(), AggregateGenerator.pickSortOrder(choices)));
     }
     Relation input = createFilteredInput(choices.createChild(), outer);
     Term aggregate = new AggregateGenerator(this, input).createAggregate(choices.createChild());
     if (aggregate.type() != type) {
-      Term argument = new TermGenerator(this, TermScope.withoutSubqueries(input.columns())).createTerm(choices, type, 1);
+      Term argument =
+          new TermGenerator(this, TermScope.withoutSubqueries(input.columns()))
+              .createTerm(choices, type, 1);
       aggregate = Term.combineTerms(choices.pickText("max(%s)", "min(%s)"), argument);
     }
     return aggregate.withSql("(SELECT %s FROM %s)".formatted(aggregate, input.sql()));
@@ -69,10 +87,30 @@ return statement.lastIndexOf("ORDER BY") > statement.lastIndexOf(')');
 
   private Relation createSetOperation(Choices choices, TermScope outer, List<TermType> types) {
     Relation left = createQuery(choices.createChild(), outer.enterSubquery(true), types);
-    Relation right = createQuery(choices.createChild(), outer.enterSubquery(true), left.columns().stream().map(Term::type).toList());
-    String operator = choices.pickText("UNION ALL", "UNION ALL", "UNION", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL");
-    List<Term> columns = IntStream.range(0, left.columns().size()).mapToObj(index -> Term.combineTerms("%s", left.columns().get(index), right.columns().get(index))).toList();
-    return new Relation("(%s) %s (%s)".formatted(left.sql(), operator, right.sql()), columns, left.maxRowCount() + right.maxRowCount(), false);
+    Relation right =
+        createQuery(
+            choices.createChild(),
+            outer.enterSubquery(true),
+            left.columns().stream().map(Term::type).toList());
+    String operator =
+        choices.pickText(
+            "UNION ALL",
+            "UNION ALL",
+            "UNION",
+            "INTERSECT",
+            "INTERSECT ALL",
+            "EXCEPT",
+            "EXCEPT ALL");
+    List<Term> columns =
+        IntStream.range(0, left.columns().size())
+            .mapToObj(index ->
+                Term.combineTerms("%s", left.columns().get(index), right.columns().get(index)))
+            .toList();
+    return new Relation(
+        "(%s) %s (%s)".formatted(left.sql(), operator, right.sql()),
+        columns,
+        left.maxRowCount() + right.maxRowCount(),
+        false);
   }
 
   /** Returns the FROM and WHERE clauses. */
@@ -85,10 +123,17 @@ return statement.lastIndexOf("ORDER BY") > statement.lastIndexOf(')');
     }
     Choices filter = choices.createChild();
     if (filter.isPicked(40)) {
-      conditions.add(new TermGenerator(this, createRowScope(filter, outer, from)).createTerm(filter, TermType.BOOLEAN, 1 + filter.pickIndex(MAX_TERM_DEPTH + 1)).sql());
+      conditions.add(
+          new TermGenerator(this, createRowScope(filter, outer, from))
+              .createTerm(filter, TermType.BOOLEAN, 1 + filter.pickIndex(MAX_TERM_DEPTH + 1))
+              .sql());
     }
-    String where = conditions.isEmpty() ? "" : " WHERE " + String.join(choices.isPicked(10) ? " OR " : " AND ", conditions);
-    return new Relation(from.sql() + where, from.columns(), from.maxRowCount(), from.hasUniqueFirstColumn());
+    String where =
+        conditions.isEmpty()
+            ? ""
+            : " WHERE " + String.join(choices.isPicked(10) ? " OR " : " AND ", conditions);
+    return new Relation(
+        from.sql() + where, from.columns(), from.maxRowCount(), from.hasUniqueFirstColumn());
   }
 
   private static TermScope createRowScope(Choices choices, TermScope outer, Relation input) {
@@ -96,77 +141,144 @@ return statement.lastIndexOf("ORDER BY") > statement.lastIndexOf(')');
     if (choices.isPicked(25)) {
       terms.addAll(outer.correlatedTerms());
     }
-    return new TermScope(terms, terms, outer.evaluationCount() * Math.max(1, input.maxRowCount()), outer.queryDepth());
+    return new TermScope(
+        terms,
+        terms,
+        outer.evaluationCount() * Math.max(1, input.maxRowCount()),
+        outer.queryDepth());
   }
 
-  private Relation createSelect(Choices choices, TermScope outer, List<TermType> types, boolean allowsInexact) {
+  private Relation createSelect(
+      Choices choices, TermScope outer, List<TermType> types, boolean allowsInexact) {
     Relation input = createFilteredInput(choices.createChild(), outer);
     TermScope scope = createRowScope(choices, outer, input);
     Choices clauses = choices.createChild();
     return switch (clauses.pickIndex(10)) {
       case 4, 5, 6, 7 -> createAggregation(clauses, input, scope, types, allowsInexact);
       case 8, 9 -> createWindowSelect(clauses, input, scope, types);
-      default -> formatSelect(clauses, createOutputs(clauses, scope, types, List.of()), input.sql(), input.maxRowCount());
+      default ->
+          formatSelect(
+              clauses,
+              createOutputs(clauses, scope, types, List.of()),
+              input.sql(),
+              input.maxRowCount());
     };
   }
 
-  private Relation createAggregation(Choices choices, Relation input, TermScope rowScope, List<TermType> types, boolean allowsInexact) {
+  private Relation createAggregation(
+      Choices choices,
+      Relation input,
+      TermScope rowScope,
+      List<TermType> types,
+      boolean allowsInexact) {
     var generator = new AggregateGenerator(this, input);
-    List<Term> keys = choices.createList(0, 3, child -> createGroupKey(child, input)).stream().distinct().toList();
+    List<Term> keys =
+        choices.createList(0, 3, child -> createGroupKey(child, input)).stream()
+            .distinct()
+            .toList();
     List<Term> terms = new ArrayList<>(keys);
     List<Term> aggregates = choices.createList(1, 3, generator::createAggregate);
     terms.addAll(aggregates);
     String groupBy = keys.isEmpty() ? "()" : joinElements(keys);
     if (choices.isPicked(20) && !keys.isEmpty()) {
       terms.add(new Term("GROUPING(" + groupBy + ")", TermType.INTEGER, 7));
-      groupBy = choices.pickText("ROLLUP (%s)", "CUBE (%s)", "GROUPING SETS ((%s), (%s), (), (%2$s))").formatted(groupBy, keys.getLast());
+      groupBy =
+          choices
+              .pickText("ROLLUP (%s)", "CUBE (%s)", "GROUPING SETS ((%s), (%s), (), (%2$s))")
+              .formatted(groupBy, keys.getLast());
     }
-    var scope = new TermScope(terms, keys.stream().filter(input.columns()::contains).toList(), rowScope.evaluationCount(), rowScope.queryDepth());
+    var scope =
+        new TermScope(
+            terms,
+            keys.stream().filter(input.columns()::contains).toList(),
+            rowScope.evaluationCount(),
+            rowScope.queryDepth());
     List<Term> outputs = createOutputs(choices.createChild(), scope, types, terms);
     if (choices.isPicked(30) && allowsInexact) {
       outputs.add(generator.createInexactAggregate(choices.createChild()));
     }
     boolean isImplicit = keys.isEmpty() && outputs.stream().anyMatch(aggregates::contains);
-    String having = choices.isPicked(20) ? " HAVING " + new TermGenerator(this, scope).createTerm(choices, TermType.BOOLEAN, MAX_TERM_DEPTH) : "";
-    long maxRowCount = keys.isEmpty() ? 1 : (input.maxRowCount() + 1) * (groupBy.equals(joinElements(keys)) ? 1 : 4);
-    return formatSelect(choices, outputs, input.sql() + (isImplicit ? "" : " GROUP BY " + groupBy) + having, maxRowCount);
+    String having =
+        choices.isPicked(20)
+            ? " HAVING "
+                + new TermGenerator(this, scope)
+                    .createTerm(choices, TermType.BOOLEAN, MAX_TERM_DEPTH)
+            : "";
+    long maxRowCount =
+        keys.isEmpty()
+            ? 1
+            : (input.maxRowCount() + 1) * (groupBy.equals(joinElements(keys)) ? 1 : 4);
+    return formatSelect(
+        choices,
+        outputs,
+        input.sql() + (isImplicit ? "" : " GROUP BY " + groupBy) + having,
+        maxRowCount);
   }
 
   private Term createGroupKey(Choices choices, Relation input) {
     Term column = choices.pickElement(input.columns());
-    Term term = new TermGenerator(this, TermScope.withoutSubqueries(input.columns())).createAnyTerm(choices, 1);
+    Term term =
+        new TermGenerator(this, TermScope.withoutSubqueries(input.columns()))
+            .createAnyTerm(choices, 1);
     // DuckDB does not recognize a key that is an operand list of AND or OR.
-return choices.isPicked(40) && !term.sql().matches(".* (AND|OR) .*") && input.columns().stream().anyMatch(candidate -> term.sql().contains(candidate.sql())) ? term : column;
+    return choices.isPicked(40)
+            && !term.sql().matches(".* (AND|OR) .*")
+            && input.columns().stream().anyMatch(candidate -> term.sql().contains(candidate.sql()))
+        ? term
+        : column;
   }
 
-  private Relation createWindowSelect(Choices choices, Relation input, TermScope rowScope, List<TermType> types) {
+  private Relation createWindowSelect(
+      Choices choices, Relation input, TermScope rowScope, List<TermType> types) {
     List<Term> terms = choices.createList(1, 3, child -> child.pickElement(input.columns()));
     terms.addAll(new AggregateGenerator(this, input).createWindowCalls(choices.createChild()));
-    var scope = new TermScope(terms, rowScope.correlatedTerms(), rowScope.evaluationCount(), rowScope.queryDepth());
+    var scope =
+        new TermScope(
+            terms, rowScope.correlatedTerms(), rowScope.evaluationCount(), rowScope.queryDepth());
     Term call = terms.getLast();
-    String qualify = choices.isPicked(40) && call.type() == TermType.INTEGER ? " QUALIFY " + call + choices.pickText(" = 1", " <= 2", " < 4", " > 1") : "";
-    return formatSelect(choices, createOutputs(choices.createChild(), scope, types, terms), input.sql() + qualify, input.maxRowCount());
+    String qualify =
+        choices.isPicked(40) && call.type() == TermType.INTEGER
+            ? " QUALIFY " + call + choices.pickText(" = 1", " <= 2", " < 4", " > 1")
+            : "";
+    return formatSelect(
+        choices,
+        createOutputs(choices.createChild(), scope, types, terms),
+        input.sql() + qualify,
+        input.maxRowCount());
   }
 
   /** Without required {@code types}, the outputs include most of {@code preferredTerms}. */
-  private List<Term> createOutputs(Choices choices, TermScope scope, List<TermType> types, List<Term> preferredTerms) {
+  private List<Term> createOutputs(
+      Choices choices, TermScope scope, List<TermType> types, List<Term> preferredTerms) {
     var generator = new TermGenerator(this, scope);
     if (!types.isEmpty()) {
-      return new ArrayList<>(types.stream().map(type -> generator.createTerm(choices, type, 1)).toList());
+      return new ArrayList<>(
+          types.stream().map(type -> generator.createTerm(choices, type, 1)).toList());
     }
     Choices extraOutputs = choices.createChild();
-    List<Term> outputs = new ArrayList<>(preferredTerms.stream().filter(_ -> choices.isPicked(85)).toList());
-    outputs.addAll(extraOutputs.createList(outputs.isEmpty() ? 1 : 0, preferredTerms.isEmpty() ? 6 : 1, child -> generator.createAnyTerm(child, MAX_TERM_DEPTH)));
+    List<Term> outputs =
+        new ArrayList<>(preferredTerms.stream().filter(_ -> choices.isPicked(85)).toList());
+    outputs.addAll(
+        extraOutputs.createList(
+            outputs.isEmpty() ? 1 : 0,
+            preferredTerms.isEmpty() ? 6 : 1,
+            child -> generator.createAnyTerm(child, MAX_TERM_DEPTH)));
     return outputs;
   }
 
-  private static Relation formatSelect(Choices choices, List<Term> outputs, String clauses, long maxRowCount) {
+  private static Relation formatSelect(
+      Choices choices, List<Term> outputs, String clauses, long maxRowCount) {
     List<Term> columns = new ArrayList<>();
     List<String> items = new ArrayList<>();
     for (Term output : outputs) {
       columns.add(output.withSql("c" + columns.size()));
       items.add(output + " AS " + columns.getLast());
     }
-    return new Relation("SELECT %s%s FROM %s".formatted(choices.isPicked(12) ? "DISTINCT " : "", joinElements(items), clauses), columns, maxRowCount, false);
+    return new Relation(
+        "SELECT %s%s FROM %s"
+            .formatted(choices.isPicked(12) ? "DISTINCT " : "", joinElements(items), clauses),
+        columns,
+        maxRowCount,
+        false);
   }
 }

@@ -10,6 +10,10 @@ import java.util.List;
 record Relation(String sql, List<Term> columns, long maxRowCount, boolean hasUniqueFirstColumn) {
   /** Returns a FROM item that reads {@code source}, which is this relation's name or text. */
   Relation createReference(String source, String alias) {
-    return new Relation(source + " " + alias, columns.stream().map(column -> column.withSql(alias + "." + column)).toList(), maxRowCount, hasUniqueFirstColumn);
+    return new Relation(
+        source + " " + alias,
+        columns.stream().map(column -> column.withSql(alias + "." + column)).toList(),
+        maxRowCount,
+        hasUniqueFirstColumn);
   }
 }

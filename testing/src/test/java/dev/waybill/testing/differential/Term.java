@@ -1,8 +1,8 @@
 package dev.waybill.testing.differential;
 
 import java.util.Arrays;
-import java.util.stream.Collectors;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * A generated expression whose value is the same in any correct engine, up to the sign of a zero.

@@ -1,15 +1,15 @@
 package dev.waybill.testing.differential;
 
-import java.util.List;
-
 /** A family of SQL types that convert to each other implicitly, with sample literals. */
 enum TermType {
   INTEGER("1;0;2;3;5;(-1);(-7);10;100"),
   VARCHAR("'a';'';'b';'ab';'A';'é';'日本';'a b';'12';'item-7'"),
   DECIMAL("1.5;0.00;0.25;(-2.50);2.00;100.01"),
-  DOUBLE("1e0;0e0;2.5e0;(-0.75e0);CAST('NaN' AS DOUBLE);CAST('Infinity' AS DOUBLE);CAST('-0.0' AS DOUBLE)"),
+  DOUBLE(
+      "1e0;0e0;2.5e0;(-0.75e0);CAST('NaN' AS DOUBLE);CAST('Infinity' AS DOUBLE);CAST('-0.0' AS DOUBLE)"),
   DATE("DATE '2024-02-29';DATE '2024-01-31';DATE '2023-12-31';DATE '1969-12-31'"),
-  TIMESTAMP("TIMESTAMP '2024-02-29 00:00:00';TIMESTAMP '2024-03-01 12:00:00';TIMESTAMP '1970-01-01 00:00:00.5'"),
+  TIMESTAMP(
+      "TIMESTAMP '2024-02-29 00:00:00';TIMESTAMP '2024-03-01 12:00:00';TIMESTAMP '1970-01-01 00:00:00.5'"),
   BOOLEAN("TRUE;FALSE");
 
   private final String literals;
@@ -18,9 +18,9 @@ enum TermType {
     this.literals = literals;
   }
 
-  
-
   String pickLiteral(Choices choices) {
-    return choices.isPicked(8) ? "CAST(NULL AS " + this + ")" : choices.pickText(literals.split(";", -1));
+    return choices.isPicked(8)
+        ? "CAST(NULL AS " + this + ")"
+        : choices.pickText(literals.split(";", -1));
   }
 }
