@@ -16,6 +16,9 @@ import java.util.List;
 
 /** Evaluates a decomposable call without DISTINCT, in any step. */
 final class DirectAggregator implements Aggregator {
+  /** With this much state, removing the NULL rows once is faster than masking them in each sum. */
+  private static final int MIN_STATE_COLUMNS_TO_SKIP_NULLS = 4;
+
   private final Aggregate.Step step;
   private final Accumulator accumulator;
   private final RowSubsetReader reader;
@@ -30,7 +33,13 @@ final class DirectAggregator implements Aggregator {
     List<Column> columns = new ArrayList<>(call.inputs());
     orderBy.forEach(key -> columns.add(key.column()));
     accumulator = function.createAccumulator(orderBy);
-    reader = new RowSubsetReader(new RowSubset(columns, call.filter(), List.of()), inputs);
+    boolean skipsNulls =
+        !step.consumesState()
+            && function.ignoresNulls()
+            && function.stateTypes().size() >= MIN_STATE_COLUMNS_TO_SKIP_NULLS;
+    reader =
+        new RowSubsetReader(
+            new RowSubset(columns, call.filter(), skipsNulls ? call.inputs() : List.of()), inputs);
     firstOutputIndex = outputs.indexOf(call.outputs().getFirst());
     stateNullCombiners = new NullCombiner[call.outputs().size()];
     Arrays.setAll(stateNullCombiners, _ -> new NullCombiner());

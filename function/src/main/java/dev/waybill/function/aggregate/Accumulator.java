@@ -12,23 +12,11 @@ import java.util.List;
  * the next call. A state row whose columns are all NULL represents no input.
  */
 public abstract class Accumulator {
-  private int groupCount;
-  private int capacity;
 
   /**
    * Adds empty groups, or discards the groups from {@code newGroupCount} on and keeps the arrays.
    */
-  public final void setGroupCount(int newGroupCount) {
-    if (newGroupCount > capacity) {
-      int oldCapacity = capacity;
-      capacity = Math.max(newGroupCount, 2 * capacity);
-      resizeArrays(capacity);
-      clearGroups(oldCapacity, capacity);
-    } else if (newGroupCount < groupCount) {
-      clearGroups(newGroupCount, groupCount);
-    }
-    groupCount = newGroupCount;
-  }
+  public abstract void setGroupCount(int newGroupCount);
 
   /** Adds row {@code i} of {@code arguments} to the group {@code groupIds[i]}. */
   public abstract void addRows(int[] groupIds, Vector[] arguments, int rowCount);
@@ -57,6 +45,4 @@ public abstract class Accumulator {
   public abstract long getRetainedBytes();
 
   abstract List<Type> getStateTypes();
-
-  abstract void resizeArrays(int newCapacity);
 }

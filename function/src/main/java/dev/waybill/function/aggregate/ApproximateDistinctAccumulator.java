@@ -14,7 +14,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one {@link DistinctSketch} per group. */
-final class ApproximateDistinctAccumulator extends Accumulator {
+final class ApproximateDistinctAccumulator extends ArrayAccumulator {
   private static final DistinctSketch EMPTY_SKETCH = new DistinctSketch();
 
   private final ValueOrder order;

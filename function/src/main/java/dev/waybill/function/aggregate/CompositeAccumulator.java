@@ -103,8 +103,8 @@ abstract class CompositeAccumulator extends Accumulator {
   }
 
   @Override
-  final void resizeArrays(int newCapacity) {
-    components.forEach(component -> component.resizeArrays(newCapacity));
+  public final void setGroupCount(int newGroupCount) {
+    components.forEach(component -> component.setGroupCount(newGroupCount));
   }
 
   private Vector[] concatenateStates(IntFunction<Vector[]> componentStates) {

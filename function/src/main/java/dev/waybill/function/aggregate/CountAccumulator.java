@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Counts all rows if there is no argument, and otherwise the rows whose argument is not NULL. */
-final class CountAccumulator extends Accumulator {
+final class CountAccumulator extends ArrayAccumulator {
   private final LongScratch output = new LongScratch();
   private final NullCombiner nullCombiner = new NullCombiner();
   private long[] counts = new long[0];

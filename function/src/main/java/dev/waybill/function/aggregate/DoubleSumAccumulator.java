@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * exact for about 100 significant bits. An addition that would lose a bit moves both into a
  * remainder of unlimited precision, which most groups never allocate.
  */
-final class DoubleSumAccumulator extends Accumulator {
+final class DoubleSumAccumulator extends ArrayAccumulator {
   private final EmptyFlags emptyFlags = new EmptyFlags();
   private final LongScratch sumOutput = new LongScratch();
   private final LongScratch errorOutput = new LongScratch();
@@ -61,7 +61,7 @@ final class DoubleSumAccumulator extends Accumulator {
     } else {
       addNullableValues(groupIds, values, nulls, rowCount);
     }
-    emptyFlags.markGroups(groupIds, nulls, rowCount);
+    emptyFlags.markGroups(groupIds, nulls, rowCount, getGroupCount());
   }
 
   @Override
@@ -83,7 +83,7 @@ final class DoubleSumAccumulator extends Accumulator {
     }
     addValue(groupIds[0], sum);
     addValue(groupIds[0], error);
-    emptyFlags.markGroups(groupIds, nulls, rowCount);
+    emptyFlags.markGroups(groupIds, nulls, rowCount, getGroupCount());
   }
 
   @Override

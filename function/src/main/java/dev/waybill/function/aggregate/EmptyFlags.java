@@ -18,8 +18,8 @@ final class EmptyFlags {
   }
 
   /** Marks the group of each row that is not NULL as not empty. */
-  void markGroups(int[] groupIds, boolean @Nullable [] nulls, int rowCount) {
-    if (findMaximum(groupIds, rowCount) < nonEmptyPrefixLength) {
+  void markGroups(int[] groupIds, boolean @Nullable [] nulls, int rowCount, int groupCount) {
+    if (groupCount <= nonEmptyPrefixLength) {
       return;
     }
     int lastKnownId = Math.max(0, nonEmptyPrefixLength - 1);
@@ -57,13 +57,5 @@ final class EmptyFlags {
     }
     System.arraycopy(isEmpty, startGroupId, rangeFlags, 0, count);
     return Selections.containsTrue(rangeFlags, count) ? rangeFlags : null;
-  }
-
-  private static int findMaximum(int[] groupIds, int rowCount) {
-    int maximum = -1;
-    for (int row = 0; row < rowCount; row++) {
-      maximum = Math.max(maximum, groupIds[row]);
-    }
-    return maximum;
   }
 }

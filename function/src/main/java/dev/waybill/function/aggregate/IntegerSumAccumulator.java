@@ -17,7 +17,7 @@ import java.util.List;
  * <p>A sum is {@code low + middle * 2^64 + high * 2^128} with three signed words. The upper two are
  * allocated only after some sum exceeds 64 bits.
  */
-final class IntegerSumAccumulator extends Accumulator {
+final class IntegerSumAccumulator extends ArrayAccumulator {
   private static final Type WIDEST_INTEGER = Type.ofDecimal(Type.MAX_DECIMAL_PRECISION, 0);
   private static final BigInteger OVERFLOW_THRESHOLD =
       BigInteger.TEN.pow(Type.MAX_DECIMAL_PRECISION);
@@ -71,7 +71,7 @@ final class IntegerSumAccumulator extends Accumulator {
     } else {
       addNullableValues(groupIds, values.low(), nulls, rowCount);
     }
-    emptyFlags.markGroups(groupIds, nulls, rowCount);
+    emptyFlags.markGroups(groupIds, nulls, rowCount, getGroupCount());
   }
 
   @Override

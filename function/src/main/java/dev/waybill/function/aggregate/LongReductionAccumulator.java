@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Reduces 64-bit values with an associative and commutative operation. The state is the result. */
-final class LongReductionAccumulator extends Accumulator {
+final class LongReductionAccumulator extends ArrayAccumulator {
   /** The reduction, with its identity element. */
   enum Operation {
     MIN(Long.MAX_VALUE),
@@ -57,7 +57,7 @@ final class LongReductionAccumulator extends Accumulator {
         }
       }
     }
-    emptyFlags.markGroups(groupIds, arguments[0].nulls(), rowCount);
+    emptyFlags.markGroups(groupIds, arguments[0].nulls(), rowCount, getGroupCount());
   }
 
   @Override
@@ -73,7 +73,7 @@ final class LongReductionAccumulator extends Accumulator {
       minimum = Math.min(minimum, operands[row] ^ inversionMask);
     }
     results[groupIds[0]] = minimum ^ inversionMask;
-    emptyFlags.markGroups(groupIds, arguments[0].nulls(), rowCount);
+    emptyFlags.markGroups(groupIds, arguments[0].nulls(), rowCount, getGroupCount());
   }
 
   @Override

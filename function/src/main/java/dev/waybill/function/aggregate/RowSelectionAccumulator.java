@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * appended to shared columns, which are compacted when most of their rows have been replaced. Each
  * group's key prefix rejects most rows without reading the stored row.
  */
-final class RowSelectionAccumulator extends Accumulator {
+final class RowSelectionAccumulator extends ArrayAccumulator {
   /** The stored row, NULL in every column, that empty groups refer to. */
   private static final int NULL_ROW = 0;
 

@@ -1,0 +1,1 @@
+SELECT * FROM shipments ORDER BY tracking_number
