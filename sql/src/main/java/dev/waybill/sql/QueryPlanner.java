@@ -6,6 +6,7 @@ import dev.waybill.plan.stage.StageStatistics;
 import dev.waybill.sql.cost.CostModel;
 import dev.waybill.sql.frontend.AnalyzedStatement;
 import dev.waybill.sql.optimizer.LogicalOptimizer;
+import dev.waybill.sql.rewrite.PlanningBudget;
 import dev.waybill.sql.stage.StagePlanner;
 import java.util.Map;
 import java.util.Set;
@@ -18,10 +19,12 @@ public final class QueryPlanner {
   public static QueryPlan planQuery(
       AnalyzedStatement.Query query, QuerySettings settings, ClusterShape shape) {
     var costModel = new CostModel(settings, shape);
-    LogicalOptimizer.OptimizedPlan optimized =
-        LogicalOptimizer.optimizePlan(query.root(), query.tables(), settings, costModel);
-    return new StagePlanner(optimized.tables(), settings, costModel)
-        .planStages(optimized.root(), query.fields());
+    return PlanningBudget.runWithBudget(() -> {
+      LogicalOptimizer.OptimizedPlan optimized =
+          LogicalOptimizer.optimizePlan(query.root(), query.tables(), settings, costModel);
+      return new StagePlanner(optimized.tables(), settings, costModel)
+          .planStages(optimized.root(), query.fields());
+    });
   }
 
   /**
@@ -38,7 +41,8 @@ public final class QueryPlanner {
     if (startedStageIds.contains(plan.stages().getLast().id())) {
       return plan;
     }
-    return new StagePlanner(plan.tables(), settings, new CostModel(settings, shape))
-        .replanStages(plan, startedStageIds, sealedStages);
+    var planner = new StagePlanner(plan.tables(), settings, new CostModel(settings, shape));
+    return PlanningBudget.runWithBudget(
+        () -> planner.replanStages(plan, startedStageIds, sealedStages));
   }
 }

@@ -28,6 +28,7 @@ import dev.waybill.plan.stage.StageStatistics;
 import dev.waybill.sql.rewrite.Aggregates;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanningBudget;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,6 +67,7 @@ public final class Estimator {
     if (estimate == null) {
       estimate = computeEstimate(node);
       cache.put(node, estimate);
+      PlanningBudget.chargeSteps(1 + estimate.columns().size());
     }
     return estimate;
   }
@@ -163,7 +165,9 @@ public final class Estimator {
     Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
     for (Column column : estimate.columns().keySet()) {
       ColumnEstimate old = estimate.getColumn(column);
-      double distinctCount = Math.min(old.domainSize(), old.distinctCount() * rowFactor);
+      boolean isUnique = old.distinctCount() >= 0.9 * estimate.rowCount();
+      double distinctCount =
+          Math.min(isUnique ? rowCount : old.domainSize(), old.distinctCount() * rowFactor);
       columns.put(
           column,
           new ColumnEstimate(

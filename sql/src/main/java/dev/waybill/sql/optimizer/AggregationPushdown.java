@@ -142,6 +142,10 @@ final class AggregationPushdown {
 
   private Optional<Aggregated> pushThroughProject(Project project, Demand demand) {
     Map<Column, Expression> assignments = PlanNodes.getAssignments(project);
+    if (!demand.arguments().values().stream()
+        .allMatch(argument -> ExpressionInliner.canInline(argument, assignments))) {
+      return Optional.empty();
+    }
     Demand inputDemand =
         demand.translate(findInputKeys(project, demand, 0), assignments, demand.rowCost());
     return pushThrough(project.input(), inputDemand)

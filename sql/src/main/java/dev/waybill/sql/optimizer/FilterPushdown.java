@@ -26,9 +26,6 @@ import java.util.function.UnaryOperator;
  * overtakes a conjunct or a join that may guard it.
  */
 final class FilterPushdown {
-  /** Bounds the growth of a conjunct, which is exponential in a chain of projections. */
-  private static final int MAX_SUBSTITUTED_NODE_COUNT = 200;
-
   private final UnaryOperator<Expression> simplifier;
 
   FilterPushdown(UnaryOperator<Expression> simplifier) {
@@ -86,8 +83,7 @@ final class FilterPushdown {
     for (Expression conjunct : conjuncts) {
       if (Joins.readsOnly(conjunct, assignments.keySet())
           && (retained.isEmpty() || !ExpressionProperties.canRejectInput(conjunct))
-          && countNodes(Expressions.substitute(conjunct, assignments))
-              <= countNodes(conjunct) + MAX_SUBSTITUTED_NODE_COUNT) {
+          && ExpressionInliner.canInline(conjunct, assignments)) {
         pushed.addAll(translateConjunct(conjunct, assignments));
       } else {
         retained.add(conjunct);
@@ -95,13 +91,5 @@ final class FilterPushdown {
     }
     return PlanNodes.createFilter(
         PlanNodes.mapInputs(node, input -> pushFilters(input, pushed)), retained);
-  }
-
-  private static int countNodes(Expression expression) {
-    int count = 1;
-    for (Expression argument : expression.arguments()) {
-      count += countNodes(argument);
-    }
-    return count;
   }
 }

@@ -16,6 +16,7 @@ import dev.waybill.sql.cost.JoinEstimator;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
+import dev.waybill.sql.rewrite.PlanningBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -198,6 +199,7 @@ final class JoinEnumerator {
   }
 
   private @Nullable Tree joinTrees(Tree left, Tree right, boolean allowsProduct) {
+    PlanningBudget.chargeSteps(1);
     JoinStep step = findJoinStep(left, right, allowsProduct);
     if (step == null) {
       return null;

@@ -1,5 +1,6 @@
 package dev.waybill.sql.optimizer;
 
+import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Filter;
@@ -8,6 +9,7 @@ import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Sort;
 import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.Map;
 
 /**
  * Removes the sorts whose order nothing observes. Each remaining sort is directly below a limit, or
@@ -50,13 +52,12 @@ final class OrderNormalizer {
   }
 
   private static PlanNode applyFilter(PlanNode node, Expression condition) {
-    if (!isSorted(node)) {
+    Map<Column, Expression> assignments =
+        node instanceof Project project ? PlanNodes.getAssignments(project) : Map.of();
+    if (!isSorted(node) || !ExpressionInliner.canInline(condition, assignments)) {
       return new Filter(node, condition);
     }
-    Expression inputCondition =
-        node instanceof Project project
-            ? Expressions.substitute(condition, PlanNodes.getAssignments(project))
-            : condition;
+    Expression inputCondition = Expressions.substitute(condition, assignments);
     return PlanNodes.mapInputs(node, input -> applyFilter(input, inputCondition));
   }
 

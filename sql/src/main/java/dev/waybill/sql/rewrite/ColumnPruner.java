@@ -55,8 +55,10 @@ public final class ColumnPruner {
     List<PlanNode> inputs = new ArrayList<>();
     for (PlanNode input : node.inputs()) {
       List<Column> columns = inputColumns.get(inputs.size());
+      // A projection between a limit and its sort would hide the order from later rules.
+      boolean allowsExtraColumns = node instanceof Project || input instanceof Sort;
       inputs.add(
-          node instanceof Project
+          allowsExtraColumns
               ? pruneNode(input, Set.copyOf(columns))
               : pruneColumns(input, columns));
     }

@@ -43,6 +43,7 @@ public final class PlanNodes {
   /** Replaces each input. Returns the same instance if {@code mapper} does so for all inputs. */
   @SuppressWarnings("ReferenceEquality") // Estimates are cached by identity.
   public static PlanNode mapInputs(PlanNode node, UnaryOperator<PlanNode> mapper) {
+    PlanningBudget.chargeSteps(1);
     List<PlanNode> oldInputs = node.inputs();
     List<PlanNode> newInputs = Lists.map(oldInputs, mapper);
     for (int index = 0; index < oldInputs.size(); index++) {

@@ -116,10 +116,12 @@ final class Exchanges {
     if (!input.hasScan() && ShuffleReads.findPartitionedReads(root).isEmpty()) {
       return root;
     }
+    Estimate estimate = estimator.estimateNode(root);
+    boolean isSmall =
+        Math.min(estimate.maxRowCount(), estimate.rowCount() * OVERSIZE_FACTOR)
+            <= singleTaskRowCount;
     Fragment materialized =
-        input.isMaterialized()
-            ? input
-            : shuffle(input, fitsSingleTask(root) ? List.of() : fallbackKeys);
+        input.isMaterialized() ? input : shuffle(input, isSmall ? List.of() : fallbackKeys);
     return ShuffleReads.replaceMode(materialized.getRoot(), ShuffleRead.Mode.BROADCAST);
   }
 

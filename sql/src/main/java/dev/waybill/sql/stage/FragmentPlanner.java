@@ -94,11 +94,7 @@ final class FragmentPlanner {
               join,
               planNode(join.left(), Joins.getLeftKeys(join)),
               planNode(join.right(), Joins.getRightKeys(join)));
-      case Limit limit ->
-          sortPlanner.planLimit(
-              limit,
-              planNode(
-                  limit.input() instanceof Sort sort ? sort.input() : limit.input(), List.of()));
+      case Limit limit -> planLimit(limit);
       case Sort sort -> sortPlanner.planSort(sort, planNode(sort.input(), List.of()));
       case Union union -> planUnion(union);
       case RuntimeFilter _, RangeIndex _ ->
@@ -114,6 +110,16 @@ final class FragmentPlanner {
         .filter(Column.class::isInstance)
         .map(Column.class::cast)
         .toList();
+  }
+
+  private Fragment planLimit(Limit limit) {
+    PlanNode input = limit.input();
+    if (!(input instanceof Sort || input instanceof ConstantRows || input.outputs().isEmpty())) {
+      throw new IllegalStateException(
+          "A limit over " + input.outputs() + " has no deterministic order");
+    }
+    return sortPlanner.planLimit(
+        limit, planNode(input instanceof Sort sort ? sort.input() : input, List.of()));
   }
 
   private Fragment planScan(Scan scan) {

@@ -20,6 +20,7 @@ import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
+import dev.waybill.sql.rewrite.PlanningBudget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -144,6 +145,7 @@ final class RuntimeFilterPlanner {
   @SuppressWarnings("ReferenceEquality") // A stage can contain equal reads.
   private PlanNode findFilteredLeaf(KeyTracer.Target target) {
     for (PlanNode node : graph.getStage(target.stageId()).findNodes(PlanNode.class)) {
+      PlanningBudget.chargeSteps(1);
       PlanNode leaf = node;
       while (leaf instanceof Filter || leaf instanceof RuntimeFilter) {
         leaf = leaf.inputs().getFirst();

@@ -22,7 +22,6 @@ import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Plans LIMIT, top-N and the ORDER BY of a query. */
 final class SortPlanner {
@@ -46,21 +45,25 @@ final class SortPlanner {
     return limit.offset() + Math.min(limit.count(), Limit.UNLIMITED - limit.offset());
   }
 
-  /** Returns the scan's row position if {@code node} outputs it in ascending order, or null. */
-  static @Nullable Column findRowPosition(PlanNode node) {
+  /** Returns the (file, row) order if {@code node} outputs its scan's row position, or no keys. */
+  static List<SortKey> findScanOrder(PlanNode node) {
     if (!PlanNodes.isScanPipeline(node)) {
-      return null;
+      return List.of();
     }
     Scan scan = node.findNodes(Scan.class).getFirst();
     int index = scan.columnNames().indexOf(Scan.ROW_POSITION_COLUMN);
-    return index < 0 ? null : scan.outputs().get(index);
+    return index >= 0 && node.outputs().contains(scan.outputs().get(index))
+        ? List.of(PlanNodes.createAscendingKey(scan.outputs().get(index)))
+        : List.of();
   }
 
   /** Plans {@code limit}. If its input is a sort, {@code input} is the input of that sort. */
   Fragment planLimit(Limit limit, Fragment input) {
     Sort sort = limit.input() instanceof Sort node ? node : null;
     Fragment sorted =
-        sort == null || findRowPosition(sort.input()) != null ? input : input.append(sort);
+        sort == null || sort.keys().equals(findScanOrder(sort.input()))
+            ? input
+            : input.append(sort);
     if (input.isSingleTask()) {
       return sorted.append(limit);
     }

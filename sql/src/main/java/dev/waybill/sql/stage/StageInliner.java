@@ -1,6 +1,5 @@
 package dev.waybill.sql.stage;
 
-import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.GroupTopN;
@@ -64,13 +63,10 @@ final class StageInliner {
 
   /** States the (file, row) order on which a limit over a scan relies. */
   private static Limit restoreScanOrder(Limit limit) {
-    Column position = SortPlanner.findRowPosition(limit.input());
-    return position == null
+    List<SortKey> order = SortPlanner.findScanOrder(limit.input());
+    return order.isEmpty()
         ? limit
-        : new Limit(
-            new Sort(limit.input(), List.of(PlanNodes.createAscendingKey(position)), List.of()),
-            limit.offset(),
-            limit.count());
+        : new Limit(new Sort(limit.input(), order, List.of()), limit.offset(), limit.count());
   }
 
   /** Removes the limit that each task applied before the rows were gathered for {@code limit}. */

@@ -82,6 +82,13 @@ class PlanSemanticsTest {
   }
 
   @Test
+  void keepsOrderOfLimitWhoseSortKeyIsNotSelected() throws IOException {
+    fixture.assertPlansEqualReference(
+        "SELECT sum(id) FROM (SELECT id FROM events ORDER BY reversed_id LIMIT 8 OFFSET 2)",
+        PLAN_COUNT);
+  }
+
+  @Test
   void losesRowsAfterRecomputationOnlyWithoutTieBreakers() {
     AnalyzedStatement.Query query = fixture.analyzeQuery(TIED_NUMBERING);
     var settings = new QuerySettings(Map.of("shuffle.partitions", "16"));

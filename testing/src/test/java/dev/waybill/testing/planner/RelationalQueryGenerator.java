@@ -16,16 +16,18 @@ final class RelationalQueryGenerator {
 
   private final Random random;
   private final List<String> tableNames;
+  private final List<String> relationNames;
   private int aliasCount;
 
   RelationalQueryGenerator(long seed, List<String> tableNames) {
     random = new Random(new SplittableRandom(seed).nextLong());
-    this.tableNames = new ArrayList<>(tableNames);
+    this.tableNames = tableNames;
+    relationNames = new ArrayList<>(tableNames);
   }
 
   String generateQuery() {
     String common = generateSelect(1);
-    tableNames.addAll(Collections.nCopies(random.nextInt(4), "common"));
+    relationNames.addAll(Collections.nCopies(random.nextInt(4), "common"));
     return "WITH common AS (%s) SELECT * FROM (%s) r%s"
         .formatted(common, generateSelect(2), choose("", "", " ORDER BY b DESC, a, c"));
   }
@@ -125,13 +127,17 @@ final class RelationalQueryGenerator {
   }
 
   private String generateRelation(int depth, List<String> columns) {
+    return nameRelation(
+        depth > 0 && random.nextInt(3) == 0
+            ? "(" + generateSelect(depth - 1) + ")"
+            : choose(relationNames),
+        columns);
+  }
+
+  private String nameRelation(String relation, List<String> columns) {
     String alias = "r" + aliasCount++;
     COLUMNS.forEach(column -> columns.add(alias + "." + column));
-    return (depth > 0 && random.nextInt(3) == 0
-            ? "(" + generateSelect(depth - 1) + ")"
-            : choose(tableNames))
-        + " "
-        + alias;
+    return relation + " " + alias;
   }
 
   private String generateEquality(List<String> leftColumns, List<String> rightColumns) {
@@ -159,8 +165,9 @@ final class RelationalQueryGenerator {
 
   private String generateSubqueryPredicate(String value, List<String> outerColumns, int depth) {
     List<String> columns = new ArrayList<>();
+    // DuckDB cannot decorrelate a subquery over every CTE.
     String source =
-        generateRelation(depth - 1, columns) + " WHERE " + generatePredicate(columns, 0);
+        nameRelation(choose(tableNames), columns) + " WHERE " + generatePredicate(columns, 0);
     String correlation = " AND " + choose(columns) + " = " + choose(outerColumns);
     return switch (random.nextInt(3)) {
       case 0 -> "%s EXISTS (SELECT 1 FROM %s%s)".formatted(choose("", "NOT"), source, correlation);
