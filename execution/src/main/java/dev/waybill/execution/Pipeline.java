@@ -43,6 +43,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -69,8 +70,15 @@ final class Pipeline implements AutoCloseable {
 
   /** Returns a source that pushes the rows of {@code node} to {@code output}. */
   RowSource createSource(PlanNode node, BatchSink output) {
+    return createSource(node, node.outputs(), output);
+  }
+
+  /**
+   * Returns a source of the {@code columns} that {@link #selectOutputs} returned for {@code node}.
+   */
+  private RowSource createSource(PlanNode node, List<Column> columns, BatchSink output) {
     return switch (node) {
-      case Scan _, Filter _, RuntimeFilter _ -> createFilterChain(node, node.outputs(), output);
+      case Scan _, Filter _, RuntimeFilter _ -> createFilterChain(node, columns, output);
       case ConstantRows constants -> (_, _) -> produceConstants(constants, output);
       case ShuffleRead read ->
           compactBatches(
@@ -86,7 +94,8 @@ final class Pipeline implements AutoCloseable {
               !aggregate.step().producesState());
       case Expand expand -> createExpand(expand, output);
       case Window window ->
-          connectOperator(window.input(), WindowOperators.create(window, context, output), true);
+          connectOperator(
+              window.input(), WindowOperators.create(window, columns, context, output), true);
       case Sort sort -> createSort(sort, Limit.UNLIMITED, output);
       case GroupTopN topN ->
           connectOperator(
@@ -135,14 +144,15 @@ final class Pipeline implements AutoCloseable {
   /** Evaluates consecutive filters together, inside the scan if there is one below them. */
   private RowSource createFilterChain(PlanNode top, List<Column> outputs, BatchSink output) {
     FilterChain chain = FilterChain.collectFilters(top);
+    List<Column> inputs = selectOutputs(chain.input(), chain.findRequiredColumns(outputs));
     return compactBatches(
         outputs,
         output,
         sink -> {
-          var filter = new AdaptiveFilter(chain, this::getKeyFilter, outputs, sink);
+          var filter = new AdaptiveFilter(chain, this::getKeyFilter, inputs, outputs, sink);
           return chain.input() instanceof Scan scan
               ? new ScanSource(scan, filter, context)
-              : createSource(chain.input(), filter);
+              : createSource(chain.input(), inputs, filter);
         });
   }
 
@@ -158,13 +168,19 @@ final class Pipeline implements AutoCloseable {
   }
 
   private RowSource createProject(Project project, BatchSink output) {
-    PlanNode input = project.input();
-    if (input instanceof Filter || input instanceof RuntimeFilter) {
-      List<Column> columns = List.copyOf(Expressions.findColumns(project.expressions()));
-      return createFilterChain(
-          input, columns, createProjection(project.expressions(), columns, output));
-    }
-    return createSource(input, createProjection(project.expressions(), input.outputs(), output));
+    List<Column> columns =
+        selectOutputs(project.input(), Expressions.findColumns(project.expressions()));
+    return createSource(
+        project.input(), columns, createProjection(project.expressions(), columns, output));
+  }
+
+  /**
+   * Returns the outputs of {@code node}, without the unrequired ones that it would have to copy.
+   */
+  private static List<Column> selectOutputs(PlanNode node, Set<Column> requiredColumns) {
+    return node instanceof Filter || node instanceof RuntimeFilter || node instanceof Window
+        ? List.copyOf(requiredColumns)
+        : node.outputs();
   }
 
   private static BatchSink createProjection(

@@ -44,10 +44,11 @@ public final class AdaptiveFilter implements BatchSink {
   public AdaptiveFilter(
       FilterChain chain,
       Function<RuntimeFilter, KeyFilter> keyFilterLookup,
+      List<Column> inputs,
       List<Column> outputs,
       BatchSink output) {
     this.chain = chain;
-    this.inputs = chain.input().outputs();
+    this.inputs = inputs;
     this.keyFilters = chain.runtimeFilters().stream().map(keyFilterLookup).toList();
     this.columns = new SelectedColumns(Column.getTypes(inputs));
     this.outputIndexes = ColumnIndexes.findIndexes(outputs, inputs);

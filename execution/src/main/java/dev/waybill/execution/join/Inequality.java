@@ -6,8 +6,8 @@ import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Int128Vector;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Vector;
-import dev.waybill.execution.hash.Hashes;
 import dev.waybill.function.Evaluator;
+import dev.waybill.function.order.ValueOrder;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
@@ -69,11 +69,7 @@ record Inequality(Expression buildValue, Expression probeValue, boolean isRevers
       return high == low >> 63 ? low : Long.MAX_VALUE ^ (high >> 63);
     }
     long value = ((LongVector) values).values()[row];
-    if (!buildValue.type().isFloatingPoint()) {
-      return value;
-    }
-    long bits = Hashes.normalizeDouble(value);
-    return bits ^ (bits >> 63 >>> 1);
+    return buildValue.type().isFloatingPoint() ? ValueOrder.normalizeDouble(value) : value;
   }
 
   private static boolean isOperand(Expression value, PlanNode input) {

@@ -51,6 +51,7 @@ final class InequalityIndex {
         RowOrder.of(List.of(column), List.of(new SortKey(column, false, false))).keys();
     var firstWords = new Batch(rowCount, new LongVector(words.words[0], null));
     sorter.startGroupedSort(firstWords, rowKeyIds, table.getKeys().getKeyCount(), order);
+    sorter.breakTies(firstWords, order);
     int[] rows = sorter.getSortedRows();
     System.arraycopy(rows, 0, table.getRowsByKey(), 0, rowCount);
     return new InequalityIndex(

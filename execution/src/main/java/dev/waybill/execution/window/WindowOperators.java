@@ -19,10 +19,6 @@ import java.util.function.Function;
 public final class WindowOperators {
   private WindowOperators() {}
 
-  public static Operator create(Window node, TaskContext context, BatchSink output) {
-    return create(node, node.outputs(), context, output);
-  }
-
   /** Creates an operator that produces only {@code outputs}, a subset of the node's columns. */
   public static Operator create(
       Window node, List<Column> outputs, TaskContext context, BatchSink output) {

@@ -110,7 +110,9 @@ class HashJoinTest {
                     Column.getTypes(join.left().outputs()), random, 300, 400, 0.05);
             for (List<@Nullable Object> row : intervals) {
               if (row.get(SECOND_KEY) instanceof Long start) {
-                row.set(OPERAND, start + random.nextInt(-6, 6));
+                row.set(
+                    OPERAND,
+                    random.nextInt(50) == 0 ? Long.MAX_VALUE : start + random.nextInt(-6, 6));
               }
             }
             return intervals;
@@ -224,7 +226,7 @@ class HashJoinTest {
 
   private static ShuffleRead createRead(int stageId, ShuffleRead.Mode mode, Type keyType) {
     return InMemoryTaskContext.createRead(
-        stageId, mode, List.of(keyType, Type.INTEGER, Type.INTEGER, Type.VARCHAR));
+        stageId, mode, List.of(keyType, Type.BIGINT, Type.BIGINT, Type.VARCHAR));
   }
 
   /** Compares a task of one or two slices with the reference, and returns its spill file count. */

@@ -260,7 +260,10 @@ class WindowOperatorsTest {
       OperatorHarness harness, List<List<@Nullable Object>> rows) {
     var node = new Window(INPUT, List.of(PARTITION), ORDER_BY, List.of(ID), calls);
     return harness
-        .runOperator(node, rows, (context, output) -> WindowOperators.create(node, context, output))
+        .runOperator(
+            node,
+            rows,
+            (context, output) -> WindowOperators.create(node, node.outputs(), context, output))
         .stream()
         .sorted(createComparator(List.of(new SortKey(ID, false, false))))
         .toList();
