@@ -47,7 +47,7 @@ class AggregateOperatorsTest {
   @TempDir Path spillDirectory;
 
   @ParameterizedTest
-  @ValueSource(longs = {0, UNLIMITED_MEMORY})
+  @ValueSource(longs = {0, 3 << 20, UNLIMITED_MEMORY})
   void evaluatesDistinctAndHolisticCallsWithAHotKey(long memoryLimitBytes) {
     List<List<@Nullable Object>> rows = generateInput(30_000, 0.3);
     var node =
@@ -86,7 +86,7 @@ class AggregateOperatorsTest {
                             : values.reversed().stream()
                                 .map(String::valueOf)
                                 .collect(Collectors.joining(",")))));
-    assertThat(harness.getSpillFileCount() > 0).isEqualTo(memoryLimitBytes == 0);
+    assertThat(harness.getSpillFileCount() > 0).isEqualTo(memoryLimitBytes != UNLIMITED_MEMORY);
   }
 
   @ParameterizedTest

@@ -22,6 +22,7 @@ import dev.waybill.plan.node.SortKey;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,7 +62,11 @@ class SortOperatorsTest {
   void sortsByRandomKeys(int rowCount) {
     List<List<@Nullable Object>> rows = generateRows(rowCount, this::generateRow);
     for (int repetition = 0; repetition < 20; repetition++) {
-      assertSorts(new OperatorHarness(UNLIMITED_MEMORY, spillDirectory), rows, Limit.UNLIMITED);
+      assertSorts(
+          new OperatorHarness(UNLIMITED_MEMORY, spillDirectory),
+          rows,
+          generateKeys(),
+          Limit.UNLIMITED);
     }
   }
 
@@ -70,7 +76,7 @@ class SortOperatorsTest {
     var harness = new OperatorHarness(memoryLimitBytes, spillDirectory);
     List<List<@Nullable Object>> rows = generateRows(70_000, this::generateRow);
     for (int repetition = 0; repetition < 3; repetition++) {
-      assertSorts(harness, rows, Limit.UNLIMITED);
+      assertSorts(harness, rows, generateKeys(), Limit.UNLIMITED);
       assertThat(harness.getSpillFileCount()).isGreaterThan(2);
     }
   }
@@ -80,7 +86,7 @@ class SortOperatorsTest {
   void keepsFirstRows(long rowLimit) {
     List<List<@Nullable Object>> rows = generateRows(12_000, this::generateRow);
     for (int repetition = 0; repetition < 8; repetition++) {
-      assertSorts(new OperatorHarness(0, spillDirectory), rows, rowLimit);
+      assertSorts(new OperatorHarness(0, spillDirectory), rows, generateKeys(), rowLimit);
     }
   }
 
@@ -132,6 +138,53 @@ class SortOperatorsTest {
                 (context, output) -> SortOperators.createGroupTopN(node, context, output));
 
     assertThat(actual).hasSizeLessThan(1000).doesNotHaveDuplicates().containsAll(expected);
+  }
+
+  @Test
+  void sortsManySmallGroups() {
+    List<List<@Nullable Object>> rows = generateRows(5000, this::generateRow);
+    rows.forEach(row -> row.set(CATEGORY.id(), random.nextLong(-500, 500)));
+    for (int repetition = 0; repetition < 20; repetition++) {
+      List<SortKey> keys =
+          Stream.concat(Stream.of(new SortKey(CATEGORY, false, false)), generateKeys().stream())
+              .toList();
+      assertSorts(
+          new OperatorHarness(UNLIMITED_MEMORY, spillDirectory), rows, keys, Limit.UNLIMITED);
+    }
+  }
+
+  @Test
+  void selectsOrderStatisticsAmongDuplicatesAndExtremes() {
+    for (int repetition = 0; repetition < 500; repetition++) {
+      long spread = 1L << random.nextInt(63);
+      long[] values =
+          random
+              .longs(1 + random.nextInt(300), -spread, spread)
+              .map(value -> value + Long.MIN_VALUE)
+              .toArray();
+      long[] expected = Arrays.stream(values).sorted().toArray();
+      int index = random.nextInt(values.length);
+
+      OrderStatistics.selectValue(values, 0, values.length, index);
+
+      Arrays.sort(values, 0, index);
+      Arrays.sort(values, index + 1, values.length);
+      assertThat(values).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void groupTopNAcceptsNoPartitionKeys() {
+    List<List<@Nullable Object>> rows = generateRows(40_000, this::generateRow);
+    var node = new GroupTopN(INPUT, List.of(), List.of(new SortKey(ID, false, false)), 3);
+
+    assertThat(
+            new OperatorHarness(UNLIMITED_MEMORY, spillDirectory)
+                .runOperator(
+                    node,
+                    rows,
+                    (context, output) -> SortOperators.createGroupTopN(node, context, output)))
+        .isEqualTo(rows.subList(0, 3));
   }
 
   @Test
@@ -187,8 +240,11 @@ class SortOperatorsTest {
   }
 
   private void assertSorts(
-      OperatorHarness harness, List<List<@Nullable Object>> rows, long rowLimit) {
-    var node = new Sort(INPUT, generateKeys(), List.of(ID));
+      OperatorHarness harness,
+      List<List<@Nullable Object>> rows,
+      List<SortKey> keys,
+      long rowLimit) {
+    var node = new Sort(INPUT, keys, List.of(ID));
 
     var actual =
         harness.runOperator(
