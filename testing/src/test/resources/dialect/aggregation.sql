@@ -29,3 +29,4 @@ SELECT 'a' AS x, count(*) FROM t GROUP BY ROLLUP (x);
 SELECT k, count(*), sum(v), grouping(k) FROM empty_table GROUP BY GROUPING SETS (k, (), ());
 SELECT count(*) FROM t GROUP BY ();
 SELECT count(DISTINCT (k, v)), count(DISTINCT (s, flag, (id - 5) * 0e0)), count((k, v)) FROM t;
+SELECT 1 FROM t GROUP BY ALL;

@@ -17,3 +17,4 @@ SELECT id, rank() OVER (ORDER BY v) AS r FROM t QUALIFY r <= 5 OR r IN (SELECT i
 SELECT DISTINCT k, max(v) OVER (PARTITION BY k) FROM t;
 SELECT id FROM t WINDOW w AS (PARTITION BY k) ORDER BY sum(v) OVER w, id LIMIT 5;
 SELECT id, row_number() OVER (), lag(id) OVER () FROM (SELECT id FROM t ORDER BY v DESC, id);
+SELECT id, string_agg(s, ',' ORDER BY id DESC) OVER (PARTITION BY k), last_value(v ORDER BY id) OVER () FROM t;

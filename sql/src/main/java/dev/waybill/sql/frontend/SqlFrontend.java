@@ -1,7 +1,9 @@
 package dev.waybill.sql.frontend;
 
 import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.type.Field;
 import dev.waybill.sql.frontend.binder.StatementBinder;
+import dev.waybill.sql.frontend.binder.StatementParameters;
 import dev.waybill.sql.frontend.parser.ScriptScanner;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
@@ -23,9 +25,29 @@ public final class SqlFrontend {
   /** Parses, binds and decorrelates the one statement in {@code sql}. */
   public static AnalyzedStatement analyzeStatement(String sql, AnalysisContext context) {
     StatementContext statement = StatementParser.parseStatement(sql);
+    return bindStatement(
+        statement, context, new StatementParameters(statement, context.parameters()));
+  }
+
+  /** Analyzes {@code sql} without the values of its parameters. */
+  public static StatementDescription describeStatement(String sql, AnalysisContext context) {
+    StatementContext statement = StatementParser.parseStatement(sql);
+    var parameters = new StatementParameters(statement, null);
+    List<Field> resultFields =
+        switch (bindStatement(statement, context, parameters)) {
+          case AnalyzedStatement.Query query -> query.fields();
+          case AnalyzedStatement.ShowTables show -> show.query().fields();
+          case AnalyzedStatement.Describe describe -> describe.query().fields();
+          default -> List.of();
+        };
+    return new StatementDescription(resultFields, parameters.getFields());
+  }
+
+  private static AnalyzedStatement bindStatement(
+      StatementContext statement, AnalysisContext context, StatementParameters parameters) {
     try {
       return SqlException.attachPosition(
-          statement, new StatementBinder(statement, context)::bindStatement);
+          statement, new StatementBinder(statement, context, parameters)::bindStatement);
     } catch (StackOverflowError _) {
       // Each limit fits the stack, but nested views can multiply the limits.
       throw new SqlException(

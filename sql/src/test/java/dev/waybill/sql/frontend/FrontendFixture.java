@@ -50,6 +50,10 @@ final class FrontendFixture {
     return analyzeStatement(sql, Map.of(), Map.of());
   }
 
+  static StatementDescription describeStatement(String sql) {
+    return SqlFrontend.describeStatement(sql, AnalysisContext.of(CATALOG, Instant.EPOCH));
+  }
+
   static AnalyzedStatement.Query analyzeQuery(String sql) {
     return (AnalyzedStatement.Query) analyzeStatement(sql);
   }

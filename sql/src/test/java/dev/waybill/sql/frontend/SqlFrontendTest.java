@@ -69,6 +69,20 @@ class SqlFrontendTest {
   }
 
   @Test
+  void describesParametersWithoutValues() {
+    StatementDescription description =
+        FrontendFixture.describeStatement(
+            "SELECT ? AS a, amount * ? AS b, :day::DATE AS c FROM orders WHERE id = ? AND name LIKE ? LIMIT ?");
+
+    assertThat(description.resultFields())
+        .extracting(Field::type)
+        .containsExactly(Type.VARCHAR, Type.BIGINT, Type.DATE);
+    assertThat(description.parameters())
+        .extracting(field -> field.name() + " " + field.type())
+        .containsExactly("1 VARCHAR", "2 BIGINT", "day DATE", "3 INTEGER", "4 VARCHAR", "5 BIGINT");
+  }
+
+  @Test
   void fixesCurrentTimeAtSubmission() {
     var result = (Project) analyzeQuery("SELECT current_date, now()").root();
 

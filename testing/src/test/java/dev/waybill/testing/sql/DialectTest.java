@@ -83,6 +83,7 @@ class DialectTest {
           IS FALSE           | [[false]]  | SELECT flag FROM t WHERE id < 3 AND flag IS FALSE
           NULL field in IN   | [[false]]  | SELECT (3, 8) IN (SELECT k, v FROM i)
           SYMMETRIC          | [[true]]   | SELECT 2 BETWEEN SYMMETRIC 3 AND 1
+          alias of a series  | [[1], [2]] | SELECT g FROM generate_series(1, 2) g
           """)
   void returnsRowsOfSqlStandard(String name, String expectedRows, String sql) {
     for (Map<String, String> settings : SETTINGS) {

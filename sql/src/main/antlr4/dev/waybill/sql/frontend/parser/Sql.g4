@@ -90,7 +90,7 @@ joinKind: INNER? | (LEFT | RIGHT | FULL) OUTER? | LEFT? (SEMI | ANTI);
 
 table
     : name tableAlias?                                                         # namedTable
-    | identifier '(' expressions? ')' tableAlias?                              # functionTable
+    | LATERAL? identifier '(' expressions? ')' tableAlias?                     # functionTable
     | LATERAL? '(' query ')' tableAlias?                                       # derivedTable
     | '(' joinedTable ')' tableAlias?                                          # nestedTable
     ;

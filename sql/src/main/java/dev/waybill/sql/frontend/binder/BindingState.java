@@ -1,14 +1,9 @@
 package dev.waybill.sql.frontend.binder;
 
-import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
-
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.frontend.AnalysisContext;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.parser.SqlLimits;
-import dev.waybill.sql.frontend.parser.SqlParser.ParameterContext;
-import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
-import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,17 +20,12 @@ final class BindingState {
   private final ColumnFactory columnFactory = new ColumnFactory();
   private final Map<String, TableSnapshot> scannedTables = new LinkedHashMap<>();
   private final Map<String, Optional<TableSnapshot>> tablesByName = new HashMap<>();
-  private final Map<ParameterContext, String> positionalParameterNames = new HashMap<>();
+  private final StatementParameters parameters;
   private final IdentityHashMap<PlanNode, Integer> depthByNode = new IdentityHashMap<>();
 
-  BindingState(StatementContext statement, AnalysisContext context) {
+  BindingState(AnalysisContext context, StatementParameters parameters) {
     this.context = context;
-    for (ParameterContext parameter : Syntax.findNodes(statement, ParameterContext.class)) {
-      if (parameter.getText().equals("?")) {
-        positionalParameterNames.put(
-            parameter, String.valueOf(positionalParameterNames.size() + 1));
-      }
-    }
+    this.parameters = parameters;
   }
 
   AnalysisContext getContext() {
@@ -66,21 +56,8 @@ final class BindingState {
         .toList();
   }
 
-  String getParameterValue(ParameterContext parameter) {
-    String name =
-        positionalParameterNames.getOrDefault(parameter, parameter.getText().substring(1));
-    Map<String, String> values = context.parameters();
-    return Optional.ofNullable(values.get(name))
-        .or(() ->
-            values.keySet().stream()
-                .filter(name::equalsIgnoreCase)
-                .sorted()
-                .findFirst()
-                .map(values::get))
-        .orElseThrow(() ->
-            createInvalid(
-                parameter,
-                "Parameter \"%s\" has no value; pass --param %s=VALUE".formatted(name, name)));
+  StatementParameters getParameters() {
+    return parameters;
   }
 
   /** Returns {@code plan}, unless it is too deep for the recursion of the planner and executor. */

@@ -23,21 +23,22 @@ import dev.waybill.sql.frontend.parser.Syntax;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Translates VALUES and the table functions {@code generate_series} and {@code range}. */
 final class ConstantTableBinder {
-  private final QueryBinder queries;
+  static final Set<String> SERIES_FUNCTIONS = Set.of("generate_series", "range");
+
+  private final ExpressionBinder binder;
   private final ColumnFactory columnFactory;
 
-  ConstantTableBinder(QueryBinder queries) {
-    this.queries = queries;
+  ConstantTableBinder(QueryBinder queries, Scope outerScope) {
+    this.binder = new ExpressionBinder(queries, Scope.createEmpty(outerScope));
     this.columnFactory = queries.getState().getColumnFactory();
   }
 
-  Relation bindValues(ValuesQueryContext syntax, Scope outerScope) {
-    Scope scope = Scope.createEmpty(outerScope);
-    var binder = new ExpressionBinder(queries, scope);
+  Relation bindValues(ValuesQueryContext syntax) {
     List<List<Expression>> rows =
         SetOperationBinder.coerceRows(
             syntax.expressions().stream().map(binder::bindExpressions).toList(),
@@ -50,7 +51,7 @@ final class ConstantTableBinder {
       if (foldedRow.stream().allMatch(Literal.class::isInstance)) {
         literalRows.add(foldedRow.stream().map(Literal.class::cast).toList());
       } else {
-        inputs.add(new PlanBuilder(queries.getState(), scope).projectExpressions(row));
+        inputs.add(new PlanBuilder(binder.getState(), binder.getScope()).projectExpressions(row));
       }
     }
     if (!literalRows.isEmpty()) {
@@ -67,7 +68,7 @@ final class ConstantTableBinder {
   /** {@code generate_series} includes its stop value and {@code range} excludes it. */
   Relation bindTableFunction(FunctionTableContext syntax) {
     String name = Syntax.getLowerCaseIdentifier(syntax.identifier());
-    if (!name.equals("generate_series") && !name.equals("range")) {
+    if (!SERIES_FUNCTIONS.contains(name)) {
       throw createUnsupported(syntax, "The table function " + name);
     }
     List<Literal> arguments = bindSeriesArguments(syntax, name);
@@ -104,7 +105,7 @@ final class ConstantTableBinder {
       syntax
           .expressions()
           .expression()
-          .forEach(argument -> arguments.add(queries.bindConstant(argument)));
+          .forEach(argument -> arguments.add(binder.bindNumericOperand(argument)));
     }
     if (arguments.size() == 1) {
       arguments.addFirst(Literal.of(Type.BIGINT, 0L));

@@ -124,17 +124,11 @@ final class ExpressionBinder {
         : attachPosition(syntax, () -> TypeCoercion.coerce(bindExpression(syntax), Type.BOOLEAN));
   }
 
-  /**
-   * Binds a parameter that looks like a number as one, so that 2.5 is not rounded to an integer.
-   */
+  /** Binds an expression in a position where a parameter is preferably a number. */
   Expression bindNumericOperand(ParserRuleContext syntax) {
-    if (Syntax.unwrapExpression(syntax) instanceof ParameterContext parameter) {
-      String text = getState().getParameterValue(parameter);
-      if (Constants.isNumber(text)) {
-        return Constants.parseNumber(text);
-      }
-    }
-    return bindExpression(syntax);
+    return Syntax.unwrapExpression(syntax) instanceof ParameterContext parameter
+        ? getState().getParameters().bindNumber(parameter)
+        : bindExpression(syntax);
   }
 
   /**
@@ -167,7 +161,7 @@ final class ExpressionBinder {
           SpecialForms.createCast(
               createText(Syntax.getStringValue(literal.string())),
               TypeNames.resolveTypeName(literal.typeName()));
-      case ParameterContext parameter -> createText(getState().getParameterValue(parameter));
+      case ParameterContext parameter -> getState().getParameters().bindText(parameter);
       case ColumnReferenceContext reference -> bindColumn(reference.name());
       case ScalarSubqueryContext subquery -> createSubqueryBinder().bindScalar(subquery.query());
       case ExistsContext exists -> createSubqueryBinder().bindExists(exists);
@@ -203,6 +197,7 @@ final class ExpressionBinder {
     Expression value =
         scope
             .findColumn(parts, isShadowed)
+            .or(() -> findSeriesColumn(parts))
             .map(NamedColumn::getValue)
             .or(() -> findTimeKeyword(Syntax.getObjectName(name)))
             .orElseThrow(() -> createUnknownColumnError(name, parts));
@@ -210,6 +205,16 @@ final class ExpressionBinder {
       scope.recordReference(value, name);
     }
     return value;
+  }
+
+  /** As in PostgreSQL, the table alias of a series also names its value. */
+  private Optional<NamedColumn> findSeriesColumn(List<String> alias) {
+    return scope
+        .streamVisibleColumns()
+        .filter(column ->
+            ConstantTableBinder.SERIES_FUNCTIONS.contains(column.name())
+                && column.matchesQualifier(alias))
+        .findFirst();
   }
 
   private Optional<Expression> findTimeKeyword(String name) {
@@ -231,8 +236,10 @@ final class ExpressionBinder {
         name, Suggestions.describeUnknownName("Column", String.join(".", parts), candidates));
   }
 
-  private Expression bindCast(ParserRuleContext value, DataTypeContext type) {
-    return SpecialForms.createCast(bindExpression(value), TypeNames.resolveDataType(type));
+  private Expression bindCast(ParserRuleContext value, DataTypeContext typeName) {
+    Type type = TypeNames.resolveDataType(typeName);
+    getState().getParameters().implyType(value, type);
+    return SpecialForms.createCast(bindExpression(value), type);
   }
 
   private Expression bindUnary(UnaryContext unary) {
@@ -257,6 +264,11 @@ final class ExpressionBinder {
               : bindExpression(operand));
     }
     Expression result = resolveCall(OPERATOR_FUNCTIONS.getOrDefault(operator, operator), operands);
+    if (result.type().isNumeric()) {
+      binary
+          .value()
+          .forEach(operand -> getState().getParameters().implyType(operand, result.type()));
+    }
     return isNegated ? resolveCall("not", result) : result;
   }
 

@@ -117,7 +117,7 @@ final class FromBinder {
           queries.bindQuery(derived.query(), outerScope).withNames("", List.of());
       case NestedTableContext nested -> bindJoinedTable(nested.joinedTable(), outerScope);
       case FunctionTableContext function ->
-          new ConstantTableBinder(queries)
+          new ConstantTableBinder(queries, outerScope)
               .bindTableFunction(function)
               .withNames(Syntax.getLowerCaseIdentifier(function.identifier()), List.of());
       default -> throw new IllegalArgumentException("Unexpected table: " + syntax.getClass());

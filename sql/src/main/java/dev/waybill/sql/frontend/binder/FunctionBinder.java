@@ -20,6 +20,7 @@ import dev.waybill.plan.expression.Literal;
 import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.GroupingValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.WindowValue;
+import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
 import dev.waybill.sql.frontend.parser.SqlParser.OrderByContext;
@@ -75,10 +76,7 @@ final class FunctionBinder {
         Constants.findCurrentTime(name, binder.getState().getContext().submissionTime())
             .filter(_ -> call.expressions() == null);
     if (!isGrouping && currentTime.isEmpty() && !FunctionRegistry.isFunction(name)) {
-      throw NESTED_TYPE_FUNCTION.matcher(name).matches()
-          ? createUnsupported(call, "The list, struct, map or JSON function " + name)
-          : createInvalid(
-              call, Suggestions.describeUnknownName("Function", name, streamFunctionNames()));
+      throw createUnknownFunctionError();
     }
     if (Stream.of(
             call.DISTINCT(), getOrderBy(), call.filterClause(), call.nullTreatment(0), call.over())
@@ -95,6 +93,20 @@ final class FunctionBinder {
       throw createInvalid(call, "GROUPING requires 1 to 63 arguments");
     }
     return deferCall(binder.getScope(), new GroupingValue(arguments), Type.BIGINT);
+  }
+
+  private SqlException createUnknownFunctionError() {
+    if (NESTED_TYPE_FUNCTION.matcher(name).matches()) {
+      return createUnsupported(call, "The list, struct, map or JSON function " + name);
+    }
+    if (ConstantTableBinder.SERIES_FUNCTIONS.contains(name)) {
+      return createUnsupported(call, name + " outside FROM");
+    }
+    if (name.equals("columns") || name.equals("try")) {
+      return createUnsupported(call, "The expression " + name + "(...)");
+    }
+    return createInvalid(
+        call, Suggestions.describeUnknownName("Function", name, streamFunctionNames()));
   }
 
   private Expression bindAggregateCall() {
@@ -136,9 +148,7 @@ final class FunctionBinder {
 
   private Expression bindWindowCall() {
     List<SortExpression> orderBy = WindowBinder.bindSortItems(binder, getOrderBy());
-    if (!orderBy.isEmpty() && !isOrderedSetCall()) {
-      throw createUnsupported(call, "ORDER BY in the arguments of a window function");
-    }
+
     List<Expression> arguments = bindArguments(binder, orderBy);
     WindowFunction function = WindowFunctions.resolve(name, getTypes(arguments));
     boolean ignoresNulls =
@@ -150,6 +160,14 @@ final class FunctionBinder {
       throw createInvalid(call, "DISTINCT and FILTER do not apply to the window function " + name);
     }
     WindowBinder.BoundWindow window = new WindowBinder(binder).bindWindow(call.over());
+    if (!orderBy.isEmpty() && !isOrderedSetCall()) {
+      if (!function.usesFrame() || !window.isWholePartition()) {
+        throw createUnsupported(
+            call,
+            "ORDER BY in the arguments of a ranking function or with an ordered or framed window");
+      }
+      window = window.withRowOrder(orderBy);
+    }
     var value =
         new WindowValue(
             function.name(),

@@ -56,6 +56,7 @@ final class LimitBinder {
     if (syntax == null) {
       return defaultValue;
     }
+    state.getParameters().implyType(syntax, Type.BIGINT);
     Expression value =
         SpecialForms.createCoalesce(
             List.of(

@@ -1,5 +1,6 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.function.ConstantFolder;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
@@ -16,8 +17,10 @@ import dev.waybill.sql.frontend.binder.DeferredValue.MarkSubquery;
 import dev.waybill.sql.frontend.binder.DeferredValue.ScalarSubquery;
 import dev.waybill.sql.frontend.binder.DeferredValue.WindowValue;
 import dev.waybill.sql.rewrite.ColumnRenamer;
+import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,14 +71,27 @@ final class PlanBuilder {
 
   /** Applies the conjuncts without subqueries first, so that the subqueries see fewer rows. */
   void addFilter(Expression condition) {
-    if (condition.equals(Literal.TRUE)) {
-      return;
+    List<Expression> earlyConjuncts = new ArrayList<>();
+    List<Expression> lateConjuncts = new ArrayList<>();
+    for (Expression conjunct : Expressions.splitConjuncts(condition)) {
+      boolean isLate =
+          containsSubquery(conjunct) || (!lateConjuncts.isEmpty() && requiresGuard(conjunct));
+      (isLate ? lateConjuncts : earlyConjuncts).add(conjunct);
     }
-    List<Expression> conjuncts = Expressions.splitConjuncts(condition);
-    addConjuncts(conjuncts.stream().filter(conjunct -> !containsSubquery(conjunct)).toList());
-    conjuncts.stream()
-        .filter(this::containsSubquery)
-        .forEach(conjunct -> addConjuncts(List.of(conjunct)));
+    addConjuncts(earlyConjuncts);
+    lateConjuncts.forEach(conjunct -> addConjuncts(List.of(conjunct)));
+  }
+
+  /**
+   * Returns whether {@code conjunct} may fail for rows that an earlier conjunct removes. A possible
+   * join key is exempt, because its tables would otherwise form a cross product.
+   */
+  private static boolean requiresGuard(Expression conjunct) {
+    boolean isJoinKey =
+        Expressions.isCall(conjunct, "=")
+            && conjunct.arguments().stream().noneMatch(Constants::isConstant);
+    return !isJoinKey
+        && ExpressionProperties.canRejectInput(ConstantFolder.foldConstants(conjunct));
   }
 
   private void addConjuncts(List<Expression> conjuncts) {

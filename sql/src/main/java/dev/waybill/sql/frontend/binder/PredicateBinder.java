@@ -4,6 +4,7 @@ import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
+import dev.waybill.common.type.Type;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Expression;
@@ -25,6 +26,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TruthTestContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Comparison;
+import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -175,15 +177,18 @@ final class PredicateBinder {
 
   /** Binds values that are compared with each other. Beside a number, a parameter is a number. */
   private List<Expression> bindOperands(List<ParserRuleContext> syntaxes) {
-    List<Expression> operands = new ArrayList<>();
-    for (ParserRuleContext syntax : syntaxes) {
-      operands.add(binder.bindExpression(syntax));
-    }
-    if (operands.stream()
-        .anyMatch(
-            operand -> operand.type().isNumeric() && !operand.equals(TypeCoercion.UNTYPED_NULL))) {
-      for (int index = 0; index < operands.size(); index++) {
-        if (Syntax.unwrapExpression(syntaxes.get(index)) instanceof ParameterContext parameter) {
+    List<Expression> operands = new ArrayList<>(Lists.map(syntaxes, binder::bindExpression));
+    Type impliedType =
+        operands.stream()
+            .filter(operand -> !operand.equals(TypeCoercion.UNTYPED_NULL))
+            .map(Expression::type)
+            .filter(type -> !type.equals(Type.VARCHAR))
+            .findFirst()
+            .orElse(Type.VARCHAR);
+    for (int index = 0; index < operands.size(); index++) {
+      if (Syntax.unwrapExpression(syntaxes.get(index)) instanceof ParameterContext parameter) {
+        binder.getState().getParameters().implyType(parameter, impliedType);
+        if (impliedType.isNumeric()) {
           operands.set(index, binder.bindNumericOperand(parameter));
         }
       }

@@ -4,7 +4,6 @@ import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 
-import dev.waybill.plan.expression.Expression;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.frontend.parser.SqlParser.CommonTableContext;
@@ -27,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** Translates queries, and expands each reference to a common table expression. */
@@ -96,11 +94,6 @@ final class QueryBinder {
     }
   }
 
-  /** Binds an expression that must not reference a column. */
-  Expression bindConstant(ParserRuleContext syntax) {
-    return new ExpressionBinder(this, Scope.createEmpty(null)).bindNumericOperand(syntax);
-  }
-
   private void declareCommonTables(WithContext with, Scope outerScope) {
     Set<String> names = new HashSet<>();
     for (CommonTableContext definition : with.commonTable()) {
@@ -155,7 +148,7 @@ final class QueryBinder {
       case NestedQueryContext nested -> bindQuery(nested.query(), outerScope);
       case TableQueryContext table -> new FromBinder(this).bindTableName(table.name());
       case ValuesQueryContext values ->
-          new ConstantTableBinder(this).bindValues(values, outerScope);
+          new ConstantTableBinder(this, outerScope).bindValues(values);
       default -> throw new IllegalArgumentException("Unexpected query term: " + term.getClass());
     };
   }

@@ -1,6 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
 import dev.waybill.function.TypeCoercion;
@@ -20,6 +19,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.StringLiteralContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -76,7 +76,9 @@ final class SelectBinder {
   }
 
   private boolean isAggregated() {
-    return syntax.groupBy() != null
+    boolean hasGrouping =
+        syntax.groupBy() != null && (syntax.groupBy().ALL() == null || !groupKeys.isEmpty());
+    return hasGrouping
         || syntax.having != null
         || !scope.getDeferredValues(AggregateValue.class).isEmpty();
   }
@@ -148,19 +150,18 @@ final class SelectBinder {
     selectList.getItems().stream()
         .filter(NamedColumn::isReadable)
         .forEach(item -> values.add(item.getValue()));
-    for (Expression key :
-        concatenate(distinctKeys, ordering.stream().map(SortExpression::value).toList())) {
-      if (!values.contains(key)) {
-        values.add(key);
-      }
-    }
+    Set<Expression> itemValues = new HashSet<>(values);
+    values.addAll(
+        Lists.filter(
+            Lists.union(distinctKeys, Lists.map(ordering, SortExpression::value)),
+            key -> !itemValues.contains(key)));
     PlanNode plan = builder.projectExpressions(values);
     List<Column> outputs = plan.outputs();
     Function<Expression, Column> toColumn = value -> outputs.get(values.indexOf(value));
     List<SortKey> sortKeys = SortExpression.toSortKeys(ordering, toColumn);
     if (!distinctKeys.isEmpty()) {
       plan =
-          distinctKeys.containsAll(values)
+          new HashSet<>(distinctKeys).containsAll(values)
               ? LogicalPlans.createDistinct(plan, outputs)
               : LogicalPlans.limitGroups(
                   plan,

@@ -6,6 +6,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.TypeCoercion;
+import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.PlanNode;
@@ -82,9 +83,9 @@ final class SetOperationBinder {
     PlanNode union =
         state.checkDepth(
             new Union(inputs, columnFactory.createColumns(inputs.getFirst().outputs())));
-    return Relation.of(
+    return createResult(
         operator.ALL() != null ? union : LogicalPlans.createDistinct(union, union.outputs()),
-        alignedOperands.getFirst().getNames());
+        alignedOperands);
   }
 
   /** With ALL, the n-th copy of a left row matches the n-th copy of the equal right row. */
@@ -102,7 +103,22 @@ final class SetOperationBinder {
             left,
             right,
             LogicalPlans.createNullSafeEqualities(left.outputs(), right.outputs()));
-    return Relation.of(state.checkDepth(join), operands.getFirst().getNames());
+    return createResult(state.checkDepth(join), operands);
+  }
+
+  /** A column that is the keyword NULL in every operand stays untyped. */
+  private static Relation createResult(PlanNode plan, List<Relation> operands) {
+    List<Column> outputs = plan.outputs();
+    List<NamedColumn> columns = new ArrayList<>();
+    for (String name : operands.getFirst().getNames()) {
+      int index = columns.size();
+      boolean isUntyped =
+          operands.stream()
+              .allMatch(operand ->
+                  operand.columns().get(index).getValue().equals(TypeCoercion.UNTYPED_NULL));
+      columns.add(NamedColumn.of(name, isUntyped ? TypeCoercion.UNTYPED_NULL : outputs.get(index)));
+    }
+    return new Relation(plan, columns, List.of());
   }
 
   private PlanNode numberDuplicates(PlanNode input) {

@@ -32,9 +32,10 @@ public final class StatementBinder {
   private final BindingState state;
   private final QueryBinder queries;
 
-  public StatementBinder(StatementContext statement, AnalysisContext context) {
+  public StatementBinder(
+      StatementContext statement, AnalysisContext context, StatementParameters parameters) {
     this.statement = statement;
-    this.state = new BindingState(statement, context);
+    this.state = new BindingState(context, parameters);
     this.queries = new QueryBinder(state);
   }
 

@@ -49,7 +49,19 @@ final class WindowBinder {
 
   private final ExpressionBinder binder;
 
-  record BoundWindow(WindowOrder order, Frame frame) {}
+  record BoundWindow(WindowOrder order, Frame frame) {
+    boolean isWholePartition() {
+      return order.orderBy().isEmpty() && frame.equals(DEFAULT_FRAME);
+    }
+
+    /** Returns the window that reads the whole partition in the order {@code orderBy}. */
+    BoundWindow withRowOrder(List<SortExpression> orderBy) {
+      var end = new FrameBound(BoundKind.UNBOUNDED_FOLLOWING, null);
+      return new BoundWindow(
+          new WindowOrder(order.partitionBy(), orderBy),
+          new Frame(Unit.ROWS, DEFAULT_FRAME.start(), end, Exclusion.NO_OTHERS));
+    }
+  }
 
   WindowBinder(ExpressionBinder binder) {
     this.binder = binder;
