@@ -30,7 +30,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares each query of the {@code dialect} resources with DuckDB. */
 class DialectTest {
   static final List<Map<String, String>> SETTINGS =
-      List.of(Map.of(), Map.of("join.broadcast", "false", "shuffle.partitions", "5"));
+      List.of(
+          Map.of(),
+          Map.of("join.broadcast", "false", "shuffle.partitions", "5"),
+          Map.of("optimizer.simplification", "false"));
 
   private static DuckDbReference reference;
   private static EmbeddedCluster cluster;

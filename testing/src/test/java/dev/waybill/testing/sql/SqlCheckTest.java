@@ -1,0 +1,33 @@
+package dev.waybill.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.benchmark.reference.DuckDb;
+import dev.waybill.testing.CommandProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SqlCheckTest {
+  @Test
+  void listsEveryInvalidFileWithPositionAndCause(@TempDir Path data, @TempDir Path queries)
+      throws IOException {
+    try (var database = new DuckDb(1)) {
+      database.writeParquet("SELECT 1 AS amount", data.resolve("t.parquet"));
+    }
+    Files.writeString(
+        queries.resolve("valid.sql"), "\uFEFF-- total\r\nSELECT sum(amount) FROM t;\r\n");
+    Files.writeString(queries.resolve("misspelled.sql"), "\uFEFFSELECT amuont FROM t");
+    Files.writeString(queries.resolve("sampled.sql"), "/* a\r\nb */\r\nFROM t TABLESAMPLE (1)");
+
+    CommandProcess.Result result = CommandProcess.run("check", "--data", data, queries);
+
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.output() + result.errorOutput())
+        .containsPattern("misspelled.*line 1, column 8: Column \"amuont\" does not exist")
+        .containsPattern("sampled.*line 3, column 8: TABLESAMPLE is not supported")
+        .doesNotContainPattern("\\bvalid.*line \\d");
+  }
+}
