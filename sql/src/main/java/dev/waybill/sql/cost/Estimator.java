@@ -1,5 +1,6 @@
 package dev.waybill.sql.cost;
 
+import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.common.type.Type;
 import dev.waybill.plan.estimate.ColumnEstimate;
 import dev.waybill.plan.estimate.TableEstimate;
@@ -252,10 +253,14 @@ public final class Estimator {
         aggregate.step().producesState() && !(aggregate.input() instanceof ShuffleRead);
     Map<Column, ColumnEstimate> columns =
         new LinkedHashMap<>(input.selectColumns(aggregate.keys()).columns());
-    for (Column output : Aggregates.getOutputs(aggregate.calls())) {
-      columns.put(output, ExpressionEstimator.createUnknown(output.type(), groupCount));
+    for (AggregateCall call : aggregate.calls()) {
+      // Distinct counts sum to at most the row count, so few of them can differ.
+      double maxDistinctCount = call.name().equals("count") ? Math.sqrt(2 * input.rowCount()) : groupCount;
+      for (Column output : call.outputs()) {
+        columns.put(output, ExpressionEstimator.createUnknown(output.type(), groupCount).limitDomainSize(maxDistinctCount));
+      }
     }
-    double rowCount =
+double rowCount =
         isLocal ? costModel.estimatePartialRowCount(input.rowCount(), groupCount) : groupCount;
     return new Estimate(
         rowCount, aggregate.keys().isEmpty() ? rowCount : input.maxRowCount(), columns);
