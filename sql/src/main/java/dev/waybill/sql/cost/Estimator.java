@@ -214,7 +214,7 @@ public final class Estimator {
       }
     }
     return FilterEstimator.estimateFilter(
-        sampled, Lists.filter(conjuncts, Predicate.not(sampledConjuncts::contains)));
+        sampled, Lists.filter(conjuncts, Predicate.not(Set.copyOf(sampledConjuncts)::contains)));
   }
 
   private static Estimate estimateProjections(
