@@ -64,8 +64,11 @@ public record QuerySettings(Map<String, String> overrides) {
       defineSwitch(
           "optimizer.distinct_splitting",
           "Computes DISTINCT aggregates in two levels, which tolerates skew");
-  public static final Setting<Boolean> WINDOW_SPLITTING = defineSwitch("optimizer.window_splitting", "Computes totals of large window partitions by aggregating and joining");
-public static final Setting<Boolean> PROJECTION_PUSHDOWN =
+  public static final Setting<Boolean> WINDOW_SPLITTING =
+      defineSwitch(
+          "optimizer.window_splitting",
+          "Computes totals of large window partitions by aggregating and joining");
+  public static final Setting<Boolean> PROJECTION_PUSHDOWN =
       defineSwitch(
           "optimizer.projection_pushdown",
           "Computes expressions that make rows narrower below joins");

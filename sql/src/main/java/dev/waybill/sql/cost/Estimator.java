@@ -1,6 +1,5 @@
 package dev.waybill.sql.cost;
 
-import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.common.type.Type;
 import dev.waybill.plan.estimate.ColumnEstimate;
 import dev.waybill.plan.estimate.TableEstimate;
@@ -8,6 +7,7 @@ import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.ConstantRows;
 import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
@@ -26,7 +26,6 @@ import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageStatistics;
-import dev.waybill.sql.rewrite.Aggregates;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanningBudget;
@@ -255,12 +254,16 @@ public final class Estimator {
         new LinkedHashMap<>(input.selectColumns(aggregate.keys()).columns());
     for (AggregateCall call : aggregate.calls()) {
       // Distinct counts sum to at most the row count, so few of them can differ.
-      double maxDistinctCount = call.name().equals("count") ? Math.sqrt(2 * input.rowCount()) : groupCount;
+      double maxDistinctCount =
+          call.name().equals("count") ? Math.sqrt(2 * input.rowCount()) : groupCount;
       for (Column output : call.outputs()) {
-        columns.put(output, ExpressionEstimator.createUnknown(output.type(), groupCount).limitDomainSize(maxDistinctCount));
+        columns.put(
+            output,
+            ExpressionEstimator.createUnknown(output.type(), groupCount)
+                .limitDomainSize(maxDistinctCount));
       }
     }
-double rowCount =
+    double rowCount =
         isLocal ? costModel.estimatePartialRowCount(input.rowCount(), groupCount) : groupCount;
     return new Estimate(
         rowCount, aggregate.keys().isEmpty() ? rowCount : input.maxRowCount(), columns);

@@ -1,6 +1,5 @@
 package dev.waybill.sql.optimizer;
 
-import java.util.function.Predicate;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -185,7 +185,8 @@ final class AggregationPushdown {
   private Optional<Aggregated> pushThroughJoin(Join join, Demand demand) {
     Estimator estimator = context.estimator();
     Set<Column> argumentColumns = Expressions.findColumns(demand.arguments().values());
-    boolean usesRight = (join.type() == JoinType.INNER || ignoresUnmatchedRows(join, demand))
+    boolean usesRight =
+        (join.type() == JoinType.INNER || ignoresUnmatchedRows(join, demand))
             && join.right().outputs().containsAll(argumentColumns)
             && (!argumentColumns.isEmpty()
                 || estimator.estimateRowCount(join.right())
@@ -215,10 +216,15 @@ final class AggregationPushdown {
   /** An unmatched row of a left join gets NULL state, which represents no input. */
   private boolean ignoresUnmatchedRows(Join join, Demand demand) {
     Predicate<Column> isNullIfUnmatched =
-        input -> ExpressionProperties.propagatesNulls(demand.arguments().getOrDefault(input, input), join.right().outputs());
+        input ->
+            ExpressionProperties.propagatesNulls(
+                demand.arguments().getOrDefault(input, input), join.right().outputs());
     return join.type() == JoinType.LEFT
         && !calls.isEmpty()
-        && calls.stream().allMatch(call -> Aggregates.getFunction(call).ignoresNulls() && isNullIfUnmatched.test(call.inputs().getFirst()));
+        && calls.stream()
+            .allMatch(call ->
+                Aggregates.getFunction(call).ignoresNulls()
+                    && isNullIfUnmatched.test(call.inputs().getFirst()));
   }
 
   private static List<Column> findInputKeys(PlanNode node, Demand demand, int inputIndex) {

@@ -54,12 +54,27 @@ final class JoinGraph {
     addNode(root);
   }
 
+  /**
+   * The joins below a condition that can reject its input may guard it, so they stay below it. The
+   * exception is a key above a product, which only a FROM list in an arbitrary order creates.
+   */
   static boolean isReorderable(Join join) {
     return Joins.isProbeDriven(join.type())
         && Lists.union(
                 Joins.getConditions(join), Expressions.splitConjuncts(Joins.getMarkCondition(join)))
             .stream()
-            .allMatch(condition -> JoinFilterPushdown.canEnterJoins(condition, join));
+            .filter(ExpressionProperties::canRejectInput)
+            .allMatch(condition ->
+                JoinFilterPushdown.canEnterJoins(condition, join) && containsProduct(join));
+  }
+
+  private static boolean containsProduct(PlanNode node) {
+    return switch (node) {
+      case Join join when join.type() == JoinType.INNER ->
+          Joins.getConditions(join).isEmpty() || containsProduct(join.left());
+      case Project project -> containsProduct(project.input());
+      default -> false;
+    };
   }
 
   List<Relation> getRelations() {

@@ -68,7 +68,9 @@ public final class LogicalOptimizer {
 
   private void applyCostBasedRules(OptimizerContext context) {
     plan = MarkJoinSplitter.splitMarkJoins(plan, context);
-applyRule(QuerySettings.WINDOW_SPLITTING, root -> WindowAggregateSplitter.splitWindows(root, context));
+    applyRule(
+        QuerySettings.WINDOW_SPLITTING,
+        root -> WindowAggregateSplitter.splitWindows(root, context));
     applyRule(
         QuerySettings.JOIN_REORDERING,
         new JoinReorderer(context, settings.get(QuerySettings.AGGREGATION_PUSHDOWN))::reorderJoins);

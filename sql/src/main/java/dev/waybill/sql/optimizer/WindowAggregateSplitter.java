@@ -1,27 +1,16 @@
 package dev.waybill.sql.optimizer;
 
-import dev.waybill.plan.node.Aggregate;
-import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.function.aggregate.AggregateFunction;
 import dev.waybill.function.aggregate.AggregateFunctions;
-import dev.waybill.sql.rewrite.Aggregates;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.sql.rewrite.ColumnAllocator;
-import dev.waybill.sql.cost.CostModel;
-import dev.waybill.sql.cost.Estimate;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.Filter;
-import java.util.HashMap;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
-import dev.waybill.sql.rewrite.Joins;
-import java.util.List;
-import dev.waybill.sql.rewrite.Lists;
-import java.util.Map;
-import java.util.Objects;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.Union;
@@ -29,6 +18,17 @@ import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
 import dev.waybill.plan.node.WindowFrame;
 import dev.waybill.plan.node.WindowFrame.BoundKind;
+import dev.waybill.sql.cost.CostModel;
+import dev.waybill.sql.cost.Estimate;
+import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Replaces aggregates over a few large window partitions, as in {@code x / sum(x) OVER ()}, with a
@@ -44,24 +44,29 @@ final class WindowAggregateSplitter {
 
   static PlanNode splitWindows(PlanNode node, OptimizerContext context) {
     // Deciding before the input is rewritten keeps stacked windows from doubling the plan each.
-    boolean splitsNode = node instanceof Window window && canSplit(window) && isBeneficial(window, context);
+    boolean splitsNode =
+        node instanceof Window window && canSplit(window) && isBeneficial(window, context);
     PlanNode rewritten = PlanNodes.mapInputs(node, input -> splitWindows(input, context));
     return splitsNode ? splitWindow((Window) rewritten, context.allocator()) : rewritten;
   }
 
   private static boolean canSplit(Window window) {
-    return window.calls().stream().allMatch(call -> coversPartition(call.frame(), window) && isPlainAggregate(call));
+    return window.calls().stream()
+        .allMatch(call -> coversPartition(call.frame(), window) && isPlainAggregate(call));
   }
 
   private static boolean coversPartition(WindowFrame frame, Window window) {
     boolean allRowsArePeers = window.orderBy().isEmpty() && frame.unit() == WindowFrame.Unit.RANGE;
     return frame.exclusion() == WindowFrame.Exclusion.NO_OTHERS
         && frame.start().kind() == BoundKind.UNBOUNDED_PRECEDING
-        && (frame.end().kind() == BoundKind.UNBOUNDED_FOLLOWING || (allRowsArePeers && frame.end().kind() == BoundKind.CURRENT_ROW));
+        && (frame.end().kind() == BoundKind.UNBOUNDED_FOLLOWING
+            || (allRowsArePeers && frame.end().kind() == BoundKind.CURRENT_ROW));
   }
 
   private static boolean isPlainAggregate(WindowCall call) {
-    if (!AggregateFunctions.isAggregate(call.name()) || call.isDistinct() || !call.arguments().stream().allMatch(Column.class::isInstance)) {
+    if (!AggregateFunctions.isAggregate(call.name())
+        || call.isDistinct()
+        || !call.arguments().stream().allMatch(Column.class::isInstance)) {
       return false;
     }
     AggregateFunction function = Aggregates.getFunction(convertCall(call));
@@ -69,13 +74,15 @@ final class WindowAggregateSplitter {
   }
 
   private static AggregateCall convertCall(WindowCall call) {
-    return Aggregates.createCall(call.name(), Lists.map(call.arguments(), Column.class::cast), call.filter(), call.output());
+    return Aggregates.createCall(
+        call.name(), Lists.map(call.arguments(), Column.class::cast), call.filter(), call.output());
   }
 
   private static boolean isBeneficial(Window window, OptimizerContext context) {
     Estimate input = context.estimator().estimateNode(window.input());
     double partitionCount = input.getGroupCount(window.partitionBy());
-    return input.rowCount() > Math.max(CostModel.SINGLE_TASK_ROW_COUNT, partitionCount * MIN_PARTITION_ROW_COUNT)
+    return input.rowCount()
+            > Math.max(CostModel.SINGLE_TASK_ROW_COUNT, partitionCount * MIN_PARTITION_ROW_COUNT)
         && context.costModel().allowsBroadcast()
         && isCheapToRepeat(window.input(), partitionCount);
   }
@@ -84,7 +91,8 @@ final class WindowAggregateSplitter {
   private static boolean isCheapToRepeat(PlanNode node, double partitionCount) {
     return switch (node) {
       case Scan _, Aggregate _ -> true;
-      case Filter _, Project _, Union _ -> node.inputs().stream().allMatch(input -> isCheapToRepeat(input, partitionCount));
+      case Filter _, Project _, Union _ ->
+          node.inputs().stream().allMatch(input -> isCheapToRepeat(input, partitionCount));
       case Join _ -> partitionCount <= MAX_PARTITION_COUNT_OVER_JOIN;
       default -> false;
     };
@@ -92,11 +100,24 @@ final class WindowAggregateSplitter {
 
   private static PlanNode splitWindow(Window window, ColumnAllocator allocator) {
     List<Column> keys = Lists.union(window.partitionBy(), List.of());
-    var aggregate = new Aggregate(window.input(), Aggregate.Step.SINGLE, keys, Lists.map(window.calls(), WindowAggregateSplitter::convertCall));
+    var aggregate =
+        new Aggregate(
+            window.input(),
+            Aggregate.Step.SINGLE,
+            keys,
+            Lists.map(window.calls(), WindowAggregateSplitter::convertCall));
     PlanNode totals = allocator.copyPlan(aggregate);
-    Map<Column, Column> copies = new HashMap<>(Lists.zipToMap(aggregate.outputs(), totals.outputs()));
+    Map<Column, Column> copies =
+        new HashMap<>(Lists.zipToMap(aggregate.outputs(), totals.outputs()));
     List<Expression> conditions =
-        Lists.map(keys, key -> Expressions.createComparison("is_not_distinct_from", key, Objects.requireNonNull(copies.remove(key))));
-    return PlanNodes.createProject(Joins.createJoin(JoinType.INNER, window.input(), totals, conditions, null), window.outputs(), copies);
+        Lists.map(
+            keys,
+            key ->
+                Expressions.createComparison(
+                    "is_not_distinct_from", key, Objects.requireNonNull(copies.remove(key))));
+    return PlanNodes.createProject(
+        Joins.createJoin(JoinType.INNER, window.input(), totals, conditions, null),
+        window.outputs(),
+        copies);
   }
 }

@@ -95,12 +95,15 @@ final class Exchanges {
     return input.isSingleTask() && !input.hasScan() ? input : shuffle(input, List.of());
   }
 
-  /** Shuffles by the columns with the most distinct values, to divide the rows evenly. */
-  Fragment spread(Fragment input) {
+  /**
+   * Divides the rows evenly, by those of {@code candidateKeys} that have the most distinct values.
+   * None may be partial aggregate state, which differs between attempts.
+   */
+  Fragment spread(Fragment input, List<Column> candidateKeys) {
     Estimate estimate = estimator.estimateNode(input.getRoot());
     return shuffle(
         input,
-        input.getOutputs().stream()
+        candidateKeys.stream()
             .sorted(
                 Comparator.comparingDouble(column -> -estimate.getColumn(column).distinctCount()))
             .limit(SPREAD_KEY_COUNT)
@@ -146,7 +149,7 @@ final class Exchanges {
         || estimator.estimateRowCount(pipeline.root()) > maxSharedRowCount) {
       return Optional.empty();
     }
-    for (Stage stage : graph.getStages().values()) {
+    for (Stage stage : graph.listReadableStages()) {
       // A limit or an aggregate has another meaning in a single task than in each of several.
       boolean hasSameTasks = stage.isSingleTask() == pipeline.isSingleTaskScan();
       PlanFuser.Fusion fusion =

@@ -70,7 +70,9 @@ final class FragmentPlanner {
   /** Returns the pipeline of the stage that writes the result. */
   Pipeline planRoot(PlanNode root) {
     Fragment fragment = planNode(root, List.of());
-    return (fragment.branches().size() == 1 ? fragment : exchanges.spread(fragment))
+    return (fragment.branches().size() == 1
+            ? fragment
+            : exchanges.spread(fragment, fragment.getOutputs()))
         .branches()
         .getFirst();
   }

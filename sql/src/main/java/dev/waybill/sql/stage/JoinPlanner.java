@@ -80,10 +80,10 @@ final class JoinPlanner {
 
   private Fragment planBroadcastJoin(Join join, Fragment probe, Fragment build) {
     PlanNode broadcast = exchanges.broadcast(build, Joins.getRightKeys(join));
-    Fragment parallelProbe =
-        probe.isSingleTask() && isLargeProduct(join) && !probe.getOutputs().isEmpty()
-            ? exchanges.spread(probe)
-            : probe;
+    List<Column> joinColumns =
+        Lists.filter(probe.getOutputs(), PlanNodes.findReferencedColumns(join)::contains);
+    boolean spreadsProbe = probe.isSingleTask() && isLargeProduct(join) && !joinColumns.isEmpty();
+    Fragment parallelProbe = spreadsProbe ? exchanges.spread(probe, joinColumns) : probe;
     return new Fragment(
         Lists.map(
             parallelProbe.branches(),

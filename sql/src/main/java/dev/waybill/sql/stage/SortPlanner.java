@@ -89,7 +89,7 @@ final class SortPlanner {
         input.isMaterialized()
             || input.branches().stream()
                 .allMatch(branch -> PlanNodes.isScanPipeline(branch.root()));
-    Fragment source = isCheapToRepeat ? input : exchanges.spread(input);
+    Fragment source = isCheapToRepeat ? input : exchanges.spread(input, input.getOutputs());
     List<SortKey> keys =
         Lists.union(
             sort.keys(),

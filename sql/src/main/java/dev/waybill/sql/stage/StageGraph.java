@@ -18,9 +18,12 @@ import java.util.TreeSet;
 final class StageGraph {
   private final Map<Integer, Stage> stages = new TreeMap<>();
   private final Set<Integer> startedStageIds = new TreeSet<>();
+  private final Set<Integer> releasedStageIds;
   private int nextStageId;
 
-  StageGraph(List<Stage> startedStages) {
+  /** The outputs of {@code releasedStageIds}, a subset of the started stages, may be deleted. */
+  StageGraph(List<Stage> startedStages, Set<Integer> releasedStageIds) {
+    this.releasedStageIds = releasedStageIds;
     for (Stage stage : startedStages) {
       stages.put(stage.id(), stage);
       startedStageIds.add(stage.id());
@@ -38,6 +41,10 @@ final class StageGraph {
 
   boolean isStarted(int stageId) {
     return startedStageIds.contains(stageId);
+  }
+
+  List<Stage> listReadableStages() {
+    return Lists.filter(stages.values(), stage -> !releasedStageIds.contains(stage.id()));
   }
 
   List<Stage> listUnstartedStages() {

@@ -4,6 +4,7 @@ import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.Field;
 import dev.waybill.plan.estimate.TableEstimate;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
@@ -13,6 +14,7 @@ import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.Lists;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +31,7 @@ public final class StagePlanner {
       StageOutput result,
       int partitionCount,
       List<Stage> startedStages,
+      Set<Integer> releasedStageIds,
       Map<Integer, StageStatistics> sealedStages) {}
 
   private record Candidate(QueryPlan plan, double cost, boolean sharesLargeStage) {}
@@ -42,18 +45,29 @@ public final class StagePlanner {
   public QueryPlan planStages(PlanNode root, List<Field> fields) {
     return choosePlan(
         new Request(
-            root, new StageOutput.Result(fields), choosePartitionCount(root), List.of(), Map.of()));
+            root,
+            new StageOutput.Result(fields),
+            choosePartitionCount(root),
+            List.of(),
+            Set.of(),
+            Map.of()));
   }
 
   /** Returns a plan with the same started stages as {@code plan}, whose result has not started. */
   public QueryPlan replanStages(
       QueryPlan plan, Set<Integer> startedStageIds, Map<Integer, StageStatistics> sealedStages) {
+    Set<Integer> releasedStageIds = new HashSet<>(startedStageIds);
+    for (Stage stage :
+        Lists.filter(plan.stages(), stage -> !startedStageIds.contains(stage.id()))) {
+      stage.findNodes(ShuffleRead.class).forEach(read -> releasedStageIds.remove(read.stageId()));
+    }
     return choosePlan(
         new Request(
             StageInliner.inlineStages(plan, startedStageIds),
             plan.stages().getLast().output(),
             plan.partitionCount(),
             Lists.filter(plan.stages(), stage -> startedStageIds.contains(stage.id())),
+            releasedStageIds,
             sealedStages));
   }
 
@@ -91,7 +105,7 @@ public final class StagePlanner {
   }
 
   private Candidate createCandidate(Request request, double maxSharedRowCount) {
-    var graph = new StageGraph(request.startedStages());
+    var graph = new StageGraph(request.startedStages(), request.releasedStageIds());
     var estimator = new Estimator(tables, costModel, graph.getStages(), request.sealedStages());
     var allocator = new ColumnAllocator(request.root());
     request.startedStages().forEach(stage -> allocator.reserveColumns(stage.root()));

@@ -163,6 +163,7 @@ class PlanSemanticsTest {
         "SELECT payload FROM attributes WHERE k IN (SELECT k FROM b) AND payload::INT > 30",
         "SELECT payload FROM attributes GROUP BY payload HAVING count(*) = 1 AND payload::INT > 30",
         "SELECT k FROM attributes WHERE (k IN (1, 2) AND payload::INT > 30) OR (k IN (3, 4, 5) AND payload::INT > 30)",
+        "SELECT id FROM attributes JOIN b USING (k) JOIN events ON id = payload::INT - 30",
         "SELECT k, sum(payload::INT) FROM attributes JOIN b USING (k) GROUP BY k"
       })
   void neverEvaluatesCastBeforeItsGuard(String sql) {
