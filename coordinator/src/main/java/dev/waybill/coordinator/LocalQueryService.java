@@ -16,6 +16,7 @@ import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryIds;
 import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.sql.ClusterShape;
+import dev.waybill.sql.frontend.StatementDescription;
 import dev.waybill.storage.store.ObjectStore;
 import java.time.Duration;
 import java.util.Arrays;
@@ -93,6 +94,12 @@ final class LocalQueryService implements QueryService {
     ClusterShape shape = readState(Scheduler::getClusterShape);
     return runPlanner(
         request, submission -> planner.checkQuery(submission, precedingStatements, catalog, shape));
+  }
+
+  @Override
+  public StatementDescription describeStatement(QueryRequest request) {
+    Catalog catalog = readCatalog();
+    return runPlanner(request, submission -> planner.describeStatement(submission, catalog));
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.TableInfo;
+import dev.waybill.sql.frontend.StatementDescription;
 import dev.waybill.storage.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
@@ -46,6 +47,9 @@ public interface QueryService {
    * that order. Errors in those statements are ignored.
    */
   List<Field> checkQuery(QueryRequest request, List<String> precedingStatements);
+
+  /** Returns the result columns and parameters of a statement whose parameters are unbound. */
+  StatementDescription describeStatement(QueryRequest request);
 
   /** Returns the source tables, created tables and views, sorted by name. */
   List<TableInfo> listTables();

@@ -172,6 +172,19 @@ class CoordinatorStatementTest {
   }
 
   @Test
+  void describesStatementWithUnboundParameter() {
+    var description =
+        cluster
+            .getService()
+            .describeStatement(
+                QueryRequest.of(
+                    "SELECT n FROM numbers WHERE n > :minimum", QuerySettings.DEFAULTS));
+
+    assertThat(description.resultFields()).containsExactly(new Field("n", Type.BIGINT));
+    assertThat(description.parameters()).containsExactly(new Field("minimum", Type.BIGINT));
+  }
+
+  @Test
   void returnsExistingQueryForRepeatedRequestId() {
     var request = QueryRequest.of("SELECT 1", QuerySettings.DEFAULTS);
 

@@ -19,6 +19,7 @@ import dev.waybill.sql.QueryPlanner;
 import dev.waybill.sql.frontend.AnalysisContext;
 import dev.waybill.sql.frontend.AnalyzedStatement;
 import dev.waybill.sql.frontend.SqlFrontend;
+import dev.waybill.sql.frontend.StatementDescription;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.table.FileCatalog;
 import dev.waybill.storage.table.TableCatalog;
@@ -133,6 +134,11 @@ public final class SqlPlanner implements Planner {
     return QueryIds.deriveId(parts);
   }
 
+  public StatementDescription describeStatement(Submission submission, Catalog catalog) {
+    return SqlFrontend.describeStatement(
+        submission.getSql(), createContext(submission, openCatalog(submission, catalog), catalog));
+  }
+
   public List<TableInfo> listTables(Catalog catalog) {
     Map<String, TableInfo> tables = new TreeMap<>();
     openCatalog(Submission.getDefaultInstance(), catalog)
@@ -149,12 +155,16 @@ public final class SqlPlanner implements Planner {
   private static AnalyzedStatement analyzeStatement(
       Submission submission, TableCatalog tables, Catalog catalog) {
     return SqlFrontend.analyzeStatement(
-        submission.getSql(),
-        new AnalysisContext(
-            tables,
-            catalog.getViews(),
-            submission.getParametersMap(),
-            Instant.ofEpochMilli(submission.getTimeMillis())));
+        submission.getSql(), createContext(submission, tables, catalog));
+  }
+
+  private static AnalysisContext createContext(
+      Submission submission, TableCatalog tables, Catalog catalog) {
+    return new AnalysisContext(
+        tables,
+        catalog.getViews(),
+        submission.getParametersMap(),
+        Instant.ofEpochMilli(submission.getTimeMillis()));
   }
 
   private Catalog assumeStatement(Submission submission, Catalog catalog) {
@@ -165,11 +175,12 @@ public final class SqlPlanner implements Planner {
       // The check of that statement reports the error.
       return catalog;
     }
-    if (!(findCatalogChange(statement) instanceof CatalogChange change)) {
+    CatalogChange change = findCatalogChange(statement);
+    if (change == null) {
       return catalog;
     }
-    List<Field> fields =
-        findQuery(statement) instanceof AnalyzedStatement.Query query ? query.fields() : List.of();
+    AnalyzedStatement.Query query = findQuery(statement);
+    List<Field> fields = query == null ? List.of() : query.fields();
     return catalog.applyChange(
         QuerySummary.newBuilder()
             .setSubmission(submission)

@@ -22,6 +22,10 @@ final class ActiveQuery {
   QueryState state = QueryState.QUEUED;
 
   long timeoutMillis = Long.MAX_VALUE;
+  int planningFailureCount;
+
+  /** When to plan again after the store was unavailable. */
+  long planningRetryMillis = Long.MAX_VALUE;
 
   /** Whether the terminal record has been appended. */
   boolean isFinishing;

@@ -143,6 +143,10 @@ final class QueryManager {
     for (ActiveQuery query : List.copyOf(admittedQueries)) {
       if (query.execution != null && query.submissionDurable.isDone()) {
         updateQuery(query, query.execution);
+      } else if (context.getTickMillis() >= query.planningRetryMillis
+          && workers.hasUsableWorker()) {
+        query.planningRetryMillis = Long.MAX_VALUE;
+        startPlanning(query);
       }
     }
     while (!queuedQueries.isEmpty()
@@ -259,7 +263,18 @@ final class QueryManager {
         context.environment.plannerPool(),
         () -> context.environment.planner().planQuery(query.submission, catalog, shape),
         plan -> startExecution(query, plan),
-        error -> failQuery(query, error));
+        error -> handlePlanningFailure(query, error));
+  }
+
+  private void handlePlanningFailure(ActiveQuery query, WaybillException error) {
+    if (error.getCode() == ErrorCode.STORE_UNAVAILABLE
+        && ++query.planningFailureCount < FailureKind.TRANSIENT.maxFailureCount) {
+      query.planningRetryMillis =
+          context.getTickMillis()
+              + FailureKind.TRANSIENT.getRetryDelayMillis(query.planningFailureCount);
+    } else {
+      failQuery(query, error);
+    }
   }
 
   private void startExecution(ActiveQuery query, ExecutablePlan plan) {

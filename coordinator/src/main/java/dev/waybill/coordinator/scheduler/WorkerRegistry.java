@@ -316,7 +316,8 @@ final class WorkerRegistry {
 
   /** Replies to the registration if the worker is both connected and durable. */
   private void acceptRegistration(WorkerState worker) {
-    if (!(worker.findAttachedChannel() instanceof WorkerChannel channel)) {
+    WorkerChannel channel = worker.findAttachedChannel();
+    if (channel == null) {
       return;
     }
     List<Long> heldStageIds = worker.registration.getHeldStageIdsList();

@@ -42,7 +42,7 @@ final class SimulatedCluster {
   final SimulatedNetwork network;
   final SimulatedStore store;
   final SchedulerOptions options;
-  final SyntheticPlanner planner = new SyntheticPlanner();
+  final SyntheticPlanner planner;
   final List<SimulatedCoordinator> coordinators = new ArrayList<>();
   final List<SimulatedClient> clients = new ArrayList<>();
   final Map<Long, Stage> stagesByShuffleId = new HashMap<>();
@@ -71,6 +71,7 @@ final class SimulatedCluster {
     events = new EventQueue(seed);
     network = new SimulatedNetwork(events);
     store = new SimulatedStore(events);
+    planner = new SyntheticPlanner(store);
     store.deletionListener =
         key ->
             events.checkInvariant(

@@ -13,6 +13,7 @@ import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageStatistics;
 import dev.waybill.sql.ClusterShape;
+import dev.waybill.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +26,12 @@ final class SyntheticPlanner implements Planner {
   private static final int REVISED_ID_OFFSET = 100;
 
   private final Map<String, SyntheticQuery> queriesByText = new HashMap<>();
+  private final ObjectStore store;
   private int queryCount;
+
+  SyntheticPlanner(ObjectStore store) {
+    this.store = store;
+  }
 
   /** Returns the text that selects {@code query}. */
   String registerQuery(SyntheticQuery query) {
@@ -40,6 +46,8 @@ final class SyntheticPlanner implements Planner {
 
   @Override
   public ExecutablePlan planQuery(Submission submission, Catalog catalog, ClusterShape shape) {
+    // Listing the table exposes planning to store faults.
+    store.visitObjects(SyntheticQuery.TABLE_NAME, _ -> {});
     SyntheticQuery query = queriesByText.get(submission.getSql());
     return ExecutablePlan.create(
         query.getPlan(),
