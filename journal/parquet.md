@@ -65,3 +65,13 @@ like a frequent one.
 | `shipments.customer_id` (skewed) | 76,398 | at most 200,000 |
 
 The estimator is a lower bound under skew.
+
+## Scans from S3
+
+A scan announces the column chunks of the current and the next row group. They are combined or divided
+into blocks of up to 2 MiB that download in parallel, and the next eight files are opened in the
+background. These sizes are untuned guesses for a store with tens of milliseconds of latency.
+
+With MinIO on the same 8-core host, the third nightly batch at scale 8 took 18.8 s against 10.8 s from
+local files. MinIO itself used 39 CPU-seconds of that batch, and the workers 101 instead of 77. No
+single method dominates the difference.

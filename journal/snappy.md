@@ -45,3 +45,8 @@ compression, stay with libraries.
 The first version ran the loops in the wrong order. After one irregular element it always entered the
 pair loop at a copy, and so fell back for good. A profile showed almost no samples in the pair loop.
 Reordering took a whole scan of `event_time`, including I/O, from 10.8 to 6.7 ns per row.
+
+With eight copies of the comparison running at once on an 8-core host (means of 20 passes, two of the
+processes), the final decoder took 6.0 to 9.3 ns per numeric value, snappy-java 12.4 to 19.7 ns and
+the bare tag chain 4.2 to 6.3 ns. In three nightly batches at scale 8 on that host, Snappy was 16% of
+the workers' samples and the whole storage module 25%.

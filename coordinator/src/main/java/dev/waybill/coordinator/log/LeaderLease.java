@@ -63,8 +63,11 @@ public final class LeaderLease {
   /** Polls the lease once and returns whether this coordinator now holds it. */
   public boolean tryAcquire() {
     long term = terms.findLastNumber();
-    if (term > 0 && !(observeHolder(term) instanceof Holder holder && isAvailable(holder))) {
-      return false;
+    if (term > 0) {
+      Holder holder = observeHolder(term);
+      if (holder == null || !isAvailable(holder)) {
+        return false;
+      }
     }
     byte[] content = encodeHolder(++counter);
     if (!terms.putIfAbsent(term + 1, content)

@@ -42,7 +42,7 @@ final class PageBuffer implements AutoCloseable {
     int requiredLength = ParquetErrors.checkBufferSize(size) + PADDING_BYTES;
     byte[] target = array.length < requiredLength ? acquireArray(requiredLength) : array;
     System.arraycopy(array, offset, target, 0, length);
-    if (target != array) {
+    if (target.length > array.length) {
       close();
       array = target;
     }
@@ -59,7 +59,7 @@ final class PageBuffer implements AutoCloseable {
 
   @Override
   public void close() {
-    if (array != EMPTY) {
+    if (array.length > 0) {
       offerArray(array);
       array = EMPTY;
     }

@@ -129,8 +129,11 @@ final class PrefetchingReader implements ObjectReader {
 
   private void startQueuedDownloads() {
     // Blocks that are never read must leave some budget for those that are.
-    while (downloadQueue.peekFirst() instanceof Block block
-        && (block.unreadBytes == 0 || tryStartDownload(block, READER_BUDGET_BYTES / 4 * 3))) {
+    while (!downloadQueue.isEmpty()) {
+      Block block = downloadQueue.getFirst();
+      if (block.unreadBytes > 0 && !tryStartDownload(block, READER_BUDGET_BYTES / 4 * 3)) {
+        return;
+      }
       downloadQueue.removeFirst();
     }
   }

@@ -84,7 +84,7 @@ final class DistinctCountEstimator {
   }
 
   private static long hashBytes(byte[] data, int start, int end) {
-    long hash = end - start;
+    long hash = (long) end - start;
     for (int offset = start; offset < end; offset++) {
       hash = hash * HASH_MULTIPLIER + data[offset];
     }

@@ -93,7 +93,7 @@ public final class FileList implements Iterable<DataFile> {
 
   @Override
   public int hashCode() {
-    return Objects.hash(fileCount, rowCount, sizeBytes);
+    return Arrays.hashCode(data);
   }
 
   /** Appends files without retaining an object for each. */

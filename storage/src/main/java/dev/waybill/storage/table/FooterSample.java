@@ -112,8 +112,8 @@ final class FooterSample {
       ColumnSummary summary = columns.get(fieldIndex);
       for (RowGroup rowGroup : rowGroups) {
         summary.addChunkSize(footer.getChunk(rowGroup, column));
-        if (ChunkBounds.read(footer, rowGroup, column, field.type())
-            instanceof ChunkBounds bounds) {
+        ChunkBounds bounds = ChunkBounds.read(footer, rowGroup, column, field.type());
+        if (bounds != null) {
           summary.addBounds(bounds.minimum(), bounds.maximum());
         }
       }
