@@ -141,9 +141,11 @@ final class NodeCompiler {
     }
     branches.add(arguments.getLast());
     List<LazyOperand> results = new ArrayList<>();
-    for (Expression branch : branches) {
-      results.add(compileLazily(branch));
+    for (Expression branch : branches.subList(0, conditions.size())) {
+      // In a child scope, the vector of a literal is only as long as the rows that select it.
+      results.add(branch instanceof Literal ? compileInChildScope(branch) : compileLazily(branch));
     }
+    results.add(compileLazily(branches.getLast()));
     return new CaseNode(scope, conditions, results, BranchMerger.create(form.type(), branches));
   }
 
@@ -162,7 +164,11 @@ final class NodeCompiler {
   private LazyOperand compileLazily(Expression operand) {
     return isAvailable(operand)
         ? new LazyOperand(compileValue(operand), false)
-        : new LazyOperand(createChild().compileValue(operand), true);
+        : compileInChildScope(operand);
+  }
+
+  private LazyOperand compileInChildScope(Expression operand) {
+    return new LazyOperand(createChild().compileValue(operand), true);
   }
 
   private int findInputIndex(Column column) {

@@ -11,7 +11,9 @@ public final class LongSetPredicate extends PredicateKernel {
   private static final long HASH_MULTIPLIER = 0x9e37_79b9_7f4a_7c15L;
 
   /** A sparse table makes the branch that continues probing predictable. */
-  private static final int SLOTS_PER_KEY = 16;
+  private static final int SLOTS_PER_KEY = 32;
+
+  private static final int MAX_SPARSE_SLOT_COUNT = 4096;
 
   private final OrderKeys orderKeys;
   private final long[] slotKeys;
@@ -23,7 +25,9 @@ public final class LongSetPredicate extends PredicateKernel {
 
   public LongSetPredicate(Type type, List<Literal> literals) {
     orderKeys = new OrderKeys(type);
-    int slotCount = Integer.highestOneBit(literals.size()) * SLOTS_PER_KEY;
+    int keyCount = Integer.highestOneBit(literals.size());
+    int slotCount =
+        Math.max(4 * keyCount, Math.min(keyCount * SLOTS_PER_KEY, MAX_SPARSE_SLOT_COUNT));
     hashShift = Long.numberOfLeadingZeros(slotCount - 1L);
     slotKeys = new long[slotCount];
     hasOverflow = new boolean[slotCount];

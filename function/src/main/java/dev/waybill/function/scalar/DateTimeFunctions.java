@@ -133,9 +133,14 @@ final class DateTimeFunctions {
                 Signature.of(BIGINT),
                 TIMESTAMP,
                 row -> row.setLong(Math.multiplyExact(row.getLong(0), MICROS_PER_MILLISECOND)));
-    ScalarFunction micros =
-        functions.define("epoch_us", "Microseconds since the epoch.").markInfallible();
+    ScalarFunction micros = functions.define("epoch_us", "Microseconds since the epoch.");
     ScalarFunction nanos = functions.define("epoch_ns", "Nanoseconds since the epoch.");
+    millis.addRows(
+        Signature.of(INTERVAL),
+        BIGINT,
+        row -> row.setLong(Intervals.toMicros(row.getInterval(0)) / MICROS_PER_MILLISECOND));
+    micros.addRows(
+        Signature.of(INTERVAL), BIGINT, row -> row.setLong(Intervals.toMicros(row.getInterval(0))));
     for (Type type : Signature.TIMESTAMP_TYPES) {
       millis.addRows(
           Signature.of(type), BIGINT, row -> row.setLong(row.getLong(0) / MICROS_PER_MILLISECOND));
@@ -150,6 +155,18 @@ final class DateTimeFunctions {
         .define("date_add", "`date_add(x, interval)` is `x + interval`.")
         .addMacro(
             Signature.ofUntyped(2), arguments -> FunctionRegistry.resolveCall("+", arguments));
+    functions
+        .define("date", "`CAST(x AS DATE)`.")
+        .addMacro(
+            Signature.ofUntyped(1),
+            arguments -> SpecialForms.createCast(arguments.getFirst(), DATE));
+    functions
+        .define("days_in_month", "The number of days in the month.")
+        .addMacro(
+            Signature.ofUntyped(1),
+            arguments ->
+                FunctionRegistry.resolveCall(
+                    "day", FunctionRegistry.resolveCall("last_day", arguments)));
     ScalarFunction age =
         functions.define(
             "age", "`age(end, start)`: the difference in years, months, days and time.");

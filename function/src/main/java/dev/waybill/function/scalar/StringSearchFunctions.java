@@ -6,6 +6,7 @@ import static dev.waybill.common.type.Type.VARCHAR;
 import static dev.waybill.function.scalar.StringFunctions.THREE_STRINGS;
 import static dev.waybill.function.scalar.StringFunctions.TWO_STRINGS;
 
+import dev.waybill.common.type.Type;
 import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.kernel.Kernel;
@@ -21,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** LIKE, substring search and edit distance. */
@@ -32,11 +32,11 @@ final class StringSearchFunctions {
     ScalarFunction like =
         functions
             .define(
-                "like like_escape",
+                "like like_escape ~~",
                 "`text LIKE pattern [ESCAPE character]`. There is no default escape character.")
             .failOnlyIf(call -> call.arguments().size() > 2 && findConstantPattern(call) == null);
     ScalarFunction caseInsensitiveLike =
-        functions.define("ilike ilike_escape", "Case-insensitive `LIKE`.");
+        functions.define("ilike ilike_escape ~~*", "Case-insensitive `LIKE`.");
     for (Signature signature : List.of(TWO_STRINGS, THREE_STRINGS)) {
       like.addKernel(signature, BOOLEAN, StringSearchFunctions::createLikeKernel);
       caseInsensitiveLike.addMacro(
@@ -86,12 +86,36 @@ final class StringSearchFunctions {
         .addRows(
             Signature.of(VARCHAR, VARCHAR, BIGINT), VARCHAR, StringSearchFunctions::selectField);
     functions
+        .define(
+            "hamming mismatches", "The number of differing bytes in two strings of equal length.")
+        .addRows(
+            TWO_STRINGS,
+            BIGINT,
+            row -> row.setLong(StringDistances.countMismatches(row.getBytes(0), row.getBytes(1))));
+    functions
+        .define("jaro_similarity", "The Jaro similarity of the bytes, from 0 to 1.")
+        .markInfallible()
+        .addRows(
+            TWO_STRINGS,
+            Type.DOUBLE,
+            row -> row.setDouble(StringDistances.computeJaro(row.getBytes(0), row.getBytes(1))));
+    functions
+        .define("jaro_winkler_similarity", "The Jaro similarity, increased for a common prefix.")
+        .markInfallible()
+        .addRows(
+            TWO_STRINGS,
+            Type.DOUBLE,
+            row ->
+                row.setDouble(
+                    StringDistances.computeJaroWinkler(row.getBytes(0), row.getBytes(1))));
+    functions
         .define("levenshtein editdist3", "The number of single-byte edits between two strings.")
         .markInfallible()
         .addRows(
             TWO_STRINGS,
             BIGINT,
-            row -> row.setLong(computeEditDistance(row.getBytes(0), row.getBytes(1))));
+            row ->
+                row.setLong(StringDistances.computeEditDistance(row.getBytes(0), row.getBytes(1))));
   }
 
   /** A constant search string becomes a LIKE pattern between two optional wildcards. */
@@ -178,18 +202,5 @@ final class StringSearchFunctions {
     }
     long index = row.getLong(2) < 0 ? fields.size() + row.getLong(2) : row.getLong(2) - 1;
     row.setString(index >= 0 && index < fields.size() ? fields.get((int) index) : "");
-  }
-
-  private static int computeEditDistance(byte[] left, byte[] right) {
-    int[] distances = IntStream.rangeClosed(0, right.length).toArray();
-    for (byte leftByte : left) {
-      int diagonal = distances[0]++;
-      for (int index = 0; index < right.length; index++) {
-        int substitution = diagonal + (leftByte == right[index] ? 0 : 1);
-        diagonal = distances[index + 1];
-        distances[index + 1] = Math.min(substitution, Math.min(distances[index], diagonal) + 1);
-      }
-    }
-    return distances[right.length];
   }
 }

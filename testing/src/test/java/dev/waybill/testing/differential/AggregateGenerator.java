@@ -184,6 +184,9 @@ final class AggregateGenerator {
                 "# FOLLOWING AND UNBOUNDED FOLLOWING",
                 "UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING")
             .replace("#", offset)
-            .replaceAll("^UNBOUNDED FOLLOWING|UNBOUNDED PRECEDING$", "CURRENT ROW");
+            .replaceAll("^UNBOUNDED FOLLOWING|UNBOUNDED PRECEDING$", "CURRENT ROW")
+        + (choices.isPicked(15)
+            ? " EXCLUDE " + choices.pickText("CURRENT ROW", "GROUP", "TIES")
+            : "");
   }
 }

@@ -7,11 +7,14 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.setting.Setting;
+import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.testing.EmbeddedCluster;
+import dev.waybill.testing.Polling;
 import dev.waybill.testing.ResultFiles;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.Timestamp;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -50,7 +53,9 @@ final class DifferentialSession implements AutoCloseable {
 
   private final long dataSeed;
   private final EmbeddedCluster cluster;
+  private final List<MemoryPool> operatorPools = new ArrayList<>();
   private DuckDbReference reference;
+  private int spilledQueryCount;
 
   DifferentialSession(Path directory, long dataSeed) {
     this.dataSeed = dataSeed;
@@ -63,8 +68,8 @@ final class DifferentialSession implements AutoCloseable {
     long operatorBytes = choices.pickElement(List.of(64L << 20, 2L << 20, 512L << 10, 128L << 10));
     int threadCount = 1 + choices.pickIndex(2);
     for (int remainingCount = 1 + choices.pickIndex(3); remainingCount > 0; remainingCount--) {
-      cluster.addWorker(
-          threadCount, WORKER_MEMORY_BYTES, new MemoryPool(operatorBytes, threadCount));
+      operatorPools.add(new MemoryPool(operatorBytes, threadCount));
+      cluster.addWorker(threadCount, WORKER_MEMORY_BYTES, operatorPools.getLast());
     }
   }
 
@@ -101,6 +106,16 @@ final class DifferentialSession implements AutoCloseable {
                 seed, outcome.verdict(), outcome.details().replace('\n', ' '), sql, settings));
   }
 
+  int getSpilledQueryCount() {
+    return spilledQueryCount;
+  }
+
+  void waitUntilMemoryIsReleased() {
+    Polling.waitUntil(
+        "the operators of session " + dataSeed + " release their memory",
+        () -> operatorPools.stream().allMatch(pool -> pool.getReservedBytes() == 0));
+  }
+
   @Override
   public void close() {
     cluster.close();
@@ -124,7 +139,10 @@ final class DifferentialSession implements AutoCloseable {
 
   private Outcome compareResults(String sql, Map<String, String> settings) {
     List<List<Object>> expectedRows = normalizeRows(reference.getDatabase().queryRows(sql));
-    List<Path> files = cluster.getResultFiles(cluster.runQuery(sql, settings));
+    QueryInfo query = cluster.runQuery(sql, settings);
+    spilledQueryCount +=
+        query.stages().stream().anyMatch(stage -> stage.spilledBytes() > 0) ? 1 : 0;
+    List<Path> files = cluster.getResultFiles(query);
     List<List<Object>> rows = ResultFiles.readRows(files);
     boolean isIdentical =
         QueryGenerator.isOrdered(sql)

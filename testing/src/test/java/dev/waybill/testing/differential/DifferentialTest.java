@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Compares generated queries with DuckDB. {@code waybill.differential.queries} sets their count and
  * {@code waybill.differential.seed} the first seed, so one query reproduces with a count of 1.
+ * {@code waybill.differential.rows} sets the size of the largest table.
  */
 class DifferentialTest {
   private static final long FIRST_SEED = Long.getLong("waybill.differential.seed", 0);
@@ -30,6 +31,7 @@ class DifferentialTest {
 
   @Test
   void generatedQueriesEqualReference(@TempDir Path directory) throws IOException {
+    int spilledQueryCount = 0;
     long endSeed = FIRST_SEED + QUERY_COUNT;
     for (long dataSeed = FIRST_SEED / SEEDS_PER_SESSION;
         dataSeed * SEEDS_PER_SESSION < endSeed;
@@ -40,9 +42,11 @@ class DifferentialTest {
                 Math.max(FIRST_SEED, dataSeed * SEEDS_PER_SESSION),
                 Math.min(endSeed, (dataSeed + 1) * SEEDS_PER_SESSION))
             .forEach(seed -> recordOutcome(session.checkSeed(seed)));
+        session.waitUntilMemoryIsReleased();
+        spilledQueryCount += session.getSpilledQueryCount();
       }
       deleteDirectory(sessionDirectory);
-      System.out.println("Verdicts: " + verdictCounts);
+      System.out.println("Verdicts: " + verdictCounts + ", spilled=" + spilledQueryCount);
     }
 
     assertThat(mismatches).isEmpty();

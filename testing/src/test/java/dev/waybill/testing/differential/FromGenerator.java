@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 
 /** Generates the FROM clauses of one statement, with bounded intermediate results. */
 final class FromGenerator {
-  private static final long MAX_ROW_COUNT = 80_000;
+  private static final long MAX_ROW_COUNT = Math.max(80_000, 2 * GeneratedTables.LARGE_ROW_COUNT);
 
   private final QueryGenerator queries;
   private final List<Relation> commonTables = new ArrayList<>();
@@ -61,6 +61,9 @@ final class FromGenerator {
               choices.createChild(), outer.enterSubquery(choices.isPicked(30)), List.of());
       return query.createReference("(" + query.sql() + ")", alias);
     }
+    if (choices.isPicked(3)) {
+      return createValues(choices.createChild(), alias);
+    }
     List<Relation> candidates =
         choices.isPicked(50) ? filterBySize(commonTables, outer) : List.of();
     if (candidates.isEmpty()) {
@@ -75,6 +78,24 @@ final class FromGenerator {
     }
     Relation table = choices.createChild().pickElement(candidates);
     return table.createReference(table.sql(), alias);
+  }
+
+  private static Relation createValues(Choices choices, String alias) {
+    TermType type = choices.pickElement(List.of(TermType.values()));
+    List<String> rows =
+        choices.createList(
+            1,
+            5,
+            row -> "(%s, %s)".formatted(TermType.INTEGER.pickLiteral(row), type.pickLiteral(row)));
+    List<Term> columns =
+        List.of(
+            new Term(alias + ".c0", TermType.INTEGER, TermType.MAX_LITERAL_MAGNITUDE),
+            new Term(alias + ".c1", type, TermType.MAX_LITERAL_MAGNITUDE));
+    return new Relation(
+        "(VALUES %s) %s(c0, c1)".formatted(Term.joinElements(rows), alias),
+        columns,
+        rows.size(),
+        false);
   }
 
   private Relation createJoin(Choices choices, TermScope outer, Relation left) {

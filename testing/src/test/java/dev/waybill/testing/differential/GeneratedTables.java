@@ -65,6 +65,9 @@ final class GeneratedTables {
               "1969-12-31 23:59:59.999999;2262-04-12 01:02:03.5"),
           new ColumnDefinition(new Term("b", TermType.BOOLEAN, 0), "BOOLEAN", "$ % 2", "true"));
 
+  static final int LARGE_ROW_COUNT = Integer.getInteger("waybill.differential.rows", 6000);
+  private static final String PARTITIONED_TABLE = "hive";
+
   /** Minimization prefers the first table. */
   static final List<Relation> TABLES =
       List.of(
@@ -72,8 +75,9 @@ final class GeneratedTables {
           describeTable("no_rows", 0),
           describeTable("one_row", 1),
           describeTable("other", 30),
+          describeTable(PARTITIONED_TABLE, 60),
           describeTable("medium", 200),
-          describeTable("large", 6000));
+          describeTable("large", LARGE_ROW_COUNT));
 
   private static final int ROWS_PER_EXTRA_FILE = 25;
   private static final int MAX_FILE_COUNT = 3;
@@ -97,6 +101,12 @@ final class GeneratedTables {
   static void writeFiles(DuckDb database, Path dataDirectory) {
     for (Relation table : TABLES) {
       long rowCount = table.maxRowCount();
+      if (table.sql().equals(PARTITIONED_TABLE)) {
+        database.execute(
+            "COPY %s TO %s (FORMAT parquet, PARTITION_BY g)"
+                .formatted(table.sql(), DuckDb.quoteLiteral(dataDirectory.resolve(table.sql()))));
+        continue;
+      }
       long fileCount = Math.min(1 + rowCount / ROWS_PER_EXTRA_FILE, MAX_FILE_COUNT);
       for (int fileIndex = 0; fileIndex < fileCount; fileIndex++) {
         // The last file has at least half of the rows, which exceeds one batch in a large table.

@@ -154,11 +154,11 @@ final class QueryGenerator {
     TermScope scope = createRowScope(choices, outer, input);
     Choices clauses = choices.createChild();
     return switch (clauses.pickIndex(10)) {
-      case 4, 5, 6, 7 -> createAggregation(clauses, input, scope, types, allowsInexact);
+      case 4, 5, 6, 7 -> createAggregation(clauses, input, outer, types, allowsInexact);
       case 8, 9 -> createWindowSelect(clauses, input, scope, types);
       default ->
           formatSelect(
-              clauses,
+              isDistinct(clauses),
               createOutputs(clauses, scope, types, List.of()),
               input.sql(),
               input.maxRowCount());
@@ -168,9 +168,11 @@ final class QueryGenerator {
   private Relation createAggregation(
       Choices choices,
       Relation input,
-      TermScope rowScope,
+      TermScope outer,
       List<TermType> types,
       boolean allowsInexact) {
+    // See ReferenceDefectTest for the correlated forms that DuckDB answers wrongly.
+    boolean isCorrelated = !outer.correlatedTerms().isEmpty();
     var generator = new AggregateGenerator(this, input);
     List<Term> keys =
         choices.createList(0, 3, child -> createGroupKey(child, input)).stream()
@@ -182,19 +184,22 @@ final class QueryGenerator {
     String groupBy = keys.isEmpty() ? "()" : joinElements(keys);
     if (choices.isPicked(20) && !keys.isEmpty()) {
       terms.add(new Term("GROUPING(" + groupBy + ")", TermType.INTEGER, 7));
-      groupBy =
-          choices
-              .pickText("ROLLUP (%s)", "CUBE (%s)", "GROUPING SETS ((%s), (%s), (), (%2$s))")
-              .formatted(groupBy, keys.getLast());
+      String template =
+          isCorrelated
+              ? "GROUPING SETS ((%s), (%s))"
+              : choices.pickText(
+                  "ROLLUP (%s)", "CUBE (%s)", "GROUPING SETS ((%s), (%s), (), (%2$s))");
+      groupBy = template.formatted(groupBy, keys.getLast());
     }
     var scope =
         new TermScope(
             terms,
             keys.stream().filter(input.columns()::contains).toList(),
-            rowScope.evaluationCount(),
-            rowScope.queryDepth());
+            outer.evaluationCount() * (input.maxRowCount() + 1),
+            outer.queryDepth());
     List<Term> outputs = createOutputs(choices.createChild(), scope, types, terms);
-    if (choices.isPicked(30) && allowsInexact) {
+    boolean isInexact = choices.isPicked(30) && allowsInexact;
+    if (isInexact) {
       outputs.add(generator.createInexactAggregate(choices.createChild()));
     }
     boolean isImplicit = keys.isEmpty() && outputs.stream().anyMatch(aggregates::contains);
@@ -209,7 +214,7 @@ final class QueryGenerator {
             ? 1
             : (input.maxRowCount() + 1) * (groupBy.equals(joinElements(keys)) ? 1 : 4);
     return formatSelect(
-        choices,
+        isDistinct(choices) && !isInexact && !(isCorrelated && keys.isEmpty()),
         outputs,
         input.sql() + (isImplicit ? "" : " GROUP BY " + groupBy) + having,
         maxRowCount);
@@ -241,7 +246,7 @@ final class QueryGenerator {
             ? " QUALIFY " + call + choices.pickText(" = 1", " <= 2", " < 4", " > 1")
             : "";
     return formatSelect(
-        choices,
+        isDistinct(choices),
         createOutputs(choices.createChild(), scope, types, terms),
         input.sql() + qualify,
         input.maxRowCount());
@@ -266,8 +271,12 @@ final class QueryGenerator {
     return outputs;
   }
 
+  private static boolean isDistinct(Choices choices) {
+    return choices.isPicked(12);
+  }
+
   private static Relation formatSelect(
-      Choices choices, List<Term> outputs, String clauses, long maxRowCount) {
+      boolean isDistinct, List<Term> outputs, String clauses, long maxRowCount) {
     List<Term> columns = new ArrayList<>();
     List<String> items = new ArrayList<>();
     for (Term output : outputs) {
@@ -276,7 +285,7 @@ final class QueryGenerator {
     }
     return new Relation(
         "SELECT %s%s FROM %s"
-            .formatted(choices.isPicked(12) ? "DISTINCT " : "", joinElements(items), clauses),
+            .formatted(isDistinct ? "DISTINCT " : "", joinElements(items), clauses),
         columns,
         maxRowCount,
         false);

@@ -35,7 +35,7 @@ final class TermGenerator {
     if (depth <= 0 || !choices.isPicked(type == BOOLEAN ? 95 : 55)) {
       List<Term> leaves = scope.terms().stream().filter(term -> term.type() == type).toList();
       return choices.isPicked(15) || leaves.isEmpty()
-          ? new Term(type.pickLiteral(choices), type, 101)
+          ? new Term(type.pickLiteral(choices), type, TermType.MAX_LITERAL_MAGNITUDE)
           : choices.pickElement(leaves);
     }
     if (choices.isPicked(type == BOOLEAN ? 15 : 6) && scope.queryDepth() > 0) {
@@ -153,7 +153,8 @@ final class TermGenerator {
     Term left = createTerm(choices, type, depth);
     if (type == DECIMAL && choices.isPicked(30)) {
       return combineTerms(
-          choices.pickText("abs(%s)", "(- %s)", "round(%s, 1)", "floor(%s)", "(%s - 0.5)"), left);
+          choices.pickText("abs(%s)", "(- %s)", "round(%s, 1)", "(floor(%s) + 0.00)", "(%s - 0.5)"),
+          left);
     }
     left = left.limitMagnitude(limit);
     Term right = createTerm(choices, isProduct ? INTEGER : type, depth).limitMagnitude(limit);
@@ -230,6 +231,11 @@ final class TermGenerator {
     Term value = createAnyTerm(choices.createChild(), depth - 1);
     String subquery =
         queries.createQuery(choices.createChild(), outer, List.of(value.type())).sql();
+    if (value.type() == DECIMAL) {
+      // DuckDB rounds both sides if their types differ and one has 38 digits.
+      value = Term.combineTerms("CAST(%s AS DECIMAL(38,4))", value);
+      subquery = "SELECT CAST(c0 AS DECIMAL(38,4)) FROM (%s) widened".formatted(subquery);
+    }
     String prefix =
         choices.pickText(
             "EXISTS",

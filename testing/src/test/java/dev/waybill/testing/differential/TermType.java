@@ -12,6 +12,8 @@ enum TermType {
       "TIMESTAMP '2024-02-29 00:00:00';TIMESTAMP '2024-03-01 12:00:00';TIMESTAMP '1970-01-01 00:00:00.5'"),
   BOOLEAN("TRUE;FALSE");
 
+  static final int MAX_LITERAL_MAGNITUDE = 101;
+
   private final String literals;
 
   TermType(String literals) {
