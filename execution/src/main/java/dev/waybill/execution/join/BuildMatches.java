@@ -2,6 +2,7 @@ package dev.waybill.execution.join;
 
 import dev.waybill.common.vector.VectorBuilder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Which rows of a {@link JoinTable} have a match. */
 final class BuildMatches {
@@ -10,7 +11,11 @@ final class BuildMatches {
 
   private boolean[] isRowMatched = new boolean[0];
 
+  /** For each position in the table's rows by key, a count of matched rows that start there. */
+  private int @Nullable [] runLengths;
+
   void clear(JoinTable table) {
+    runLengths = null;
     isKeyMatched = clearFlags(isKeyMatched, table.getKeys().getKeyCount() + 1);
     isRowMatched = clearFlags(isRowMatched, table.getRowCount());
   }
@@ -25,6 +30,28 @@ final class BuildMatches {
     for (int index = 0; index < count; index++) {
       isRowMatched[rows[index]] = true;
     }
+  }
+
+  /**
+   * Returns the first position from {@code start} with an unmatched row, or at least {@code end}.
+   */
+  int skipMatchedRows(JoinTable table, int start, int end) {
+    if (runLengths == null) {
+      runLengths = new int[table.getRowCount()];
+    }
+    int[] rowsByKey = table.getRowsByKey();
+    int result = start;
+    while (result < end && isRowMatched[rowsByKey[result]]) {
+      result += Math.max(1, runLengths[result]);
+    }
+    // Path compression makes later searches skip the whole run in one step.
+    int position = start;
+    while (position < result) {
+      int next = position + Math.max(1, runLengths[position]);
+      runLengths[position] = result - position;
+      position = next;
+    }
+    return result;
   }
 
   /** Replaces the marks of the rows with those of their keys. */

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * range. The running minimum of the second's words gives its start.
  */
 final class InequalityIndex {
-  /** Evaluating the residual for fewer rows is cheaper than searching them. */
-  static final int MIN_KEY_ROW_COUNT = 32;
-
   /** The peak memory of building the index. */
   static final int BUILD_BYTES_PER_ROW = 64;
 
@@ -69,7 +66,7 @@ final class InequalityIndex {
   void narrowRanges(OperandWords probeWords, int[] rows, int count, int[] starts, int[] ends) {
     for (int index = 0; index < count; index++) {
       int row = rows[index];
-      if (ends[row] - starts[row] >= MIN_KEY_ROW_COUNT) {
+      if (ends[row] - starts[row] >= PairEnumerator.MIN_SEARCHED_ROW_COUNT) {
         ends[row] =
             findBoundary(sortedWords, starts[row], ends[row], probeWords.words[0][row], true);
         if (runningMinimums != null) {

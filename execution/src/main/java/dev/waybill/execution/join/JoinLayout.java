@@ -1,11 +1,9 @@
 package dev.waybill.execution.join;
 
 import dev.waybill.execution.ColumnIndexes;
-import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.node.Join;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +19,7 @@ final class JoinLayout {
   /** The indexes of the keys that are not null-safe. */
   final int[] nullRejectingKeys;
 
-  /** The keys and then the operand of a mark equality that is evaluated by hashing, or null. */
-  final int @Nullable [] probeMarkIndexes;
-
-  final int @Nullable [] buildMarkIndexes;
+  final @Nullable MarkOperands markOperands;
 
   /** The mark condition, if it is evaluated for each pair of rows. */
   final @Nullable Expression pairMarkCondition;
@@ -48,12 +43,8 @@ final class JoinLayout {
             .filter(index -> !join.keys().get(index).isNullSafe())
             .toArray();
     Expression condition = join.mark() == null ? null : join.mark().condition();
-    int probeOperand = findEqualityOperand(condition, probeColumns);
-    int buildOperand = findEqualityOperand(condition, buildColumns);
-    boolean isHashed = probeOperand >= 0 && buildOperand >= 0 && join.residual() == null;
-    probeMarkIndexes = isHashed ? appendIndex(probeKeyIndexes, probeOperand) : null;
-    buildMarkIndexes = isHashed ? appendIndex(buildKeyIndexes, buildOperand) : null;
-    pairMarkCondition = isHashed ? null : condition;
+    markOperands = MarkOperands.findOperands(join);
+    pairMarkCondition = markOperands != null && markOperands.operandCount() == 1 ? null : condition;
   }
 
   /** Returns whether each matching pair is an output row. */
@@ -88,22 +79,5 @@ final class JoinLayout {
   /** Returns whether one build row per distinct key suffices. */
   boolean ignoresDuplicates() {
     return !emitsPairs() && !tracksBuildMatches() && !hasPairCondition();
-  }
-
-  private static int findEqualityOperand(@Nullable Expression condition, List<Column> columns) {
-    if (condition instanceof Call call && call.name().equals("=")) {
-      for (Expression argument : call.arguments()) {
-        if (argument instanceof Column column && columns.contains(column)) {
-          return columns.indexOf(column);
-        }
-      }
-    }
-    return -1;
-  }
-
-  private static int[] appendIndex(int[] indexes, int lastIndex) {
-    int[] result = Arrays.copyOf(indexes, indexes.length + 1);
-    result[indexes.length] = lastIndex;
-    return result;
   }
 }

@@ -1,6 +1,5 @@
 package dev.waybill.execution.join;
 
-import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.NullVectors;
@@ -20,7 +19,7 @@ final class JoinProber {
   private final TaskContext context;
   private final BatchSink output;
   private final KeyTable.Finder keyFinder;
-  private final KeyTable.@Nullable Finder markFinder;
+  private final MarkTable.@Nullable Finder markFinder;
   private final JoinedColumns outputColumns;
   private final PairConditions conditions;
   private final RowPairs pairs = new RowPairs();
@@ -44,7 +43,7 @@ final class JoinProber {
     this.context = context;
     this.output = output;
     this.keyFinder = table.getKeys().createFinder();
-    this.markFinder = table.getMarkValues() == null ? null : table.getMarkValues().createFinder();
+    this.markFinder = table.getMarkTable() == null ? null : table.getMarkTable().createFinder();
     this.outputColumns = new JoinedColumns(layout.join.outputs(), layout);
     this.conditions = new PairConditions(layout);
     if (isImmutable) {
@@ -145,13 +144,9 @@ final class JoinProber {
   /** Emits the matching pairs and records which rows have a match, as the join type requires. */
   private void matchRows(Batch probe) {
     findKeys(probe);
-    if (layout.hasPairCondition()) {
-      probeMatches.clear(probe.rowCount());
-    } else {
-      recordKeyMatches(probe);
-      if (!layout.emitsPairs()) {
-        return;
-      }
+    recordKeyMatches(probe);
+    if (!layout.hasPairCondition() && !layout.emitsPairs()) {
+      return;
     }
     if (table.isUnique()) {
       pairs.collectUniqueMatches(keyIds, probe.rowCount());
@@ -160,43 +155,22 @@ final class JoinProber {
       if (enumerator == null) {
         enumerator = new PairEnumerator(layout, table, pairs, this::processPairs);
       }
-      enumerator.enumeratePairs(probe, keyIds, probeMatches);
+      enumerator.enumeratePairs(probe, keyIds, probeMatches, buildMatches);
     }
   }
 
+  /** Records the matches that do not depend on a condition of each pair. */
   private void recordKeyMatches(Batch probe) {
-    if (markFinder != null && layout.probeMarkIndexes != null) {
-      evaluateHashedMarks(probe.selectColumns(layout.probeMarkIndexes), markFinder);
-    } else if (layout.tracksProbeMatches()) {
-      probeMatches.setFromKeys(keyIds, probe.rowCount());
+    if (markFinder != null) {
+      markFinder.computeMarks(probe, keyIds, probeMatches);
+      return;
     }
-    if (layout.tracksBuildMatches()) {
+    probeMatches.clear(probe.rowCount());
+    if (!layout.hasPairCondition() && layout.tracksProbeMatches()) {
+      probeMatches.addPresentKeys(keyIds, probe.rowCount(), MatchStates.TRUE);
+    }
+    if (!layout.hasPairCondition() && layout.tracksBuildMatches()) {
       buildMatches.markKeys(keyIds, probe.rowCount());
-    }
-  }
-
-  /**
-   * Among the build rows with a row's keys, the mark is TRUE if one equals its operand, and
-   * otherwise UNKNOWN if one exists and either it or the operand is NULL.
-   */
-  private void evaluateHashedMarks(Batch keysAndOperand, KeyTable.Finder finder) {
-    int rowCount = keysAndOperand.rowCount();
-    Vector[] columns = keysAndOperand.columns();
-    Vector operand = columns[columns.length - 1];
-    finder.findKeys(columns, rowCount, scratchRows);
-    probeMatches.setFromKeys(scratchRows, rowCount);
-    columns[columns.length - 1] =
-        NullVectors.replaceNulls(operand, NullVectors.getAllNulls(Type.BOOLEAN).nulls());
-    finder.findKeys(columns, rowCount, scratchRows);
-    byte[] states = probeMatches.states;
-    for (int row = 0; row < rowCount; row++) {
-      if (keyIds[row] == KeyTable.ABSENT) {
-        states[row] = MatchStates.FALSE;
-      } else if (operand.isNull(row)) {
-        states[row] = MatchStates.UNKNOWN;
-      } else if (scratchRows[row] != KeyTable.ABSENT) {
-        states[row] |= MatchStates.UNKNOWN;
-      }
     }
   }
 

@@ -36,7 +36,7 @@ final class JoinTable implements AutoCloseable {
   private final MemoryReservation reservation;
   private final BuildColumn[] columns;
   private final KeyTable keys;
-  private final @Nullable KeyTable markValues;
+  private final @Nullable MarkTable markTable;
   private final BatchSelector selector;
   private int[] batchIds = new int[0];
   private Batch rows = new Batch(0);
@@ -56,9 +56,8 @@ final class JoinTable implements AutoCloseable {
     this.layout = layout;
     this.reservation = pool.createReservation();
     this.columns = types.stream().map(BuildColumn::new).toArray(BuildColumn[]::new);
-    this.keys = createKeyTable(types, layout.buildKeyIndexes);
-    this.markValues =
-        layout.buildMarkIndexes == null ? null : createKeyTable(types, layout.buildMarkIndexes);
+    this.keys = new KeyTable(Arrays.stream(layout.buildKeyIndexes).mapToObj(types::get).toList());
+    this.markTable = layout.markOperands == null ? null : new MarkTable(layout.markOperands, types);
     this.selector = new BatchSelector(types);
   }
 
@@ -83,9 +82,8 @@ final class JoinTable implements AutoCloseable {
     return keys;
   }
 
-  /** Returns the distinct combinations of the keys and the operand of a hashed mark equality. */
-  @Nullable KeyTable getMarkValues() {
-    return markValues;
+  @Nullable MarkTable getMarkTable() {
+    return markTable;
   }
 
   /** The rows of key {@code k} are {@code rowsByKey[keyOffsets[k], keyOffsets[k + 1])}. */
@@ -131,12 +129,13 @@ final class JoinTable implements AutoCloseable {
     }
     keys.addKeys(batch.selectColumns(layout.buildKeyIndexes).columns(), batch.rowCount(), batchIds);
     maxRowBytes = Math.max(maxRowBytes, RowWidths.measureMaxRowBytes(batch));
-    if (layout.ignoresDuplicates()) {
-      appendColumns(selectNewRows(batch));
-    } else {
+    if (!layout.ignoresDuplicates()) {
       recordKeyIds(batch.rowCount());
-      appendColumns(batch);
     }
+    if (markTable != null) {
+      markTable.addRows(batch, batchIds);
+    }
+    appendColumns(layout.ignoresDuplicates() ? selectNewRows(batch) : batch);
     long retainedBytes = getRetainedBytes();
     long indexBytes =
         isUnique || layout.inequalities.isEmpty()
@@ -164,8 +163,8 @@ final class JoinTable implements AutoCloseable {
   /** Removes all rows and keeps the arrays. */
   void reset() {
     keys.reset();
-    if (markValues != null) {
-      markValues.reset();
+    if (markTable != null) {
+      markTable.reset();
     }
     for (BuildColumn column : columns) {
       column.reset();
@@ -177,7 +176,7 @@ final class JoinTable implements AutoCloseable {
   }
 
   long getRetainedBytes() {
-    long bytes = keys.getRetainedBytes() + (markValues == null ? 0 : markValues.getRetainedBytes());
+    long bytes = keys.getRetainedBytes() + (markTable == null ? 0 : markTable.getRetainedBytes());
     for (BuildColumn column : columns) {
       bytes += column.getRetainedBytes();
     }
@@ -189,15 +188,8 @@ final class JoinTable implements AutoCloseable {
     reservation.close();
   }
 
-  private static KeyTable createKeyTable(List<Type> types, int[] columnIndexes) {
-    return new KeyTable(Arrays.stream(columnIndexes).mapToObj(types::get).toList());
-  }
-
   private Batch selectNewRows(Batch batch) {
-    if (markValues != null && layout.buildMarkIndexes != null) {
-      Vector[] values = batch.selectColumns(layout.buildMarkIndexes).columns();
-      markValues.addKeys(values, batch.rowCount(), batchIds);
-    }
+
     int newCount = 0;
     for (int row = 0; row < batch.rowCount(); row++) {
       int id = batchIds[row];
@@ -234,7 +226,8 @@ final class JoinTable implements AutoCloseable {
 
   private boolean hasFrequentKey() {
     return IntStream.range(0, keys.getKeyCount())
-        .anyMatch(id -> keyOffsets[id + 1] - keyOffsets[id] >= InequalityIndex.MIN_KEY_ROW_COUNT);
+        .anyMatch(
+            id -> keyOffsets[id + 1] - keyOffsets[id] >= PairEnumerator.MIN_SEARCHED_ROW_COUNT);
   }
 
   private void groupRowsByKey() {

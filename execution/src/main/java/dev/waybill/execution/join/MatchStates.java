@@ -26,10 +26,10 @@ final class MatchStates {
     Arrays.fill(states, 0, rowCount, FALSE);
   }
 
-  /** Sets each row to whether its key is present. */
-  void setFromKeys(int[] keyIds, int rowCount) {
+  /** Adds {@code state} to the rows whose key is present. */
+  void addPresentKeys(int[] keyIds, int rowCount, byte state) {
     for (int row = 0; row < rowCount; row++) {
-      states[row] = (byte) (~keyIds[row] >> 31 & TRUE);
+      states[row] |= (byte) ((~keyIds[row] >> 31) & state);
     }
   }
 
@@ -58,12 +58,22 @@ final class MatchStates {
 
   /** Copies those of {@code rows} that are TRUE, or those that are not, and returns their count. */
   int selectRows(int[] rows, int count, boolean isMatched, int[] target) {
-    int inversion = isMatched ? 0 : 1;
+    return selectByBit(rows, count, 1, isMatched ? 0 : 1, target);
+  }
+
+  /**
+   * Keeps those of {@code rows} that have not reached {@code finalState}, and returns their count.
+   */
+  int retainUndecidedRows(int[] rows, int count, byte finalState) {
+    return selectByBit(rows, count, finalState >> 1, 1, rows);
+  }
+
+  private int selectByBit(int[] rows, int count, int bitIndex, int inversion, int[] target) {
     int selectedCount = 0;
     for (int index = 0; index < count; index++) {
       int row = rows[index];
       target[selectedCount] = row;
-      selectedCount += (states[row] >> 1) ^ inversion;
+      selectedCount += ((states[row] >> bitIndex) & 1) ^ inversion;
     }
     return selectedCount;
   }

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Enumerates the candidate build rows of each probe row in a table with duplicate keys. */
 final class PairEnumerator {
+  /** Evaluating the residual for fewer candidates is cheaper than searching among them. */
+  static final int MIN_SEARCHED_ROW_COUNT = 32;
+
   private final JoinLayout layout;
   private final JoinTable table;
   private final RowPairs pairs;
@@ -34,18 +37,43 @@ final class PairEnumerator {
    * If one match decides a probe row, its candidates are tried in rounds of doubling size, until
    * {@code probeMatches} records a match.
    */
-  void enumeratePairs(Batch probe, int[] keyIds, MatchStates probeMatches) {
+  void enumeratePairs(
+      Batch probe, int[] keyIds, MatchStates probeMatches, BuildMatches buildMatches) {
     findCandidates(probe, keyIds);
     pairLimit =
         RowWidths.computeRowLimit(table.getMaxRowBytes() + RowWidths.measureMaxRowBytes(probe));
-    if (layout.emitsPairs() || layout.tracksBuildMatches()) {
+    if (layout.emitsPairs()) {
       runRound(probe, table.getRowCount());
-      return;
+    } else if (layout.tracksBuildMatches()) {
+      pairUnmatchedBuildRows(probe, buildMatches);
+    } else {
+      // The rows that a mark table leaves undecided have a NULL operand, so they cannot become
+      // TRUE.
+      byte finalState = layout.markOperands == null ? MatchStates.TRUE : MatchStates.UNKNOWN;
+      for (int roundSize = 1; count > 0; roundSize *= 2) {
+        runRound(probe, roundSize);
+        count = probeMatches.retainUndecidedRows(rows, count, finalState);
+      }
     }
-    for (int roundSize = 1; count > 0; roundSize *= 2) {
-      runRound(probe, roundSize);
-      count = probeMatches.selectRows(rows, count, false, rows);
+  }
+
+  /** One match decides a build row, so the matched rows of frequent keys are skipped. */
+  private void pairUnmatchedBuildRows(Batch probe, BuildMatches buildMatches) {
+    int remainingCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      if (ends[row] - starts[row] < MIN_SEARCHED_ROW_COUNT) {
+        rows[remainingCount++] = row;
+        continue;
+      }
+      int position = buildMatches.skipMatchedRows(table, starts[row], ends[row]);
+      while (position < ends[row]) {
+        addPairs(probe, row, position, position + 1);
+        position = buildMatches.skipMatchedRows(table, position + 1, ends[row]);
+      }
     }
+    count = remainingCount;
+    runRound(probe, MIN_SEARCHED_ROW_COUNT);
   }
 
   private void findCandidates(Batch probe, int[] keyIds) {
@@ -71,7 +99,7 @@ final class PairEnumerator {
    * Processes up to {@code roundSize} candidates of each row, and keeps the rows that have more.
    */
   private void runRound(Batch probe, int roundSize) {
-    int[] rowsByKey = table.getRowsByKey();
+
     int remainingCount = 0;
     for (int index = 0; index < count; index++) {
       int row = rows[index];
@@ -80,16 +108,21 @@ final class PairEnumerator {
       starts[row] = end;
       rows[remainingCount] = row;
       remainingCount += (end - ends[row]) >>> 31;
-      while (start < end) {
-        int addedCount = Math.min(end - start, pairLimit - pairs.count);
-        pairs.addPairs(row, rowsByKey, start, addedCount);
-        start += addedCount;
-        if (pairs.count == pairLimit) {
-          pairConsumer.accept(probe);
-        }
-      }
+      addPairs(probe, row, start, end);
     }
     pairConsumer.accept(probe);
     count = remainingCount;
+  }
+
+  private void addPairs(Batch probe, int row, int start, int end) {
+    int position = start;
+    while (position < end) {
+      int addedCount = Math.min(end - position, pairLimit - pairs.count);
+      pairs.addPairs(row, table.getRowsByKey(), position, addedCount);
+      position += addedCount;
+      if (pairs.count == pairLimit) {
+        pairConsumer.accept(probe);
+      }
+    }
   }
 }

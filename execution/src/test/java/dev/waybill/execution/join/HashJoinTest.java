@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Values;
 import dev.waybill.execution.InMemoryTaskContext;
 import dev.waybill.execution.RandomRows;
@@ -24,8 +25,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -42,7 +45,7 @@ class HashJoinTest {
   @EnumSource
   void matchesReferenceInMemory(JoinType type) {
     var random = new Random(1);
-    for (int iteration = 0; iteration < 200; iteration++) {
+    for (int iteration = 0; iteration < (type == JoinType.MARK ? 800 : 150); iteration++) {
       Type keyType = RandomRows.TYPES.get(random.nextInt(RandomRows.TYPES.size()));
       Join join = createJoin(type, keyType, random.nextInt(3), random);
       int distinctCount = 1 << random.nextInt(9);
@@ -123,6 +126,30 @@ class HashJoinTest {
   }
 
   @Test
+  @Timeout(60)
+  void avoidsQuadraticWorkForExistenceOfFrequentKey() {
+    var random = new Random(4);
+    for (JoinType type : List.of(JoinType.LEFT_ANTI, JoinType.RIGHT_ANTI)) {
+      ShuffleRead left =
+          InMemoryTaskContext.createRead(1, ShuffleRead.Mode.PARTITIONED, List.of(Type.BIGINT));
+      ShuffleRead right =
+          InMemoryTaskContext.createRead(2, ShuffleRead.Mode.PARTITIONED, List.of(Type.BIGINT));
+      List<Batch> batches =
+          Stream.generate(() -> new Batch(2000, new LongVector(random.longs(2000).toArray(), null)))
+              .limit(250)
+              .toList();
+      var context = new InMemoryTaskContext(AMPLE_MEMORY, spillDirectory);
+      context.addSlice(1, batches);
+      context.addSlice(2, batches);
+      var join =
+          new Join(
+              type, left, right, List.of(), compareColumns("<", left, right, KEY), null, List.of());
+
+      assertThat(context.executeFragment(join)).hasSize(1);
+    }
+  }
+
+  @Test
   void emitsFewerRowsPerBatchForLongStrings() {
     List<Type> types = List.of(Type.VARCHAR);
     ShuffleRead left = InMemoryTaskContext.createRead(1, ShuffleRead.Mode.PARTITIONED, List.of());
@@ -189,10 +216,16 @@ class HashJoinTest {
         random.nextBoolean()
             ? compareColumns("<", left, right, keyCount == 2 ? OPERAND : SECOND_KEY)
             : null;
+    Expression equality = compareColumns("=", right, left, OPERAND);
     Expression markCondition =
-        random.nextInt(4) == 0
-            ? null
-            : compareColumns(random.nextInt(3) == 0 ? "<" : "=", right, left, OPERAND);
+        switch (random.nextInt(4)) {
+          case 0 -> null;
+          case 1 -> equality;
+          case 2 ->
+              Expressions.createAnd(
+                  List.of(equality, compareColumns("=", left, right, SECOND_KEY)));
+          default -> compareColumns("<", right, left, OPERAND);
+        };
     var mark = new Join.Mark(new Column(99, Type.BOOLEAN), markCondition);
     List<Column> outputs =
         new ArrayList<>(

@@ -92,8 +92,12 @@ final class ReferenceJoin {
 
   private @Nullable Boolean evaluateCondition(@Nullable Expression condition) {
     if (condition instanceof SpecialForm conjunction) {
-      return conjunction.arguments().stream()
-          .allMatch(conjunct -> Objects.equals(evaluateCondition(conjunct), true));
+      List<@Nullable Boolean> results = new ArrayList<>();
+      conjunction.arguments().forEach(conjunct -> results.add(evaluateCondition(conjunct)));
+      if (results.contains(false)) {
+        return false;
+      }
+      return results.contains(null) ? null : true;
     }
     if (!(condition instanceof Call call)) {
       return true;
