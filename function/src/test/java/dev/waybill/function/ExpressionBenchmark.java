@@ -2,7 +2,6 @@ package dev.waybill.function;
 
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 
-import dev.waybill.common.math.Decimals;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
@@ -171,17 +170,18 @@ final class ExpressionBenchmark {
     long[] prices = getValues(batch, PRICE);
     long[] discounts = getValues(batch, DISCOUNT);
     long[] taxes = getValues(batch, TAX);
-    long limit = Decimals.getPowerOfTen(Type.MAX_LONG_DECIMAL_PRECISION);
+    long priceBits = 0;
+    long factorBits = 0;
     for (int row = 0; row < ROW_COUNT; row++) {
-      long revenue = Math.multiplyExact(prices[row], 100 - discounts[row]);
-      long charge = Math.multiplyExact(revenue, 100 + taxes[row]);
-      if (Math.abs(revenue) >= limit || Math.abs(charge) >= limit) {
-        throw new ArithmeticException();
-      }
-      revenues[row] = revenue;
-      charges[row] = charge;
+      long price = prices[row];
+      long discountFactor = 100 - discounts[row];
+      long taxFactor = 100 + taxes[row];
+      revenues[row] = price * discountFactor;
+      charges[row] = price * discountFactor * taxFactor;
+      priceBits |= price ^ (price >> 63);
+      factorBits |= (discountFactor ^ (discountFactor >> 63)) | (taxFactor ^ (taxFactor >> 63));
     }
-    return ROW_COUNT;
+    return Long.numberOfLeadingZeros(priceBits) + 2 * Long.numberOfLeadingZeros(factorBits);
   }
 
   private int selectFusedQ6(Batch batch) {

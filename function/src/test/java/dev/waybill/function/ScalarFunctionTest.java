@@ -81,6 +81,7 @@ class ScalarFunctionTest {
           length         | 1::INTEGER              | INVALID_QUERY         | does not accept (INTEGER); expected (VARCHAR)
           date_part      | eon;2024-01-01          | INVALID_QUERY         | unknown date field 'eon'
           regexp_matches | a;(                     | INVALID_ARGUMENT      | missing closing )
+          regexp_matches | a;((a{99}){99}){99}     | INVALID_ARGUMENT      | repetition counts
           to_char        | 2024-01-01;CC           | INVALID_ARGUMENT      | unsupported template pattern
           repeat         | abc;2000000000          | LIMIT_EXCEEDED        | the limit is
           random         | 1                       | UNSUPPORTED_FEATURE   | Volatile function random()

@@ -3,6 +3,7 @@ package dev.waybill.function.kernel;
 import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
 
+import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Vector;
@@ -11,13 +12,13 @@ import dev.waybill.plan.expression.Call;
 /** IEEE 754 arithmetic on DOUBLE or REAL values. */
 public final class FloatingPointArithmeticKernel implements Kernel {
   private final char operator;
-  private final boolean isReal;
+  private final Type type;
   private final ResultBuffer buffer = new ResultBuffer();
 
   /** The name of {@code call} is {@code +}, {@code -}, {@code *} or {@code /}. */
   public FloatingPointArithmeticKernel(Call call) {
     operator = call.name().charAt(0);
-    isReal = call.type().kind() == TypeKind.REAL;
+    type = call.type();
   }
 
   @Override
@@ -31,13 +32,22 @@ public final class FloatingPointArithmeticKernel implements Kernel {
       case '*' -> multiplyValues(left, right, result, rowCount);
       default -> divideValues(left, right, result, rowCount);
     }
-    if (isReal) {
+    // The bits of a computed NaN depend on the processor and the JIT, so they are replaced.
+    if (type.kind() == TypeKind.REAL || containsNan(result, rowCount)) {
       // A double has over twice the digits of a float, so rounding twice equals rounding once.
       for (int row = 0; row < rowCount; row++) {
-        result[row] = doubleToRawLongBits((float) longBitsToDouble(result[row]));
+        result[row] = Words.encodeDouble(type, longBitsToDouble(result[row]));
       }
     }
     return new LongVector(result, buffer.mergeNulls(arguments, rowCount));
+  }
+
+  private static boolean containsNan(long[] values, int rowCount) {
+    long signs = 0;
+    for (int row = 0; row < rowCount; row++) {
+      signs |= OrderKeys.INFINITY_BITS - (values[row] & Long.MAX_VALUE);
+    }
+    return signs < 0;
   }
 
   private static void addValues(long[] left, long[] right, long[] result, int rowCount) {

@@ -8,7 +8,7 @@ import dev.waybill.common.vector.Vector;
  * equals itself and exceeds every other value.
  */
 final class OrderKeys {
-  private static final long INFINITY_BITS = 0x7ff0_0000_0000_0000L;
+  static final long INFINITY_BITS = 0x7ff0_0000_0000_0000L;
 
   private final boolean isFloatingPoint;
   private final ResultBuffer buffer = new ResultBuffer();

@@ -131,8 +131,10 @@ final class RegexFunctions {
             throw new IllegalArgumentException("options must be among c, g, i, l, m, n, p and s");
       }
     }
+    String expression = options.contains("l") ? Pattern.quote(pattern) : pattern;
+    RegexLimits.checkPattern(expression);
     try {
-      return Pattern.compile(options.contains("l") ? Pattern.quote(pattern) : pattern, flags);
+      return Pattern.compile(expression, flags);
     } catch (PatternSyntaxException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
