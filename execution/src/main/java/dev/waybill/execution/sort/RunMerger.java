@@ -1,5 +1,6 @@
 package dev.waybill.execution.sort;
 
+import java.util.Arrays;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchBuilder;
 import dev.waybill.common.vector.BatchSelector;
@@ -38,9 +39,13 @@ final class RunMerger implements BatchCursor {
   private final BatchSelector selector;
   private int heapSize;
 
+/** The order without the leading keys that are equal in all loaded rows. */
+private RowOrder activeOrder;
+
   RunMerger(TaskContext context, RowOrder order, List<SpillFile> files) {
     this.context = context;
     this.order = order;
+activeOrder = order;
     staging = new BatchBuilder(order.getTypes());
     selector = new BatchSelector(order.getTypes());
     heap = new Run[files.size()];
@@ -64,8 +69,8 @@ final class RunMerger implements BatchCursor {
       Run first = heap[0];
       if (first.row == first.batch.rowCount()) {
         if (!loadBatch(first)) {
-          heap[0] = heap[--heapSize];
-        }
+          heap[0] = heap[--heapSize]; }
+updateActiveOrder();
         siftDown(0);
       }
     }
@@ -108,13 +113,29 @@ final class RunMerger implements BatchCursor {
     if (batch == null) {
       return false;
     }
-    order.computePrefixes(batch, run.prefixes);
+    
     run.batch = batch;
     run.row = 0;
     run.firstUncopiedRow = 0;
-    run.prefix = run.prefixes[0];
-    return true;
+    computePrefixes(run); return true; }
+
+private void computePrefixes(Run run) { activeOrder.computePrefixes(run.batch, run.prefixes); run.prefix = run.prefixes[run.row]; }
+
+/** Keeps the prefixes selective inside a large window partition or group. */
+private void updateActiveOrder() {
+ Run first = heap[0];
+ int equalKeyCount = order.keys().size();
+ for (int index = 0; index < heapSize && equalKeyCount > 0; index++) {
+  Run run = heap[index];
+  for (int row : new int[] {run.row, run.batch.rowCount() - 1}) {
+   equalKeyCount = Math.min(equalKeyCount, order.countEqualKeys(first.batch, first.row, run.batch, row));
   }
+ }
+ if (equalKeyCount + activeOrder.keys().size() != order.keys().size()) {
+  activeOrder = order.skipKeys(equalKeyCount);
+  Arrays.stream(heap, 0, heapSize).forEach(this::computePrefixes);
+ }
+}
 
   private void siftDown(int startIndex) {
     int index = startIndex;
@@ -135,6 +156,6 @@ final class RunMerger implements BatchCursor {
   private boolean isBefore(Run left, Run right) {
     return left.prefix != right.prefix
         ? left.prefix < right.prefix
-        : order.compareRows(left.batch, left.row, right.batch, right.row) < 0;
+        : activeOrder.compareRows(left.batch, left.row, right.batch, right.row) < 0;
   }
 }

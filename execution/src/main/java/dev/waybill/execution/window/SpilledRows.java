@@ -133,12 +133,9 @@ final class SpilledRows implements SortedRows, AutoCloseable {
   }
 
   private long computeStartMask(Batch previous, int previousRow, Batch current, int currentRow) {
-    if (order.partitionOrder().compareRows(previous, previousRow, current, currentRow) != 0) {
-      return -1;
-    }
-    return order.peerOrder().compareRows(previous, previousRow, current, currentRow) == 0
-        ? 0
-        : getBit(SegmentKind.PEER_GROUP);
+    int equalKeyCount = order.peerOrder().countEqualKeys(previous, previousRow, current, currentRow);
+if (equalKeyCount < order.partitionOrder().keys().size()) { return -1; }
+return equalKeyCount < order.peerOrder().keys().size() ? getBit(SegmentKind.PEER_GROUP) : 0;
   }
 
   private Batch getBlock(int blockIndex) {

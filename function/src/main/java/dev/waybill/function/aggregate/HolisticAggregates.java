@@ -96,11 +96,11 @@ final class HolisticAggregates {
   /** Returns the type in which values of {@code type} are interpolated, or null if they are not. */
   private static @Nullable Type findInterpolatedType(Type type) {
     return switch (type.kind()) {
-      case TINYINT, SMALLINT, INTEGER, BIGINT -> Type.DOUBLE;
+      
       // DECIMAL(38,0) is the type of integer sums, whose median has a fraction.
       case DECIMAL ->
           type.equals(Type.ofDecimal(Type.MAX_DECIMAL_PRECISION, 0)) ? Type.DOUBLE : type;
-      case REAL, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ -> type;
+      case TINYINT, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ -> type;
       case DATE -> Type.TIMESTAMP;
       default -> null;
     };
@@ -109,19 +109,19 @@ final class HolisticAggregates {
   private static AggregateOverload resolveMedian(List<Type> types) {
     Type interpolatedType = findInterpolatedType(types.getFirst());
     Type type = interpolatedType == null ? types.getFirst() : interpolatedType;
-    return ofSorted(type, type, () -> new QuantileAccumulator(type, interpolatedType != null));
+    return createQuantile(List.of(type), interpolatedType != null);
   }
 
   private static @Nullable AggregateOverload resolveQuantile(
       @Nullable Type type, Type fractionType, boolean isContinuous) {
     return type == null || !fractionType.isNumeric()
         ? null
-        : new AggregateOverload(
-            List.of(type, Type.DOUBLE),
-            type,
-            null,
-            () -> new QuantileAccumulator(type, isContinuous));
-  }
+        : createQuantile(List.of(type, Type.DOUBLE), isContinuous); }
+
+private static AggregateOverload createQuantile(List<Type> types, boolean isContinuous) {
+ var median = new Quantile(types.getFirst(), isContinuous, 0.5);
+ return new AggregateOverload(types, median.getResultType(), null, () -> new QuantileAccumulator(median));
+}
 
   private static @Nullable AggregateOverload resolveMedianDeviation(List<Type> types) {
     Type inputType = types.getFirst();

@@ -29,7 +29,9 @@ public record Quantile(Type type, boolean isContinuous, double fraction) {
     }
   }
 
-  /** Returns this quantile with the fraction in {@code row} of {@code fractions}. */
+  public Type getResultType() { return isContinuous && type.isInteger() ? Type.DOUBLE : type; }
+
+/** Returns this quantile with the fraction in {@code row} of {@code fractions}. */
   public Quantile withFraction(Vector fractions, int row) {
     if (fractions.isNull(row)) {
       throw new WaybillException(
@@ -66,7 +68,7 @@ public record Quantile(Type type, boolean isContinuous, double fraction) {
       // Every algorithm must return the same bits, so NaN is canonical.
       ((LongVectorBuilder) output)
           .appendLong(Double.doubleToLongBits(((LongVector) values).getDouble(startRow)));
-    } else if (weight == 0) {
+    } else if (weight == 0 && getResultType().equals(type)) {
       output.appendRange(values, startRow, 1);
     } else if (values instanceof LongVector longs) {
       ((LongVectorBuilder) output)
@@ -94,7 +96,8 @@ public record Quantile(Type type, boolean isContinuous, double fraction) {
       case REAL ->
           Double.doubleToLongBits(
               (float) startValue + (float) ((float) (endValue - startValue) * weight));
-      case DECIMAL -> start + (long) ((end - start) * weight);
+      case TINYINT, SMALLINT, INTEGER, BIGINT -> Double.doubleToLongBits(interpolateDoubles((double) start, (double) end, weight));
+case DECIMAL -> start + (long) ((end - start) * weight);
       default -> {
         double micros = interpolateDoubles((double) start, (double) end, weight);
         yield micros < 0 ? -Math.round(-micros) : Math.round(micros);

@@ -13,10 +13,7 @@ public final class QuantileAccumulator implements SortedAccumulator {
   private long endIndex;
   private long nextIndex;
 
-  QuantileAccumulator(Type type, boolean isContinuous) {
-    values = VectorBuilder.create(type);
-    quantile = new Quantile(type, isContinuous, 0.5);
-  }
+  QuantileAccumulator(Quantile quantile) { values = VectorBuilder.create(quantile.type()); this.quantile = quantile; }
 
   /** Returns the quantile, for callers that can select values by index without sorting them. */
   public Quantile getQuantile() {

@@ -1,5 +1,6 @@
 package dev.waybill.function.order;
 
+import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Vector;
 
 /** One column of a {@link RowOrder}. */
@@ -13,6 +14,7 @@ public record OrderKey(
       return Boolean.compare(isLeftNull != isNullsFirst, isRightNull != isNullsFirst);
     }
     int comparison = valueOrder.compareValues(left, leftRow, right, rightRow);
-    return isDescending ? -comparison : comparison;
-  }
+    return isDescending ? -comparison : comparison; }
+
+int compareRows(Batch left, int leftRow, Batch right, int rightRow) { return compareValues(left.getColumn(columnIndex), leftRow, right.getColumn(columnIndex), rightRow); }
 }

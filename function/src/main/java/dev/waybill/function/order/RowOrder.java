@@ -49,15 +49,19 @@ public record RowOrder(List<Column> columns, List<OrderKey> keys) {
     return new RowOrder(columns, extended);
   }
 
-  public int compareRows(Batch left, int leftRow, Batch right, int rightRow) {
+  /** Returns the order of rows that are equal in the first {@code keyCount} keys. */
+public RowOrder skipKeys(int keyCount) { return new RowOrder(columns, new ArrayList<>(keys.subList(keyCount, keys.size()))); }
+
+/** Returns the number of leading keys in which two rows are equal. */
+public int countEqualKeys(Batch left, int leftRow, Batch right, int rightRow) {
+ int count = 0;
+ while (count < keys.size() && keys.get(count).compareRows(left, leftRow, right, rightRow) == 0) { count++; }
+ return count;
+}
+
+public int compareRows(Batch left, int leftRow, Batch right, int rightRow) {
     for (int index = 0; index < keys.size(); index++) {
-      OrderKey key = keys.get(index);
-      int comparison =
-          key.compareValues(
-              left.getColumn(key.columnIndex()),
-              leftRow,
-              right.getColumn(key.columnIndex()),
-              rightRow);
+      int comparison = keys.get(index).compareRows(left, leftRow, right, rightRow);
       if (comparison != 0) {
         return comparison;
       }
