@@ -13,15 +13,19 @@ import dev.waybill.function.aggregate.QuantileAccumulator;
 import dev.waybill.function.order.ValueOrder;
 import dev.waybill.plan.expression.Column;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates quantiles of one 64-bit column by selection in memory, which is several times faster
- * than sorting. If the values of a slice do not fit, they move to a {@link SortedAggregator}.
+ * than sorting. If the values of a slice do not fit, they move to {@link SpilledQuantiles}.
  */
 final class QuantileAggregator implements Aggregator {
-  private static final int MAX_VALUE_COUNT = 1 << 30;
+  /** Beyond this count, allocating and collecting the buffer costs more than a bit-packed file. */
+  private static final int MAX_VALUE_COUNT = 1 << 22;
+
   private static final long MAX_REUSED_BYTES = 32 << 20;
 
+  private final TaskContext context;
   private final RowSubsetReader reader;
   private final SortedAggregator fallback;
   private final MemoryReservation reservation;
@@ -29,10 +33,11 @@ final class QuantileAggregator implements Aggregator {
   private final LongVector bounds = new LongVector(new long[2], null);
   private GroupedValueBuffer buffer = new GroupedValueBuffer();
   private long[] values = new long[0];
-  private boolean usesFallback;
+  private @Nullable SpilledQuantiles spilled;
 
   QuantileAggregator(
       TaskContext context, RowSubset subset, List<Column> inputs, SortedAggregator fallback) {
+    this.context = context;
     reader = new RowSubsetReader(subset, inputs);
     this.fallback = fallback;
     reservation = context.getMemoryPool().createReservation();
@@ -46,16 +51,21 @@ final class QuantileAggregator implements Aggregator {
                 && accumulator.getQuantile().type().getPhysicalType() == PhysicalType.LONG);
   }
 
+  static Quantile getQuantile(SortedCall call) {
+    return ((QuantileAccumulator) call.getAccumulator()).getQuantile();
+  }
+
   @Override
   public void addRows(Batch input, int[] groupIds, int groupCount) {
     fallback.setParameters(input);
-    if (!usesFallback && !reserveValues(buffer.getValueCount() + input.rowCount())) {
-      buffer.transferPairs(pairs -> fallback.addGroupedRows(pairs, groupCount));
+    if (spilled == null && !reserveValues(buffer.getValueCount() + input.rowCount())) {
+      var target = new SpilledQuantiles(context, fallback, isFloatingPoint);
+      spilled = target;
+      buffer.transferPairs(pairs -> target.addPairs(pairs, groupCount));
       releaseBuffer();
-      usesFallback = true;
     }
-    if (usesFallback) {
-      fallback.addRows(input, groupIds, groupCount);
+    if (spilled != null) {
+      spilled.addPairs(reader.readGroupedRows(input, groupIds), groupCount);
     } else {
       Batch rows = reader.readRows(input, groupIds);
       buffer.addValues(
@@ -65,8 +75,8 @@ final class QuantileAggregator implements Aggregator {
 
   @Override
   public void finishInput(int groupCount) {
-    if (usesFallback) {
-      fallback.finishInput(groupCount);
+    if (spilled != null) {
+      spilled.finishInput(groupCount);
       return;
     }
     values = buffer.arrangeByGroup(groupCount);
@@ -77,8 +87,8 @@ final class QuantileAggregator implements Aggregator {
 
   @Override
   public void readOutputs(int startGroupId, int count, Vector[] columns) {
-    if (usesFallback) {
-      fallback.readOutputs(startGroupId, count, columns);
+    if (spilled != null) {
+      spilled.readOutputs(startGroupId, count, columns);
       return;
     }
     for (SortedCall call : fallback.getCalls()) {
@@ -98,7 +108,7 @@ final class QuantileAggregator implements Aggregator {
   @Override
   public void reset() {
     fallback.reset();
-    usesFallback = false;
+    closeSpilled();
     buffer.clear();
     if (reservation.getBytes() > MAX_REUSED_BYTES) {
       releaseBuffer();
@@ -107,24 +117,27 @@ final class QuantileAggregator implements Aggregator {
 
   @Override
   public long getRetainedBytes() {
-    return fallback.getRetainedBytes();
+    return fallback.getRetainedBytes() + (spilled == null ? 0 : spilled.getRetainedBytes());
   }
 
   @Override
   public void close() {
     reservation.close();
     fallback.close();
+    closeSpilled();
+  }
+
+  private void closeSpilled() {
+    if (spilled != null) {
+      spilled.close();
+      spilled = null;
+    }
   }
 
   private boolean reserveValues(int valueCount) {
     long bytes = (long) GroupedValueBuffer.BYTES_PER_VALUE * valueCount;
-    if (valueCount <= MAX_VALUE_COUNT
-        && (bytes <= reservation.getBytes() || reservation.tryResize(bytes))) {
-      return true;
-    }
-    // The values will not be arranged, so the sort can use that part of the reservation.
-    reservation.forceResize(reservation.getBytes() - (long) Long.BYTES * buffer.getValueCount());
-    return false;
+    return valueCount <= MAX_VALUE_COUNT
+        && (bytes <= reservation.getBytes() || reservation.tryResize(bytes));
   }
 
   private void releaseBuffer() {

@@ -5,10 +5,12 @@ import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchBuilder;
 import dev.waybill.common.vector.BatchSelector;
 import dev.waybill.common.vector.BatchSink;
+import dev.waybill.common.vector.BytesVector;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.spill.SpillFile;
 import dev.waybill.function.order.RowOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,8 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
   /** The size up to which the buffer may exceed the memory limit, so that runs are not tiny. */
   private static final long MIN_BUFFER_BYTES = 1 << 20;
 
-  /** Keeps every column of the buffer below the maximum array length. */
-  private static final long MAX_BUFFER_BYTES = 1L << 31;
+  /** Keeps the rows, and the bytes of each column, well below the maximum array length. */
+  private static final int MAX_ARRAY_LENGTH = 1 << 29;
 
   /** A larger buffer is released after its slice, because other operators may need the memory. */
   private static final long MAX_REUSED_BYTES = 64 << 20;
@@ -56,16 +58,12 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
   /** Adds rows, and also reserves {@code callerBytes} that the caller releases after a spill. */
   public void addBatch(Batch batch, long callerBytes) {
     buffer.addBatch(batch);
-    // Twice the retained size leaves room for the next doubling of the arrays.
+    // Arrays double before the sort starts, so growth and sorting can share one margin.
+    long retainedBytes = buffer.getRetainedBytes() + callerBytes;
     long requiredBytes =
-        2 * (buffer.getRetainedBytes() + callerBytes)
-            + (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount();
-    if (requiredBytes <= reservation.getBytes()) {
-      return;
-    }
-    if (requiredBytes <= MIN_BUFFER_BYTES) {
-      reservation.forceResize(requiredBytes);
-    } else if (requiredBytes > MAX_BUFFER_BYTES || !reservation.tryResize(requiredBytes)) {
+        retainedBytes
+            + Math.max(retainedBytes, (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount());
+    if ((requiredBytes > MAX_ARRAY_LENGTH && hasFullArray()) || !reserveMemory(requiredBytes)) {
       spillBuffer();
     }
   }
@@ -114,6 +112,22 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
     deleteRuns(runs);
   }
 
+  private boolean reserveMemory(long bytes) {
+    if (bytes > reservation.getBytes() && bytes <= MIN_BUFFER_BYTES) {
+      reservation.forceResize(bytes);
+    }
+    return bytes <= reservation.getBytes() || reservation.tryResize(bytes);
+  }
+
+  private boolean hasFullArray() {
+    int rowCount = buffer.getRowCount();
+    return rowCount > MAX_ARRAY_LENGTH
+        || Arrays.stream(buffer.build().columns())
+            .anyMatch(column ->
+                column instanceof BytesVector bytes
+                    && bytes.offsets()[rowCount] > MAX_ARRAY_LENGTH);
+  }
+
   private BatchCursor sortBuffer() {
     Batch rows = buffer.build();
     int[] sortedRows = sorter.sortRows(rows, order);
@@ -130,7 +144,7 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
     };
   }
 
-  /** Writes the buffer as a run. The reservation remains, for the next run and for merging. */
+  /** Writes the buffer as a run. Only the memory for merging stays reserved. */
   private void spillBuffer() {
     // Reading a run requires an encoded and a decoded batch.
     long readerBytes =
@@ -140,6 +154,7 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
             Math.max(reservation.getBytes(), MIN_BUFFER_BYTES) / readerBytes, 2, MAX_MERGE_WIDTH);
     writeRun(sortBuffer(), 0);
     releaseBuffer();
+    reservation.forceResize(Math.min(reservation.getBytes(), mergeWidth * readerBytes));
     while (runs.size() >= mergeWidth
         && runs.get(runs.size() - mergeWidth).level() <= runs.getLast().level()) {
       mergeLastRuns(mergeWidth);

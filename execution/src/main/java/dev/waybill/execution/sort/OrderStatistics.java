@@ -15,7 +15,7 @@ public final class OrderStatistics {
     return minimum;
   }
 
-  static long findMaximum(long[] values, int start, int end) {
+  public static long findMaximum(long[] values, int start, int end) {
     long maximum = Long.MIN_VALUE;
     for (int index = start; index < end; index++) {
       maximum = Math.max(maximum, values[index]);

@@ -1,12 +1,12 @@
 package dev.waybill.execution.sort;
 
-import java.util.Arrays;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchBuilder;
 import dev.waybill.common.vector.BatchSelector;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.spill.SpillFile;
 import dev.waybill.function.order.RowOrder;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,13 +39,13 @@ final class RunMerger implements BatchCursor {
   private final BatchSelector selector;
   private int heapSize;
 
-/** The order without the leading keys that are equal in all loaded rows. */
-private RowOrder activeOrder;
+  /** The order without the leading keys that are equal in all loaded rows. */
+  private RowOrder activeOrder;
 
   RunMerger(TaskContext context, RowOrder order, List<SpillFile> files) {
     this.context = context;
     this.order = order;
-activeOrder = order;
+    activeOrder = order;
     staging = new BatchBuilder(order.getTypes());
     selector = new BatchSelector(order.getTypes());
     heap = new Run[files.size()];
@@ -69,8 +69,9 @@ activeOrder = order;
       Run first = heap[0];
       if (first.row == first.batch.rowCount()) {
         if (!loadBatch(first)) {
-          heap[0] = heap[--heapSize]; }
-updateActiveOrder();
+          heap[0] = heap[--heapSize];
+        }
+        updateActiveOrder();
         siftDown(0);
       }
     }
@@ -113,29 +114,35 @@ updateActiveOrder();
     if (batch == null) {
       return false;
     }
-    
+
     run.batch = batch;
     run.row = 0;
     run.firstUncopiedRow = 0;
-    computePrefixes(run); return true; }
-
-private void computePrefixes(Run run) { activeOrder.computePrefixes(run.batch, run.prefixes); run.prefix = run.prefixes[run.row]; }
-
-/** Keeps the prefixes selective inside a large window partition or group. */
-private void updateActiveOrder() {
- Run first = heap[0];
- int equalKeyCount = order.keys().size();
- for (int index = 0; index < heapSize && equalKeyCount > 0; index++) {
-  Run run = heap[index];
-  for (int row : new int[] {run.row, run.batch.rowCount() - 1}) {
-   equalKeyCount = Math.min(equalKeyCount, order.countEqualKeys(first.batch, first.row, run.batch, row));
+    computePrefixes(run);
+    return true;
   }
- }
- if (equalKeyCount + activeOrder.keys().size() != order.keys().size()) {
-  activeOrder = order.skipKeys(equalKeyCount);
-  Arrays.stream(heap, 0, heapSize).forEach(this::computePrefixes);
- }
-}
+
+  private void computePrefixes(Run run) {
+    activeOrder.computePrefixes(run.batch, run.prefixes);
+    run.prefix = run.prefixes[run.row];
+  }
+
+  /** Keeps the prefixes selective inside a large window partition or group. */
+  private void updateActiveOrder() {
+    Run first = heap[0];
+    int equalKeyCount = order.keys().size();
+    for (int index = 0; index < heapSize && equalKeyCount > 0; index++) {
+      Run run = heap[index];
+      for (int row : new int[] {run.row, run.batch.rowCount() - 1}) {
+        equalKeyCount =
+            Math.min(equalKeyCount, order.countEqualKeys(first.batch, first.row, run.batch, row));
+      }
+    }
+    if (equalKeyCount + activeOrder.keys().size() != order.keys().size()) {
+      activeOrder = order.skipKeys(equalKeyCount);
+      Arrays.stream(heap, 0, heapSize).forEach(this::computePrefixes);
+    }
+  }
 
   private void siftDown(int startIndex) {
     int index = startIndex;

@@ -133,9 +133,12 @@ final class SpilledRows implements SortedRows, AutoCloseable {
   }
 
   private long computeStartMask(Batch previous, int previousRow, Batch current, int currentRow) {
-    int equalKeyCount = order.peerOrder().countEqualKeys(previous, previousRow, current, currentRow);
-if (equalKeyCount < order.partitionOrder().keys().size()) { return -1; }
-return equalKeyCount < order.peerOrder().keys().size() ? getBit(SegmentKind.PEER_GROUP) : 0;
+    int equalKeyCount =
+        order.peerOrder().countEqualKeys(previous, previousRow, current, currentRow);
+    if (equalKeyCount < order.partitionOrder().keys().size()) {
+      return -1;
+    }
+    return equalKeyCount < order.peerOrder().keys().size() ? getBit(SegmentKind.PEER_GROUP) : 0;
   }
 
   private Batch getBlock(int blockIndex) {

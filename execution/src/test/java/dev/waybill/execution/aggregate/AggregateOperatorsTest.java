@@ -128,6 +128,34 @@ class AggregateOperatorsTest {
                             .orElse(null))));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 40, 63})
+  void spilledQuantilesEqualThoseInMemory(int valueBits) {
+    List<List<@Nullable Object>> rows =
+        generateRows(
+            20_000,
+            _ ->
+                createRow(
+                    (long) Long.numberOfLeadingZeros(random.nextLong()),
+                    Double.longBitsToDouble(
+                        valueBits == 0 ? 1 : random.nextLong() >> (63 - valueBits)),
+                    null,
+                    random.nextBoolean()));
+    var node =
+        new Aggregate(
+            INPUT,
+            Step.SINGLE,
+            List.of(KEY),
+            List.of(
+                createCall("median", VALUE, false, null, List.of()),
+                createCall("median", IS_EVEN, false, null, List.of())));
+    var spillingHarness = new OperatorHarness(0, spillDirectory);
+
+    assertThat(runAggregate(spillingHarness, node, rows))
+        .isEqualTo(runAggregate(new OperatorHarness(UNLIMITED_MEMORY, spillDirectory), node, rows));
+    assertThat(spillingHarness.getSpillFileCount()).isPositive();
+  }
+
   @Test
   void partialStepAbsorbsHotKeyAmongUniqueKeys() {
     Aggregate partial = createStep(INPUT, Step.PARTIAL, List.of());

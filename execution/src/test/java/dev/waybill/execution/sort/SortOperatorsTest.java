@@ -71,7 +71,7 @@ class SortOperatorsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 6 << 20})
+  @ValueSource(longs = {0, 4 << 20})
   void mergesSpilledRuns(long memoryLimitBytes) {
     var harness = new OperatorHarness(memoryLimitBytes, spillDirectory);
     List<List<@Nullable Object>> rows = generateRows(70_000, this::generateRow);

@@ -96,7 +96,7 @@ final class HolisticAggregates {
   /** Returns the type in which values of {@code type} are interpolated, or null if they are not. */
   private static @Nullable Type findInterpolatedType(Type type) {
     return switch (type.kind()) {
-      
+
       // DECIMAL(38,0) is the type of integer sums, whose median has a fraction.
       case DECIMAL ->
           type.equals(Type.ofDecimal(Type.MAX_DECIMAL_PRECISION, 0)) ? Type.DOUBLE : type;
@@ -116,12 +116,14 @@ final class HolisticAggregates {
       @Nullable Type type, Type fractionType, boolean isContinuous) {
     return type == null || !fractionType.isNumeric()
         ? null
-        : createQuantile(List.of(type, Type.DOUBLE), isContinuous); }
+        : createQuantile(List.of(type, Type.DOUBLE), isContinuous);
+  }
 
-private static AggregateOverload createQuantile(List<Type> types, boolean isContinuous) {
- var median = new Quantile(types.getFirst(), isContinuous, 0.5);
- return new AggregateOverload(types, median.getResultType(), null, () -> new QuantileAccumulator(median));
-}
+  private static AggregateOverload createQuantile(List<Type> types, boolean isContinuous) {
+    var median = new Quantile(types.getFirst(), isContinuous, 0.5);
+    return new AggregateOverload(
+        types, median.getResultType(), null, () -> new QuantileAccumulator(median));
+  }
 
   private static @Nullable AggregateOverload resolveMedianDeviation(List<Type> types) {
     Type inputType = types.getFirst();

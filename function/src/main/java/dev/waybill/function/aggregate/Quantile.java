@@ -29,9 +29,11 @@ public record Quantile(Type type, boolean isContinuous, double fraction) {
     }
   }
 
-  public Type getResultType() { return isContinuous && type.isInteger() ? Type.DOUBLE : type; }
+  public Type getResultType() {
+    return isContinuous && type.isInteger() ? Type.DOUBLE : type;
+  }
 
-/** Returns this quantile with the fraction in {@code row} of {@code fractions}. */
+  /** Returns this quantile with the fraction in {@code row} of {@code fractions}. */
   public Quantile withFraction(Vector fractions, int row) {
     if (fractions.isNull(row)) {
       throw new WaybillException(
@@ -96,8 +98,9 @@ public record Quantile(Type type, boolean isContinuous, double fraction) {
       case REAL ->
           Double.doubleToLongBits(
               (float) startValue + (float) ((float) (endValue - startValue) * weight));
-      case TINYINT, SMALLINT, INTEGER, BIGINT -> Double.doubleToLongBits(interpolateDoubles((double) start, (double) end, weight));
-case DECIMAL -> start + (long) ((end - start) * weight);
+      case TINYINT, SMALLINT, INTEGER, BIGINT ->
+          Double.doubleToLongBits(interpolateDoubles((double) start, (double) end, weight));
+      case DECIMAL -> start + (long) ((end - start) * weight);
       default -> {
         double micros = interpolateDoubles((double) start, (double) end, weight);
         yield micros < 0 ? -Math.round(-micros) : Math.round(micros);

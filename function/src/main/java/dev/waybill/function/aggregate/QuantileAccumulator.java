@@ -1,6 +1,5 @@
 package dev.waybill.function.aggregate;
 
-import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorBuilder;
 
@@ -13,7 +12,10 @@ public final class QuantileAccumulator implements SortedAccumulator {
   private long endIndex;
   private long nextIndex;
 
-  QuantileAccumulator(Quantile quantile) { values = VectorBuilder.create(quantile.type()); this.quantile = quantile; }
+  QuantileAccumulator(Quantile quantile) {
+    values = VectorBuilder.create(quantile.type());
+    this.quantile = quantile;
+  }
 
   /** Returns the quantile, for callers that can select values by index without sorting them. */
   public Quantile getQuantile() {

@@ -1,16 +1,17 @@
 package dev.waybill.function.aggregate;
 
+import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.BytesVectorBuilder;
 import dev.waybill.common.vector.StringVector;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorBuilder;
-import java.io.ByteArrayOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Joins strings with a separator. */
 final class StringConcatenationAccumulator implements SortedAccumulator {
-  private final ByteArrayOutputStream text = new ByteArrayOutputStream();
+  private final ByteOutput text = new ByteOutput();
   private byte @Nullable [] separator = {','};
   private boolean isEmpty = true;
 
@@ -21,7 +22,7 @@ final class StringConcatenationAccumulator implements SortedAccumulator {
 
   @Override
   public void startGroup(long rowCount) {
-    text.reset();
+    text.setSize(0);
     isEmpty = true;
   }
 
@@ -32,20 +33,24 @@ final class StringConcatenationAccumulator implements SortedAccumulator {
     }
     var values = (StringVector) input;
     for (int row = startRow; row < endRow; row++) {
-      text.write(separator, 0, isEmpty ? 0 : separator.length);
-      text.write(values.data(), values.getStart(row), values.getLength(row));
+      text.writeBytes(separator, 0, isEmpty ? 0 : separator.length);
+      text.writeBytes(values.data(), values.getStart(row), values.getLength(row));
       isEmpty = false;
     }
   }
 
   @Override
   public void appendResult(VectorBuilder output) {
-    Values.appendValue(Type.VARBINARY, output, isEmpty ? null : text.toByteArray());
+    if (isEmpty) {
+      output.appendNull();
+    } else {
+      ((BytesVectorBuilder) output).appendBytes(text.getArray(), 0, text.getSize());
+    }
   }
 
   @Override
   public long getRetainedBytes() {
-    // The stream's spare capacity and the copy in appendResult each require as much as the text.
-    return 3L * text.size();
+    // The buffer's spare capacity and the copy in appendResult each require as much as the text.
+    return 3L * text.getSize();
   }
 }

@@ -14,7 +14,11 @@ public record OrderKey(
       return Boolean.compare(isLeftNull != isNullsFirst, isRightNull != isNullsFirst);
     }
     int comparison = valueOrder.compareValues(left, leftRow, right, rightRow);
-    return isDescending ? -comparison : comparison; }
+    return isDescending ? -comparison : comparison;
+  }
 
-int compareRows(Batch left, int leftRow, Batch right, int rightRow) { return compareValues(left.getColumn(columnIndex), leftRow, right.getColumn(columnIndex), rightRow); }
+  int compareRows(Batch left, int leftRow, Batch right, int rightRow) {
+    return compareValues(
+        left.getColumn(columnIndex), leftRow, right.getColumn(columnIndex), rightRow);
+  }
 }

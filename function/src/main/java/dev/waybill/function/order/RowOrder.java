@@ -50,16 +50,21 @@ public record RowOrder(List<Column> columns, List<OrderKey> keys) {
   }
 
   /** Returns the order of rows that are equal in the first {@code keyCount} keys. */
-public RowOrder skipKeys(int keyCount) { return new RowOrder(columns, new ArrayList<>(keys.subList(keyCount, keys.size()))); }
+  public RowOrder skipKeys(int keyCount) {
+    return new RowOrder(columns, new ArrayList<>(keys.subList(keyCount, keys.size())));
+  }
 
-/** Returns the number of leading keys in which two rows are equal. */
-public int countEqualKeys(Batch left, int leftRow, Batch right, int rightRow) {
- int count = 0;
- while (count < keys.size() && keys.get(count).compareRows(left, leftRow, right, rightRow) == 0) { count++; }
- return count;
-}
+  /** Returns the number of leading keys in which two rows are equal. */
+  public int countEqualKeys(Batch left, int leftRow, Batch right, int rightRow) {
+    int count = 0;
+    while (count < keys.size()
+        && keys.get(count).compareRows(left, leftRow, right, rightRow) == 0) {
+      count++;
+    }
+    return count;
+  }
 
-public int compareRows(Batch left, int leftRow, Batch right, int rightRow) {
+  public int compareRows(Batch left, int leftRow, Batch right, int rightRow) {
     for (int index = 0; index < keys.size(); index++) {
       int comparison = keys.get(index).compareRows(left, leftRow, right, rightRow);
       if (comparison != 0) {
