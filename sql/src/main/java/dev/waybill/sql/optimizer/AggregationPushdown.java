@@ -90,18 +90,12 @@ final class AggregationPushdown {
         root,
         node ->
             switch (node) {
-              case Aggregate aggregate when canPush(aggregate) ->
+              case Aggregate aggregate when Aggregates.isDecomposable(aggregate.calls()) ->
                   new AggregationPushdown(context, aggregate.calls()).rewriteAggregate(aggregate);
               case Join join ->
                   new AggregationPushdown(context, List.of()).deduplicateSubquery(join);
               default -> node;
             });
-  }
-
-  /** {@code single_value} is excluded because it would fail for groups that a join drops. */
-  static boolean canPush(Aggregate aggregate) {
-    return Aggregates.isDecomposable(aggregate.calls())
-        && aggregate.calls().stream().noneMatch(call -> call.name().equals("single_value"));
   }
 
   private PlanNode rewriteAggregate(Aggregate aggregate) {

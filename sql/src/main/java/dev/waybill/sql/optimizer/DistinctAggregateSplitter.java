@@ -88,7 +88,7 @@ final class DistinctAggregateSplitter {
   }
 
   /** Returns the function that combines results of {@code call} exactly, or null. */
-  private static @Nullable String getMergeFunction(AggregateCall call) {
+  static @Nullable String getMergeFunction(AggregateCall call) {
     if (call.name().equals("sum")) {
       Type type = call.argumentTypes().getFirst();
       // A wider argument could overflow in a lower group although the total fits.

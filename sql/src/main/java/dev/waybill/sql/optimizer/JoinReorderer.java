@@ -45,7 +45,7 @@ final class JoinReorderer {
   private @Nullable AggregateUsage findInputUsage(PlanNode node, @Nullable AggregateUsage usage) {
     if (node instanceof Aggregate aggregate
         && expectsAggregationPushdown
-        && AggregationPushdown.canPush(aggregate)) {
+        && Aggregates.isDecomposable(aggregate.calls())) {
       return new AggregateUsage(
           new LinkedHashSet<>(aggregate.keys()),
           new LinkedHashSet<>(Aggregates.findArgumentColumns(aggregate.calls())));

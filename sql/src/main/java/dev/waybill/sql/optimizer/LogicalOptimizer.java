@@ -60,17 +60,21 @@ public final class LogicalOptimizer {
     if (!plan.findNodes(Join.class).isEmpty()) {
       pushFilters();
     }
-    applyRule(
-        QuerySettings.DISTINCT_SPLITTING,
-        root -> DistinctAggregateSplitter.splitAggregates(root, allocator));
+
     simplifyAndPrune();
   }
 
   private void applyCostBasedRules(OptimizerContext context) {
+    applyRule(
+        QuerySettings.DISTINCT_SPLITTING,
+        root ->
+            DistinctAggregateSplitter.splitAggregates(
+                DistinctAggregateSeparator.separateAggregates(root, context), allocator));
     plan = MarkJoinSplitter.splitMarkJoins(plan, context);
     applyRule(
         QuerySettings.WINDOW_SPLITTING,
         root -> WindowAggregateSplitter.splitWindows(root, context));
+    simplifyAndPrune();
     applyRule(
         QuerySettings.JOIN_REORDERING,
         new JoinReorderer(context, settings.get(QuerySettings.AGGREGATION_PUSHDOWN))::reorderJoins);

@@ -3,6 +3,7 @@ package dev.waybill.sql.stage;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.ConstantRows;
 import dev.waybill.plan.node.Expand;
@@ -28,9 +29,11 @@ import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Distributes a logical plan, adding a shuffle wherever an operator's input lacks its grouping. */
 final class FragmentPlanner {
@@ -183,6 +186,19 @@ final class FragmentPlanner {
    */
   private Fragment groupRows(Fragment input, List<Column> keys, List<Column> preferredKeys) {
     PlanNode root = input.getRoot();
+    if (root instanceof Project project) {
+      Map<Column, Expression> constants = new HashMap<>(PlanNodes.getAssignments(project));
+      constants.values().removeIf(Predicate.not(Literal.class::isInstance));
+      keys.forEach(constants::remove);
+      if (!constants.isEmpty()) {
+        // Constant arguments, such as the fraction of a percentile, are added after the shuffle.
+        PlanNode variables =
+            PlanNodes.selectColumns(
+                root, Lists.filter(root.outputs(), Predicate.not(constants::containsKey)));
+        return groupRows(Fragment.of(variables, input.getDistribution()), keys, preferredKeys)
+            .append(PlanNodes.createProject(variables, root.outputs(), constants));
+      }
+    }
     if (isTiny(root) && !input.isSingleTask()) {
       return exchanges.gather(input);
     }

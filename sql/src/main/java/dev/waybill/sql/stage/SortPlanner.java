@@ -30,6 +30,9 @@ final class SortPlanner {
   /** Tie-breakers that join the sort keys in the range boundaries, to divide frequent keys. */
   private static final int RANGE_TIE_BREAKER_COUNT = 2;
 
+  /** The results of {@code hash} are uniform from 0 up to this value. */
+  private static final double HASH_VALUE_COUNT = 0x1p63;
+
   private final Exchanges exchanges;
   private final Estimator estimator;
   private final ColumnAllocator allocator;
@@ -120,7 +123,7 @@ final class SortPlanner {
    */
   private PlanNode sampleKeys(Fragment source, List<Column> keys, double rowCount) {
     long sampleSize = (long) SAMPLE_ROWS_PER_RANGE * exchanges.getPartitionCount();
-    long threshold = (long) (Long.MIN_VALUE + 0x1p64 * Math.min(1, sampleSize / rowCount));
+    long threshold = (long) (HASH_VALUE_COUNT * Math.min(1, sampleSize / rowCount));
     Column hash = allocator.createColumn(Type.BIGINT);
     List<Column> columns = allocator.createColumns(Column.getTypes(keys));
     List<Expression> expressions = new ArrayList<>(keys);

@@ -166,6 +166,18 @@ class LogicalOptimizerTest {
     assertThat(((StageOutput.Hash) getScanStage(plan, "sales").output()).keys()).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"amount > 1, 2, 0", "amount = 1, 1, 1"})
+  void repeatsScanForEachDistinctArgumentUnlessSelective(
+      String condition, int expectedScanCount, int expectedExpandCount) {
+    QueryPlan plan =
+        planQuery(
+            "SELECT count(DISTINCT order_id), count(DISTINCT note) FROM sales WHERE " + condition);
+
+    assertThat(findNodes(plan, Scan.class)).hasSize(expectedScanCount);
+    assertThat(findNodes(plan, Expand.class)).hasSize(expectedExpandCount);
+  }
+
   @Test
   void shufflesResultOfPredicateInsteadOfString() {
     QueryPlan plan =

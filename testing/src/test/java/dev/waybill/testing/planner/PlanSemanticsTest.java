@@ -89,6 +89,28 @@ class PlanSemanticsTest {
   }
 
   @Test
+  void dividesSortedResultIntoSimilarRangesEvenIfKeysTie() {
+    AnalyzedStatement.Query query = fixture.analyzeQuery("SELECT id FROM events ORDER BY tie");
+    var settings =
+        new QuerySettings(
+            Map.of(
+                "shuffle.partitions",
+                "4",
+                "optimizer.single_task_rows",
+                "0",
+                "optimizer.replanning",
+                "false"));
+    QueryPlan plan = QueryPlanner.planQuery(query, settings, PlannerFixture.SHAPE);
+    var runner = new RandomizedPlanRunner(query, settings, PlannerFixture.SHAPE, 1);
+
+    runner.runPlan(plan);
+
+    assertThat(runner.getPartitionRowCounts(plan.stages().reversed().get(1)))
+        .hasSize(4)
+        .allMatch(rowCount -> rowCount > 20 && rowCount < 80);
+  }
+
+  @Test
   void losesRowsAfterRecomputationOnlyWithoutTieBreakers() {
     AnalyzedStatement.Query query = fixture.analyzeQuery(TIED_NUMBERING);
     var settings = new QuerySettings(Map.of("shuffle.partitions", "16"));

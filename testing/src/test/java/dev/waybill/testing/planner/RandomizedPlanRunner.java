@@ -96,7 +96,8 @@ final class RandomizedPlanRunner {
       if (startedStages.containsKey(stage.id())) {
         long rowCount = (long) Math.pow(10, random.nextInt(8));
         sealedStages.put(stage.id(), new StageStatistics(rowCount, rowCount * Long.BYTES));
-        if (stage.triggersReplan() || random.nextBoolean()) {
+        if (stage.triggersReplan()
+            || (random.nextBoolean() && settings.get(QuerySettings.REPLANNING))) {
           plan = QueryPlanner.replan(plan, startedStages.keySet(), sealedStages, settings, shape);
         }
       } else {
@@ -105,6 +106,16 @@ final class RandomizedPlanRunner {
     }
     return attemptsByStage.get(plan.stages().getLast().id()).stream()
         .flatMap(attempts -> chooseAttempt(attempts).getPartition(0).stream())
+        .toList();
+  }
+
+  /** Returns the rows that the first attempts of {@code stage} wrote to each partition. */
+  List<Integer> getPartitionRowCounts(Stage stage) {
+    return IntStream.range(0, stage.output().partitionCount())
+        .mapToObj(index ->
+            attemptsByStage.get(stage.id()).stream()
+                .mapToInt(attempts -> attempts.getFirst().getPartition(index).size())
+                .sum())
         .toList();
   }
 
