@@ -44,6 +44,10 @@ public final class Selections {
     return selectedCount;
   }
 
+  public static void gatherLongs(long[] source, int[] indexes, int count, long[] target) {
+    VectorBuilder.gatherLongs(source, indexes, 0, count, target, 0);
+  }
+
   public static boolean containsTrue(boolean[] flags, int rowCount) {
     return !Arrays.equals(flags, 0, rowCount, ALL_FALSE, 0, rowCount);
   }

@@ -1,5 +1,6 @@
 package dev.waybill.execution.filter;
 
+import dev.waybill.common.vector.Selections;
 import dev.waybill.execution.hash.Hashes;
 import java.util.stream.LongStream;
 
@@ -13,12 +14,6 @@ sealed interface KeySet {
    * vectorized.
    */
   void flagRows(long[] values, int rowCount, long[] scratch, int[] flags);
-
-  private static void loadWords(long[] words, int[] wordIndexes, int rowCount, long[] target) {
-    for (int row = 0; row < rowCount; row++) {
-      target[row] = words[wordIndexes[row]];
-    }
-  }
 
   /** One bit per value from {@code minimum}. */
   final class Bitmap implements KeySet {
@@ -42,7 +37,7 @@ sealed interface KeySet {
     @Override
     public void flagRows(long[] values, int rowCount, long[] scratch, int[] flags) {
       computeWordIndexes(values, rowCount, minimum, words.length - 1, flags);
-      loadWords(words, flags, rowCount, scratch);
+      Selections.gatherLongs(words, flags, rowCount, scratch);
       testBits(values, rowCount, minimum, scratch, flags);
     }
 
@@ -84,7 +79,7 @@ sealed interface KeySet {
     @Override
     public void flagRows(long[] values, int rowCount, long[] scratch, int[] flags) {
       computeWordIndexes(values, rowCount, words.length, flags);
-      loadWords(words, flags, rowCount, scratch);
+      Selections.gatherLongs(words, flags, rowCount, scratch);
       testMasks(values, rowCount, scratch, flags);
     }
 

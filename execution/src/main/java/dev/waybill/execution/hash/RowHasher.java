@@ -7,6 +7,7 @@ import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.DictionaryVector;
 import dev.waybill.common.vector.Int128Vector;
 import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class RowHasher {
   private final long initialHash;
   private long[] hashes = new long[0];
   private long[] words = new long[0];
+  private long[] entryHashes = new long[0];
 
   public RowHasher(List<Type> keyTypes, int seed) {
     this.keyTypes = keyTypes.toArray(Type[]::new);
@@ -83,7 +85,7 @@ public final class RowHasher {
               : longs.values();
       case Int128Vector values ->
           type.isDecimal() ? hashDecimals(values, rowCount) : hashIntervals(values, rowCount);
-      case BytesVector strings -> hashStrings(strings, rowCount);
+      case BytesVector strings -> hashStrings(strings, Selections.getAllRows(), rowCount, words);
       case DictionaryVector strings -> hashEntries(strings, rowCount);
     };
   }
@@ -111,19 +113,27 @@ public final class RowHasher {
     return words;
   }
 
-  private long[] hashStrings(BytesVector strings, int rowCount) {
+  private static long[] hashStrings(BytesVector strings, int[] rows, int count, long[] target) {
+    byte[] data = strings.data();
     int[] offsets = strings.offsets();
-    for (int row = 0; row < rowCount; row++) {
-      words[row] = Hashes.hashBytes(strings.data(), offsets[row], offsets[row + 1] - offsets[row]);
+    for (int index = 0; index < count; index++) {
+      int start = offsets[rows[index]];
+      target[index] = Hashes.hashBytes(data, start, offsets[rows[index] + 1] - start);
     }
-    return words;
+    return target;
   }
 
   private long[] hashEntries(DictionaryVector strings, int rowCount) {
-    for (int row = 0; row < rowCount; row++) {
-      int start = strings.getStart(row);
-      words[row] = Hashes.hashBytes(strings.data(), start, strings.getEnd(row) - start);
+    int[] ids = strings.ids();
+    int entryCount = strings.entryCount();
+    if (entryCount >= Math.min(rowCount, Batch.MAX_ROW_COUNT)) {
+      return hashStrings(strings.dictionary(), ids, rowCount, words);
     }
+    if (entryHashes.length < entryCount) {
+      entryHashes = new long[Batch.getScratchLength(entryCount)];
+    }
+    hashStrings(strings.dictionary(), Selections.getAllRows(), entryCount, entryHashes);
+    Selections.gatherLongs(entryHashes, ids, rowCount, words);
     return words;
   }
 }
