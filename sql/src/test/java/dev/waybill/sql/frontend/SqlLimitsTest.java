@@ -16,29 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SqlLimitsTest {
-  static Stream<Named<String>> createLargeQueries() {
-    return Stream.of(
-        named(
-            "IN list",
-            "SELECT 1 FROM orders WHERE id IN (" + repeatTemplate("#", ",", 100_000) + ")"),
-        named(
-            "OR chain",
-            "SELECT 1 FROM orders WHERE "
-                + repeatTemplate("id = # AND amount > 1", " OR ", 10_000)),
-        named("UNION chain", repeatTemplate("SELECT #", " UNION ALL ", 5000)),
-        named("VALUES", "VALUES " + repeatTemplate("(#)", ",", 20_000)),
-        named(
-            "CASE",
-            "SELECT CASE id " + repeatTemplate("WHEN # THEN 1", " ", 5000) + " END FROM orders"),
-        named("sum", "SELECT " + repeatTemplate("id", " + ", 500) + " FROM orders"),
-        named("parentheses", "SELECT " + "(".repeat(100) + "1" + ")".repeat(100)),
-        named("subqueries", "SELECT * FROM (".repeat(60) + "SELECT 1" + ")".repeat(60)),
-        named(
-            "correlated subqueries",
-            "SELECT "
-                + repeatTemplate("(SELECT count(*) FROM orders WHERE id < o.id + #)", " + ", 50)
-                + " FROM orders o"));
-  }
 
   static Stream<Named<String>> createExcessiveQueries() {
     return Stream.of(
@@ -65,12 +42,6 @@ class SqlLimitsTest {
                 + repeatTemplate("c@ AS (FROM c# UNION ALL FROM c#)", ",", 60)
                 + " FROM c60"),
         named("series", "FROM range(1000000000000)"));
-  }
-
-  @ParameterizedTest
-  @MethodSource("createLargeQueries")
-  void acceptsLargeQuery(String sql) {
-    assertThat(analyzeQuery(sql).fields()).hasSize(1);
   }
 
   @ParameterizedTest

@@ -86,6 +86,9 @@ class DialectTest {
           IS FALSE           | [[false]]  | SELECT flag FROM t WHERE id < 3 AND flag IS FALSE
           NULL field in IN   | [[false]]  | SELECT (3, 8) IN (SELECT k, v FROM i)
           SYMMETRIC          | [[true]]   | SELECT 2 BETWEEN SYMMETRIC 3 AND 1
+          subquery in ON     | [[3, 1]]   | SELECT count(*), count(i.k) FROM o LEFT JOIN i ON i.v IN (SELECT o.v + o.k)
+          mirrored subquery  | [[3, 1]]   | SELECT count(*), count(i.k) FROM i RIGHT JOIN o ON i.v IN (SELECT o.v + o.k)
+          SUM below a UNION  | [[6]]      | SELECT count(*) FROM o, (SELECT sum(v) FROM i WHERE i.k = o.k UNION ALL SELECT o.v)
           alias of a series  | [[1], [2]] | SELECT g FROM generate_series(1, 2) g
           """)
   void returnsRowsOfSqlStandard(String name, String expectedRows, String sql) {

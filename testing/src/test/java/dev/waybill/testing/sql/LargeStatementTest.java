@@ -66,6 +66,10 @@ class LargeStatementTest {
             named("UNION of constants", repeatTemplate("SELECT #", " UNION ALL ", 5000)), 5000),
         arguments(
             named("UNION of scans", repeatTemplate("SELECT id + # FROM t", " UNION ", 500)), 509),
+        arguments(
+            named("parentheses", "SELECT " + "abs(".repeat(99) + "id" + ")".repeat(99) + " FROM t"),
+            10),
+        arguments(named("derived tables", "FROM (".repeat(80) + "FROM t" + ")".repeat(80)), 10),
         arguments(named("sum", "FROM t WHERE 500 = " + repeatTemplate("id", " + ", 500)), 1),
         arguments(
             named(

@@ -41,15 +41,11 @@ public final class Decorrelator {
     this.correlation = new Correlation(outer, subquery);
   }
 
-  public boolean isCorrelated() {
-    return !correlation.getOuterColumns().isEmpty();
-  }
-
   /** Joins a FROM item. If it is correlated, {@code type} must be neither RIGHT nor FULL. */
   public PlanNode joinRows(JoinType type, List<Expression> conjuncts) {
     boolean returnsOnlyMatches =
         type == JoinType.INNER || (type == JoinType.LEFT && conjuncts.isEmpty());
-    if (isCorrelated() && returnsOnlyMatches && hasExactlyOneRow(subquery)) {
+    if (correlation.isCorrelated(subquery) && returnsOnlyMatches && hasExactlyOneRow(subquery)) {
       return PlanNodes.createFilter(joinSingleRow(subquery), conjuncts);
     }
     JoinInput input = removeCorrelation(subquery);

@@ -67,6 +67,12 @@ final class JoinBinder {
       return bindCrossJoin();
     }
     JoinType type = getJoinType(syntax.joinKind());
+    if ((type == JoinType.RIGHT || type == JoinType.FULL)
+        && Correlation.findFreeColumns(right.plan()).stream()
+            .anyMatch(left.plan().outputs()::contains)) {
+      throw createInvalid(
+          syntax, "The right table of a %s JOIN cannot reference the left table".formatted(type));
+    }
     if (syntax.ON() != null) {
       return createResult(type, bindOn(type, syntax.expression()));
     }
@@ -98,23 +104,42 @@ final class JoinBinder {
       builder.addFilter(condition);
       return builder.getPlan();
     }
-    // Any other join evaluates each subquery on the input that it references.
+    if (Expressions.findColumns(condition).stream()
+        .noneMatch(column ->
+            readsInput(scope, column, left.plan()) && readsInput(scope, column, right.plan()))) {
+      return joinAfterSubqueries(type, scope, condition);
+    }
+    if (type == JoinType.FULL) {
+      throw createUnsupported(
+          syntax, "A subquery in the ON clause of a FULL JOIN that references both of its inputs");
+    }
+    return joinLaterally(type, scope, condition);
+  }
+
+  /** Evaluates each subquery of {@code condition} on the one input that it references. */
+  private PlanNode joinAfterSubqueries(JoinType type, Scope scope, Expression condition) {
     var leftBuilder = new PlanBuilder(state, scope, left.plan());
     var rightBuilder = new PlanBuilder(state, scope, right.plan());
     Expression resolvedCondition =
         Expressions.mapColumns(
             condition,
-            column -> {
-              boolean readsRight = readsInput(scope, column, right.plan());
-              if (readsRight && readsInput(scope, column, left.plan())) {
-                throw createUnsupported(
-                    syntax,
-                    "A subquery in the ON clause of an outer join that references both of its inputs");
-              }
-              return (readsRight ? rightBuilder : leftBuilder).resolveExpression(column);
-            });
+            column ->
+                (readsInput(scope, column, right.plan()) ? rightBuilder : leftBuilder)
+                    .resolveExpression(column));
     return createJoin(
         type, leftBuilder.getPlan(), rightBuilder.getPlan(), List.of(resolvedCondition));
+  }
+
+  /** Turns {@code condition} into a correlated filter of the input that is not preserved. */
+  private PlanNode joinLaterally(JoinType type, Scope scope, Expression condition) {
+    boolean isMirrored = type == JoinType.RIGHT;
+    var builder = new PlanBuilder(state, scope, (isMirrored ? left : right).plan());
+    builder.addFilter(condition);
+    return createJoin(
+        isMirrored ? JoinType.LEFT : type,
+        (isMirrored ? right : left).plan(),
+        builder.getPlan(),
+        List.of());
   }
 
   private static boolean readsInput(Scope scope, Column column, PlanNode input) {
@@ -181,11 +206,7 @@ final class JoinBinder {
   private PlanNode createJoin(
       JoinType type, PlanNode leftPlan, PlanNode rightPlan, List<Expression> conjuncts) {
     var decorrelator = new Decorrelator(leftPlan, rightPlan, state.getColumnFactory());
-    if (decorrelator.isCorrelated() && (type == JoinType.RIGHT || type == JoinType.FULL)) {
-      throw new WaybillException(
-          ErrorCode.INVALID_QUERY,
-          "The right table of a %s JOIN cannot reference the left table".formatted(type));
-    }
+
     return state.checkDepth(decorrelator.joinRows(type, conjuncts));
   }
 
