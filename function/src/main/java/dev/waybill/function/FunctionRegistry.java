@@ -82,7 +82,8 @@ public final class FunctionRegistry {
           case Call call -> FunctionCatalog.getFunction(call).canFail(call);
           case SpecialForm form ->
               form.form() == SpecialForm.Form.CAST
-                  && form.arguments().getFirst().type().kind() != TypeKind.DATE
+                  && (form.arguments().getFirst().type().kind() != TypeKind.DATE
+                      || form.type().kind() == TypeKind.TIMESTAMP_NS)
                   && Casts.canFail(form.arguments().getFirst().type(), form.type());
           case Column _, Literal _ -> false;
         };

@@ -30,7 +30,8 @@ public final class TypeCoercion {
               TypeKind.DECIMAL,
               TypeKind.REAL,
               TypeKind.DOUBLE),
-          List.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ));
+          List.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ),
+          List.of(TypeKind.TIMESTAMP_NS, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ));
 
   private TypeCoercion() {}
 
@@ -46,7 +47,13 @@ public final class TypeCoercion {
 
   /** Like {@link #resolveCommonType}, but never drops fractional digits of a DECIMAL. */
   public static Type resolveComparisonType(List<Expression> expressions) {
-    return resolveType(expressions, true);
+    Type type = resolveType(expressions, true);
+    // Microseconds suffice for a comparison with a constant such as 9999-12-31.
+    return type.equals(Type.TIMESTAMP_NS)
+            && expressions.size() == 2
+            && expressions.stream().anyMatch(TypeCoercion::isBeyondNanosecondRange)
+        ? Type.TIMESTAMP
+        : type;
   }
 
   /** Returns {@code expression} if it has {@code type}, and otherwise its cast to {@code type}. */
@@ -122,6 +129,11 @@ public final class TypeCoercion {
         : UNTYPED_NULL.type();
   }
 
+  private static boolean isBeyondNanosecondRange(Expression expression) {
+    return ConstantFolder.foldConstants(expression) instanceof Literal constant
+        && !(coerce(constant, Type.TIMESTAMP_NS) instanceof Literal);
+  }
+
   private static Type requireCommonType(Type left, Type right, boolean isComparison) {
     Type common = combineTypes(left, right, isComparison);
     if (common == null) {
@@ -148,6 +160,10 @@ public final class TypeCoercion {
     return switch (source.kind()) {
       case BOOLEAN -> isComparison ? target.isNumeric() : target.isInteger();
       case VARCHAR -> isComparison;
+      // A function argument loses its nanoseconds, but a common type keeps them.
+      case TIMESTAMP_NS -> target.equals(Type.TIMESTAMPTZ);
+      case DATE, TIMESTAMP ->
+          target.equals(Type.TIMESTAMP_NS) || canWiden(source.kind(), target.kind());
       default -> canWiden(source.kind(), target.kind());
     };
   }

@@ -66,7 +66,7 @@ class FunctionReferenceTest {
                 signature
                     .replaceAll("TINYINT|SMALLINT|INTEGER", "BIGINT")
                     .replace("REAL", "DOUBLE")
-                    .replace("TIMESTAMPTZ", "TIMESTAMP")))
+                    .replaceAll("TZ|_NS", "")))
         .collect(Collectors.joining(" "));
   }
 

@@ -51,6 +51,8 @@ final class SampleValues {
           case VARCHAR -> "|a|b|abc|ABC|  padded |a,b,,c|,|abcabc|Straße é|日本語|x😀y|%b_|a%|12";
           case VARBINARY -> "|a|abc|\\x00\\xFF|\\xC3\\xA9";
           case DATE, TIMESTAMP, TIMESTAMPTZ -> TIMESTAMPS;
+          case TIMESTAMP_NS ->
+              "1970-01-01|2024-02-29 13:14:15.123456789|2024-02-29 13:14:15.123456|1969-12-31 23:59:58.9999995|1700-01-01 00:00:01.5";
           case TIME -> "00:00:00|12:00:00|23:59:59.999999|01:02:03.5";
           case INTERVAL ->
               "0 days|1 day|24 hours|1 month|30 days|3 months|-1 year|15 minutes|14 months 3 days 04:05:06.7|-5 days -00:00:01.5|7 days";

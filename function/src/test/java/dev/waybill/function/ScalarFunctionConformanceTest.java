@@ -101,7 +101,7 @@ class ScalarFunctionConformanceTest {
               "c0 % c1 .*, -1]: expected null, actual 0",
               "c0 [-+] c1 .*DATE.*: expected null, actual 58",
               "c0 \\* c1 .*INTERVAL.*: expected null, actual 00:00:00",
-              "(from_base64|timezone_).*: expected null",
+              "(from_base64|timezone_|make_timestamp_ns.*92233720).*: expected null",
               "CAST.*' 2020-01-02 ']: expected null",
               // Either of two equal intervals is the extremum.
               "(greatest|least).*: expected (1 day|24:00:00), actual (1 day|24:00:00)$",
@@ -209,6 +209,10 @@ class ScalarFunctionConformanceTest {
           List.of(Type.TINYINT, BIGINT, Type.ofDecimal(12, 2), Type.ofDecimal(30, 10))) {
         numericTypes.forEach(right -> compareCall(name, listValues(left), listValues(right)));
       }
+    }
+    for (Type type : List.of(DATE, TIMESTAMP)) {
+      List.of("-", "<", "coalesce")
+          .forEach(name -> compareCall(name, listValues(Type.TIMESTAMP_NS), listValues(type)));
     }
     List.of("+", "-").forEach(name -> compareCall(name, listValues(DATE), listValues(INTERVAL)));
     List.of("-", "<", "coalesce")

@@ -65,10 +65,11 @@ public final class DuckDbFixture {
     String column = '"' + field.name() + '"';
     return switch (field.type().kind()) {
       case TIMESTAMP, TIMESTAMPTZ, TIME -> "epoch_us(" + column + ")";
+      case TIMESTAMP_NS -> "epoch_ns(" + column + ")";
       case DATE -> column + " - DATE '1970-01-01'";
       case INTERVAL ->
           "12 * year(c) + month(c) || ' ' || day(c) || ' ' || ((60 * hour(c) + minute(c)) * 60000000 + microsecond(c))"
-              .replace("(c)", "(" + column + ")");
+              .replace("(c)", "(" + column + "::INTERVAL)");
       default -> column + "::" + field.type();
     };
   }

@@ -18,6 +18,7 @@ public record Type(TypeKind kind, int precision, int scale) {
   public static final Type TIME = of(TypeKind.TIME);
   public static final Type TIMESTAMP = of(TypeKind.TIMESTAMP);
   public static final Type TIMESTAMPTZ = of(TypeKind.TIMESTAMPTZ);
+  public static final Type TIMESTAMP_NS = of(TypeKind.TIMESTAMP_NS);
   public static final Type INTERVAL = of(TypeKind.INTERVAL);
 
   public Type {

@@ -26,5 +26,7 @@ public enum TypeKind {
   /** Microseconds since 1970-01-01 00:00:00 UTC. The session time zone is always UTC. */
   TIMESTAMPTZ,
   /** 128 bits: microseconds in the low word, {@code months << 32 | days} in the high word. */
-  INTERVAL
+  INTERVAL,
+  /** Nanoseconds since 1970-01-01 00:00:00, without a time zone: the years 1677 to 2262. */
+  TIMESTAMP_NS
 }

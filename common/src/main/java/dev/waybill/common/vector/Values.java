@@ -100,6 +100,7 @@ public final class Values {
       case TIME -> LocalTime.MIDNIGHT.plus(value, ChronoUnit.MICROS);
       case TIMESTAMP ->
           LocalDateTime.ofInstant(Instant.EPOCH.plus(value, ChronoUnit.MICROS), ZoneOffset.UTC);
+      case TIMESTAMP_NS -> LocalDate.EPOCH.atStartOfDay().plusNanos(value);
       case TIMESTAMPTZ -> Instant.EPOCH.plus(value, ChronoUnit.MICROS);
       case VARCHAR, VARBINARY, INTERVAL ->
           throw new IllegalArgumentException("Not a 64-bit type: " + type);
@@ -116,6 +117,8 @@ public final class Values {
       case DATE -> ((LocalDate) value).toEpochDay();
       case TIME -> ((LocalTime) value).toNanoOfDay() / NANOS_PER_MICRO;
       case TIMESTAMP -> toEpochMicros(((LocalDateTime) value).toInstant(ZoneOffset.UTC));
+      case TIMESTAMP_NS ->
+          ChronoUnit.NANOS.between(LocalDate.EPOCH.atStartOfDay(), (LocalDateTime) value);
       case TIMESTAMPTZ -> toEpochMicros((Instant) value);
       case VARCHAR, VARBINARY, INTERVAL ->
           throw new IllegalArgumentException("Not a 64-bit type: " + type);

@@ -22,11 +22,9 @@ public final class Casts {
         || source.kind() == TypeKind.VARCHAR
         || target.kind() == TypeKind.VARCHAR
         || (isNumberOrBoolean(source) && isNumberOrBoolean(target))
-        || (source.kind() == TypeKind.DATE && isTimestamp(target))
-        || (isTimestamp(source)
-            && (isTimestamp(target)
-                || target.kind() == TypeKind.DATE
-                || target.kind() == TypeKind.TIME));
+        || (hasDate(source)
+            && (hasDate(target)
+                || (target.kind() == TypeKind.TIME && source.kind() != TypeKind.DATE)));
   }
 
   /** Returns whether some value of {@code source} has no conversion to {@code target}. */
@@ -41,6 +39,7 @@ public final class Casts {
       return source.isFloatingPoint() || !holdsExactValues(source, target);
     }
     return source.kind() == TypeKind.DATE
+        || target.kind() == TypeKind.TIMESTAMP_NS
         || (source.kind() == TypeKind.DOUBLE && target.kind() == TypeKind.REAL);
   }
 
@@ -52,7 +51,7 @@ public final class Casts {
           && !canFail(source, target);
     }
     return source.kind() == target.kind()
-        || (isTimestamp(source) && isTimestamp(target))
+        || (isMicrosecondTimestamp(source) && isMicrosecondTimestamp(target))
         || (source.kind() == TypeKind.REAL && target.kind() == TypeKind.DOUBLE);
   }
 
@@ -93,7 +92,7 @@ public final class Casts {
     }
     return source.kind() == TypeKind.VARCHAR
         ? new RowKernel(call, true, TextCasts::convertText)
-        : new TemporalCastKernel(target);
+        : new TemporalCastKernel(source, target);
   }
 
   private static boolean holdsExactValues(Type source, Type target) {
@@ -117,7 +116,13 @@ public final class Casts {
     return type.isNumeric() || type.kind() == TypeKind.BOOLEAN;
   }
 
-  private static boolean isTimestamp(Type type) {
+  private static boolean isMicrosecondTimestamp(Type type) {
     return type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
+  }
+
+  private static boolean hasDate(Type type) {
+    return isMicrosecondTimestamp(type)
+        || type.kind() == TypeKind.TIMESTAMP_NS
+        || type.kind() == TypeKind.DATE;
   }
 }

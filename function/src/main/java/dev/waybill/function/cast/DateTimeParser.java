@@ -20,6 +20,7 @@ final class DateTimeParser {
 
   private final String text;
   private int position;
+  private long nanoOfMicrosecond;
   private boolean isValid = true;
 
   private DateTimeParser(String text) {
@@ -51,6 +52,10 @@ final class DateTimeParser {
       case DATE -> Math.toIntExact(day);
       case TIME -> hasDate ? Timestamps.getTimeOfDay(time) : time;
       case TIMESTAMP -> Timestamps.combine(day, time);
+      case TIMESTAMP_NS ->
+          Math.addExact(
+              Math.multiplyExact(Timestamps.combine(day, time), Timestamps.NANOS_PER_MICROSECOND),
+              nanoOfMicrosecond);
       default -> Timestamps.convertToInstant(Timestamps.combine(day, time), zone);
     };
   }
@@ -81,9 +86,14 @@ final class DateTimeParser {
     if (skipText(":")) {
       micros += readNumber(2, 59) * MICROS_PER_SECOND;
       if (skipText(".")) {
-        for (long weight = MICROS_PER_SECOND / 10; isAtDigit(); weight /= 10) {
-          micros += weight * (text.charAt(position++) - '0');
+        long nanos = 0;
+        for (long weight = MICROS_PER_SECOND * Timestamps.NANOS_PER_MICROSECOND / 10;
+            isAtDigit();
+            weight /= 10) {
+          nanos += weight * (text.charAt(position++) - '0');
         }
+        micros += nanos / Timestamps.NANOS_PER_MICROSECOND;
+        nanoOfMicrosecond = nanos % Timestamps.NANOS_PER_MICROSECOND;
       }
     }
     isValid &= micros <= Interval.MICROS_PER_DAY;

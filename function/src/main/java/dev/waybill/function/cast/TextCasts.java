@@ -39,7 +39,7 @@ final class TextCasts {
           case DECIMAL -> convertToExactNumber(row);
           case REAL, DOUBLE -> convertToFloatingPoint(row);
           case VARCHAR, VARBINARY -> convertToBinary(row);
-          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> {
+          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, TIMESTAMP_NS -> {
             OptionalLong value = DateTimeParser.parseValue(row.getString(0), target.kind());
             value.ifPresent(row::setLong);
             yield value.isPresent();

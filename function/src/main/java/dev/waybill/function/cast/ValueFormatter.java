@@ -11,6 +11,8 @@ import dev.waybill.function.time.DateField;
 import dev.waybill.function.time.Timestamps;
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -39,6 +41,10 @@ public final class ValueFormatter {
       case DATE -> formatDate(low);
       case TIME -> formatTime(low);
       case TIMESTAMP -> formatTimestamp(low);
+      case TIMESTAMP_NS ->
+          DateTimeFormatter.ISO_LOCAL_DATE_TIME
+              .format((LocalDateTime) Values.decodeLong(type, low))
+              .replace('T', ' ');
       case TIMESTAMPTZ -> formatTimestamp(low) + "+00";
       case INTERVAL -> formatInterval(Interval.fromWords(Words.getHigh(vector, rowIndex), low));
     };

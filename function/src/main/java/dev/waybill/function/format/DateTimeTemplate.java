@@ -18,6 +18,7 @@ import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -60,7 +61,11 @@ public final class DateTimeTemplate {
   }
 
   public String formatTimestamp(long timestamp) {
-    return formatter.format(Timestamps.toDateTime(timestamp));
+    return formatDateTime(Timestamps.toDateTime(timestamp));
+  }
+
+  public String formatDateTime(LocalDateTime dateTime) {
+    return formatter.format(dateTime);
   }
 
   /** Returns the UTC timestamp, or nothing if {@code input} does not match the format. */

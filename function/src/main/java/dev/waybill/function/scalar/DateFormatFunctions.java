@@ -9,6 +9,7 @@ import static dev.waybill.common.type.Type.VARCHAR;
 import static dev.waybill.function.scalar.StringFunctions.TWO_STRINGS;
 
 import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Values;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.format.DateTimeTemplate;
 import dev.waybill.function.format.NumberTemplate;
@@ -17,6 +18,7 @@ import dev.waybill.function.time.Intervals;
 import dev.waybill.function.time.Timestamps;
 import dev.waybill.plan.expression.Literal;
 import java.math.BigDecimal;
+import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
@@ -68,14 +70,18 @@ final class DateFormatFunctions {
     ScalarFunction dayName =
         functions.define("dayname", "The English name of the day of the week.");
     ScalarFunction monthName = functions.define("monthname", "The English name of the month.");
-    for (Type type : Signature.TIMESTAMP_TYPES) {
+    for (Type type : List.of(TIMESTAMP, TIMESTAMPTZ, Type.TIMESTAMP_NS)) {
+      Type localType = type.equals(TIMESTAMPTZ) ? TIMESTAMP : type;
       strftime
           .addKernel(
               Signature.of(type, VARCHAR),
               VARCHAR,
               ArgumentCache.createFactory(
                   row -> DateTimeTemplate.createFormatter(row.getString(1)),
-                  (row, template) -> row.setString(template.formatTimestamp(row.getLong(0))),
+                  (row, template) ->
+                      row.setString(
+                          template.formatDateTime(
+                              (LocalDateTime) Values.decodeLong(localType, row.getLong(0)))),
                   1))
           .addMacro(
               Signature.of(VARCHAR, type), arguments -> strftime.resolveCall(arguments.reversed()));

@@ -134,7 +134,14 @@ final class DateTimeFunctions {
                 TIMESTAMP,
                 row -> row.setLong(Math.multiplyExact(row.getLong(0), MICROS_PER_MILLISECOND)));
     ScalarFunction micros = functions.define("epoch_us", "Microseconds since the epoch.");
-    ScalarFunction nanos = functions.define("epoch_ns", "Nanoseconds since the epoch.");
+    ScalarFunction nanos =
+        functions
+            .define("epoch_ns", "Nanoseconds since the epoch.")
+            .addWords(Signature.of(Type.TIMESTAMP_NS), BIGINT, (value, _) -> value);
+    functions
+        .define("make_timestamp_ns", "The timestamp at a number of nanoseconds since the epoch.")
+        .markInfallible()
+        .addWords(Signature.of(BIGINT), Type.TIMESTAMP_NS, (value, _) -> value);
     millis.addRows(
         Signature.of(INTERVAL),
         BIGINT,

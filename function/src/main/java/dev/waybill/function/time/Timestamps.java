@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Calendar arithmetic on microseconds since the epoch. Overflow throws ArithmeticException. */
 public final class Timestamps {
+  public static final long NANOS_PER_MICROSECOND = 1000;
   public static final long MICROS_PER_MILLISECOND = 1000;
   public static final long MICROS_PER_SECOND = 1_000_000;
   public static final long MICROS_PER_MINUTE = 60 * MICROS_PER_SECOND;

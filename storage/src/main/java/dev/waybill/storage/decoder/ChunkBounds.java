@@ -80,7 +80,7 @@ public record ChunkBounds(Object minimum, Object maximum) {
       case UNSIGNED_INTEGER, FLOAT16, FLOAT32, FLOAT64, BYTES -> isOrderDeclared;
       // Before it was renamed parquet-cpp-arrow, this writer compared each byte as signed.
       case BINARY_DECIMAL -> isOrderDeclared && !writer.startsWith("parquet-cpp version");
-      case INT96_TIMESTAMP, INTERVAL, UUID, ALWAYS_NULL -> false;
+      case INT96_TIMESTAMP, INTERVAL, INTERVAL_TEXT, UUID, ALWAYS_NULL -> false;
     };
   }
 

@@ -10,6 +10,7 @@ import dev.waybill.common.math.Int128;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
+import dev.waybill.storage.parquet.IntervalText;
 import dev.waybill.storage.parquet.ParquetColumn;
 import dev.waybill.storage.parquet.TypeWidening;
 import dev.waybill.storage.parquet.ValueLayout;
@@ -34,7 +35,7 @@ final class ValueConverter {
   private final int outputWidth;
   private final boolean convertsToDouble;
 
-  /** The factor from the file's unit to the table's: a decimal scale or the length of a day. */
+  /** The factor from the file's unit to the table's: a decimal scale or a unit of time. */
   private final BigInteger multiplier;
 
   private final boolean isIdentity;
@@ -49,16 +50,16 @@ final class ValueConverter {
     layout = column.layout();
     inputWidth = column.valueWidth();
     convertsToDouble = tableType.isFloatingPoint() && !fileType.isFloatingPoint();
-    multiplier =
-        fileType.equals(Type.DATE) && !tableType.equals(Type.DATE)
-            ? BigInteger.valueOf(Interval.MICROS_PER_DAY)
-            : BigInteger.TEN.pow(tableType.scale() - fileType.scale());
+    multiplier = computeMultiplier(fileType, tableType);
+    boolean isStoredValue =
+        layout == ValueLayout.SIGNED_INTEGER || tableType.equals(Type.TIMESTAMP_NS);
     isIdentity =
         switch (layout) {
           case FLOAT64 -> true;
           case BYTES -> inputWidth == 0;
-          case SIGNED_INTEGER ->
-              !convertsToDouble
+          case SIGNED_INTEGER, NANOSECONDS ->
+              isStoredValue
+                  && !convertsToDouble
                   && multiplier.equals(BigInteger.ONE)
                   && tableType.getPhysicalType() == PhysicalType.LONG;
           default -> false;
@@ -69,6 +70,14 @@ final class ValueConverter {
           case INT128 -> INT128_BYTES;
           case BYTES -> 0;
         };
+  }
+
+  private static BigInteger computeMultiplier(Type fileType, Type tableType) {
+    if (fileType.equals(tableType) || tableType.isDecimal()) {
+      return BigInteger.TEN.pow(tableType.scale() - fileType.scale());
+    }
+    long microsPerUnit = fileType.equals(Type.DATE) ? Interval.MICROS_PER_DAY : 1;
+    return BigInteger.valueOf(microsPerUnit * (tableType.equals(Type.TIMESTAMP_NS) ? 1000 : 1));
   }
 
   int getOutputWidth() {
@@ -104,8 +113,16 @@ final class ValueConverter {
           offset,
           convertsToDouble
               ? Double.doubleToRawLongBits((double) value)
-              : Math.multiplyExact(value, factor));
+              : convertUnit(value, factor));
     }
+  }
+
+  private static long convertUnit(long value, long factor) {
+    if (Math.multiplyHigh(value, factor) != (value * factor) >> 63) {
+      throw new ArithmeticException(
+          "a date or timestamp is out of range for the finer unit that other files of the table use");
+    }
+    return value * factor;
   }
 
   private long decodeLong(byte[] data, int offset, int length) {
@@ -142,6 +159,10 @@ final class ValueConverter {
       if (layout == ValueLayout.INTERVAL) {
         high = Long.rotateLeft(LittleEndian.getLong(data, start), Integer.SIZE);
         low = Integer.toUnsignedLong(LittleEndian.getInt(data, start + Long.BYTES)) * 1000;
+      } else if (layout == ValueLayout.INTERVAL_TEXT) {
+        Interval interval = IntervalText.parseInterval(new String(data, start, length, UTF_8));
+        high = interval.getHighWord();
+        low = interval.micros();
       } else if (layout == ValueLayout.UNSIGNED_INTEGER && length == Long.BYTES) {
         low = LittleEndian.getLong(data, start);
         high = 0;

@@ -5,6 +5,7 @@ import java.util.UUID;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL type and value layout of a primitive Parquet type. */
@@ -48,15 +49,15 @@ record TypeMapping(Type type, ValueLayout layout) {
 
   private static @Nullable TypeMapping resolveLogicalType(SchemaElement element, LogicalType type) {
     return switch (type.getSetField()) {
-      case STRING, ENUM, JSON -> new TypeMapping(Type.VARCHAR, ValueLayout.BYTES);
+      case STRING, ENUM, JSON ->
+          element.getField_id() == IntervalText.FIELD_ID
+              ? new TypeMapping(Type.INTERVAL, ValueLayout.INTERVAL_TEXT)
+              : new TypeMapping(Type.VARCHAR, ValueLayout.BYTES);
       case DECIMAL ->
           ofDecimal(element, type.getDECIMAL().getPrecision(), type.getDECIMAL().getScale());
       case DATE -> new TypeMapping(Type.DATE, ValueLayout.SIGNED_INTEGER);
       case TIME -> new TypeMapping(Type.TIME, getTimeLayout(type.getTIME().getUnit()));
-      case TIMESTAMP ->
-          new TypeMapping(
-              type.getTIMESTAMP().isIsAdjustedToUTC() ? Type.TIMESTAMPTZ : Type.TIMESTAMP,
-              getTimeLayout(type.getTIMESTAMP().getUnit()));
+      case TIMESTAMP -> ofTimestamp(type.getTIMESTAMP());
       case INTEGER -> ofInteger(type.getINTEGER().getBitWidth(), type.getINTEGER().isIsSigned());
       case UUID -> new TypeMapping(Type.VARCHAR, ValueLayout.UUID);
       case FLOAT16 -> new TypeMapping(Type.REAL, ValueLayout.FLOAT16);
@@ -113,6 +114,15 @@ record TypeMapping(Type type, ValueLayout layout) {
         isBinary ? ValueLayout.BINARY_DECIMAL : ValueLayout.SIGNED_INTEGER);
   }
 
+  private static TypeMapping ofTimestamp(TimestampType type) {
+    if (type.getUnit().isSetNANOS() && !type.isIsAdjustedToUTC()) {
+      return new TypeMapping(Type.TIMESTAMP_NS, ValueLayout.NANOSECONDS);
+    }
+    return new TypeMapping(
+        type.isIsAdjustedToUTC() ? Type.TIMESTAMPTZ : Type.TIMESTAMP,
+        getTimeLayout(type.getUnit()));
+  }
+
   private static ValueLayout getTimeLayout(TimeUnit unit) {
     return switch (unit.getSetField()) {
       case MILLIS -> ValueLayout.MILLISECONDS;
@@ -132,7 +142,7 @@ record TypeMapping(Type type, ValueLayout layout) {
     return switch (layout) {
       case SIGNED_INTEGER, MILLISECONDS, NANOSECONDS -> isInteger;
       case UNSIGNED_INTEGER -> isInteger && type.isDecimal() == (width == Long.BYTES);
-      case BYTES, BINARY_DECIMAL -> isBinary;
+      case BYTES, BINARY_DECIMAL, INTERVAL_TEXT -> isBinary;
       case FLOAT16 -> isBinary && width == 2;
       case INTERVAL -> isBinary && width == 12;
       case UUID -> isBinary && width == 16;

@@ -11,7 +11,7 @@ public final class TypeWidening {
       List.of(
           List.of(Type.TINYINT, Type.SMALLINT, Type.INTEGER, Type.BIGINT),
           List.of(Type.TINYINT, Type.SMALLINT, Type.REAL, Type.DOUBLE),
-          List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ),
+          List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMP_NS, Type.TIMESTAMPTZ),
           List.of(Type.VARCHAR, Type.VARBINARY));
 
   private static final Set<Type> EXACT_AS_DOUBLE = Set.of(Type.INTEGER, Type.REAL, Type.DOUBLE);

@@ -16,6 +16,8 @@ public enum ValueLayout {
   BINARY_DECIMAL,
   /** Months, days and milliseconds. */
   INTERVAL,
+  /** The form that {@link IntervalText} defines. */
+  INTERVAL_TEXT,
   BYTES,
   /** 16 bytes, read as their canonical text. */
   UUID,

@@ -5,9 +5,11 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Field;
 import dev.waybill.storage.parquet.ParquetFile;
 import dev.waybill.storage.parquet.ParquetFooter;
+import dev.waybill.storage.scan.ParquetFiles;
 import dev.waybill.storage.store.ObjectReader.ByteRange;
 import dev.waybill.storage.store.ObjectStore;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -17,18 +19,47 @@ import org.apache.parquet.format.SchemaElement;
 /**
  * Joins files that a {@link ParquetWriter} wrote for the same fields, by copying their row groups
  * without decoding them. Without any input the result has a schema and no rows.
+ *
+ * <p>If Parquet's INTERVAL type holds every interval of the result, the rows are instead rewritten
+ * with that type, which other engines recognize.
  */
 public final class ParquetConcatenator {
+  private record Input(ObjectStore store, String key) {}
+
   private final List<SchemaElement> columns;
-  private final FileAssembler target;
+  private final List<Field> fields;
+  private final OutputStream output;
+  private final List<Input> inputs = new ArrayList<>();
   private final byte[] copyBuffer = new byte[256 << 10];
 
   public ParquetConcatenator(List<Field> fields, OutputStream output) {
-    columns = SchemaEncoder.encodeFields(fields);
-    target = new FileAssembler(columns, output);
+    columns = SchemaEncoder.encodeFields(fields, IntervalEncoding.TEXT);
+    this.fields = fields;
+    this.output = output;
   }
 
+  /** Adds an input, which {@link #finishFile} reads. */
   public void appendFile(ObjectStore store, String key) {
+    inputs.add(new Input(store, key));
+  }
+
+  /** Writes the file and returns its size. The output stays open. */
+  public long finishFile() {
+    List<String> uris =
+        inputs.stream().map(input -> input.store().resolveUri(input.key())).toList();
+    if (IntervalEncoding.shouldUseStandard(fields, uris)) {
+      var writer =
+          new ParquetWriter(
+              fields, output, ParquetWriter.DEFAULT_ROW_GROUP_BYTES, IntervalEncoding.STANDARD);
+      ParquetFiles.readBatches(uris, writer);
+      return writer.finishFile();
+    }
+    var target = new FileAssembler(columns, output);
+    inputs.forEach(input -> copyRowGroups(input.store(), input.key(), target));
+    return target.finishFile();
+  }
+
+  private void copyRowGroups(ObjectStore store, String key, FileAssembler target) {
     try (ParquetFile source = ParquetFile.open(store, key)) {
       ParquetFooter footer = source.getFooter();
       List<SchemaElement> schema = footer.metadata().getSchema();
@@ -41,6 +72,7 @@ public final class ParquetConcatenator {
       // The pages lie between the leading magic number and the footer with its two trailing words.
       copyRange(
           source,
+          target,
           new ByteRange(
               Integer.BYTES, footer.fileSize() - footer.serializedSize() - 3 * Integer.BYTES));
       source.verifyUnchanged();
@@ -48,12 +80,7 @@ public final class ParquetConcatenator {
     }
   }
 
-  /** Writes the footer and returns the size of the file. The output stays open. */
-  public long finishFile() {
-    return target.finishFile();
-  }
-
-  private void copyRange(ParquetFile source, ByteRange range) {
+  private void copyRange(ParquetFile source, FileAssembler target, ByteRange range) {
     source.prefetchRanges(List.of(range), List.of());
     for (long copiedBytes = 0; copiedBytes < range.length(); copiedBytes += copyBuffer.length) {
       int length = (int) Math.min(copyBuffer.length, range.length() - copiedBytes);

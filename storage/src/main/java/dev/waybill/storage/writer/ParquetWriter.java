@@ -1,10 +1,13 @@
 package dev.waybill.storage.writer;
 
 import dev.waybill.common.type.Field;
+import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
+import dev.waybill.common.vector.Vector;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.RowGroup;
@@ -12,7 +15,7 @@ import org.apache.parquet.format.SchemaElement;
 
 /** Writes batches as one Parquet file. It never closes its output. Not thread-safe. */
 public final class ParquetWriter implements BatchSink {
-  private static final long DEFAULT_ROW_GROUP_BYTES =
+  static final long DEFAULT_ROW_GROUP_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 128, 2 << 20, 32 << 20);
   private static final int MAX_ROW_GROUP_ROW_COUNT = 1 << 20;
   private static final int MIN_PAGE_BYTES = 8 << 10;
@@ -21,6 +24,7 @@ public final class ParquetWriter implements BatchSink {
   private final FileAssembler file;
   private final PageCompressor compressor = new PageCompressor();
   private final List<ColumnWriter> columns = new ArrayList<>();
+  private final BitSet formattedColumns = new BitSet();
   private final long rowGroupBytes;
   private long rowCount;
   private long rowGroupRowCount;
@@ -32,18 +36,33 @@ public final class ParquetWriter implements BatchSink {
 
   /** Creates a writer that buffers about {@code rowGroupBytes} before it writes a row group. */
   public ParquetWriter(List<Field> fields, OutputStream output, long rowGroupBytes) {
+    this(fields, output, rowGroupBytes, IntervalEncoding.TEXT);
+  }
+
+  ParquetWriter(
+      List<Field> fields,
+      OutputStream output,
+      long rowGroupBytes,
+      IntervalEncoding intervalEncoding) {
     if (fields.isEmpty()) {
       throw new IllegalArgumentException("A Parquet file requires at least one field");
     }
     this.rowGroupBytes = rowGroupBytes;
-    List<SchemaElement> elements = SchemaEncoder.encodeFields(fields);
+    List<SchemaElement> elements = SchemaEncoder.encodeFields(fields, intervalEncoding);
     file = new FileAssembler(elements, output);
 
     int pageBytes =
         Math.clamp(rowGroupBytes / (2L * fields.size()), MIN_PAGE_BYTES, MAX_PAGE_BYTES);
     for (int index = 0; index < fields.size(); index++) {
+      Type type = fields.get(index).type();
+      formattedColumns.set(
+          index, type.equals(Type.INTERVAL) && intervalEncoding == IntervalEncoding.TEXT);
       columns.add(
-          new ColumnWriter(fields.get(index).type(), elements.get(index), compressor, pageBytes));
+          new ColumnWriter(
+              formattedColumns.get(index) ? Type.VARCHAR : type,
+              elements.get(index),
+              compressor,
+              pageBytes));
     }
   }
 
@@ -51,7 +70,14 @@ public final class ParquetWriter implements BatchSink {
   public void addBatch(Batch batch) {
     long bufferedBytes = 0;
     for (int index = 0; index < columns.size(); index++) {
-      columns.get(index).addRows(batch.getColumn(index), batch.rowCount());
+      Vector vector = batch.getColumn(index);
+      columns
+          .get(index)
+          .addRows(
+              formattedColumns.get(index)
+                  ? IntervalEncoding.formatIntervals(vector, batch.rowCount())
+                  : vector,
+              batch.rowCount());
       bufferedBytes += columns.get(index).getBufferedBytes();
     }
     rowCount += batch.rowCount();

@@ -2,8 +2,6 @@ package dev.waybill.storage.writer;
 
 import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.common.encoding.LittleEndian;
-import dev.waybill.common.error.ErrorCode;
-import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.math.Int128;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
@@ -28,7 +26,7 @@ sealed interface PlainEncoder {
       case DOUBLE -> new FloatingPointEncoder(Double.BYTES);
       case BYTE_ARRAY -> new StringEncoder();
       case FIXED_LEN_BYTE_ARRAY, INT96 ->
-          type.isDecimal() ? new WideDecimalEncoder() : new IntervalEncoder(element.getName());
+          type.isDecimal() ? new WideDecimalEncoder() : new IntervalEncoder();
     };
   }
 
@@ -170,8 +168,8 @@ sealed interface PlainEncoder {
     }
   }
 
-  /** Months, days and unsigned milliseconds. A value that this form would change is an error. */
-  record IntervalEncoder(String columnName) implements PlainEncoder {
+  /** Months, days and unsigned milliseconds. See {@link IntervalEncoding#STANDARD}. */
+  record IntervalEncoder() implements PlainEncoder {
     @Override
     public int getValueWidth() {
       return 3 * Integer.BYTES;
@@ -183,17 +181,9 @@ sealed interface PlainEncoder {
       for (int index = 0; index < count; index++) {
         Interval interval =
             Interval.fromWords(values.getHigh(rows[index]), values.low()[rows[index]]);
-        int millis = (int) (interval.micros() / 1000);
-        if (Integer.toUnsignedLong(millis) * 1000 != interval.micros()) {
-          throw new WaybillException(
-              ErrorCode.UNSUPPORTED_FEATURE,
-              ("Column %s has an INTERVAL with a time part of %d microseconds, but Parquet stores only"
-                      + " whole, non-negative milliseconds; cast it to VARCHAR or use extract(EPOCH FROM ...)")
-                  .formatted(columnName, interval.micros()));
-        }
         output.writeInt(interval.months());
         output.writeInt(interval.days());
-        output.writeInt(millis);
+        output.writeInt((int) (interval.micros() / 1000));
       }
     }
 

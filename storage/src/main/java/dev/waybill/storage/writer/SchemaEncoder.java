@@ -10,6 +10,7 @@ import static org.apache.parquet.format.Type.INT64;
 
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
+import dev.waybill.storage.parquet.IntervalText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +22,7 @@ import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.IntType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.MicroSeconds;
+import org.apache.parquet.format.NanoSeconds;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.TimeType;
@@ -32,7 +34,7 @@ final class SchemaEncoder {
   private SchemaEncoder() {}
 
   /** Returns one element per field. A repeated name receives a suffix: {@code a, a_1, a_2}. */
-  static List<SchemaElement> encodeFields(List<Field> fields) {
+  static List<SchemaElement> encodeFields(List<Field> fields, IntervalEncoding intervalEncoding) {
     Set<String> usedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     List<SchemaElement> elements = new ArrayList<>();
     for (Field field : fields) {
@@ -41,12 +43,14 @@ final class SchemaEncoder {
         name = field.name() + "_" + suffix;
       }
       elements.add(
-          encodeType(field.type()).setName(name).setRepetition_type(FieldRepetitionType.OPTIONAL));
+          encodeType(field.type(), intervalEncoding)
+              .setName(name)
+              .setRepetition_type(FieldRepetitionType.OPTIONAL));
     }
     return elements;
   }
 
-  private static SchemaElement encodeType(Type type) {
+  private static SchemaElement encodeType(Type type, IntervalEncoding intervalEncoding) {
     var element = new SchemaElement();
     TimeUnit micros = TimeUnit.MICROS(new MicroSeconds());
     return switch (type.kind()) {
@@ -88,11 +92,19 @@ final class SchemaEncoder {
               .setType(INT64)
               .setConverted_type(ConvertedType.TIMESTAMP_MICROS)
               .setLogicalType(LogicalType.TIMESTAMP(new TimestampType(true, micros)));
-      case INTERVAL ->
+      case TIMESTAMP_NS ->
           element
-              .setType(FIXED_LEN_BYTE_ARRAY)
-              .setType_length(12)
-              .setConverted_type(ConvertedType.INTERVAL);
+              .setType(INT64)
+              .setLogicalType(
+                  LogicalType.TIMESTAMP(
+                      new TimestampType(false, TimeUnit.NANOS(new NanoSeconds()))));
+      case INTERVAL ->
+          intervalEncoding == IntervalEncoding.TEXT
+              ? encodeType(Type.VARCHAR, intervalEncoding).setField_id(IntervalText.FIELD_ID)
+              : element
+                  .setType(FIXED_LEN_BYTE_ARRAY)
+                  .setType_length(12)
+                  .setConverted_type(ConvertedType.INTERVAL);
     };
   }
 

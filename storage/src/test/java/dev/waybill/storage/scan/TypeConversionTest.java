@@ -2,8 +2,6 @@ package dev.waybill.storage.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waybill.common.type.Interval;
-import dev.waybill.common.type.Type;
 import dev.waybill.storage.DuckDbFixture;
 import dev.waybill.storage.FooterEditor;
 import dev.waybill.storage.ScanFixture;
@@ -83,11 +81,13 @@ class TypeConversionTest {
     }
   }
 
-  private static byte[] encodeInt96(int julianDay, long nanosOfDay) {
+  private byte[] encodeInt96(int julianDay, long nanosOfDay) throws IOException {
     // An INTERVAL is also three 32-bit words.
-    var words = new Interval((int) nanosOfDay, (int) (nanosOfDay >>> 32), julianDay * 1000L);
+    String words =
+        "SELECT INTERVAL '%d months %d days %d ms' AS a"
+            .formatted((int) nanosOfDay, nanosOfDay >>> 32, julianDay);
     return FooterEditor.editFooter(
-        ScanFixture.encodeColumn("a", Type.INTERVAL, words),
+        Files.readAllBytes(DuckDbFixture.writeFile(directory.resolve("INT96"), words)),
         footer -> {
           footer
               .getSchema()

@@ -13,6 +13,7 @@ import dev.waybill.storage.DuckDbFixture;
 import dev.waybill.storage.SampleQueries;
 import dev.waybill.storage.ScanFixture;
 import dev.waybill.storage.parquet.ParquetFile;
+import dev.waybill.storage.parquet.ValueLayout;
 import dev.waybill.storage.scan.ParquetFiles;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
@@ -30,6 +31,7 @@ import org.apache.parquet.format.Encoding;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ParquetWriterTest {
@@ -124,15 +126,40 @@ class ParquetWriterTest {
     var concatenator =
         new ParquetConcatenator(List.of(new Field("a", Type.DATE)), new ByteArrayOutputStream());
 
-    assertThatThrownBy(() -> concatenator.appendFile(store, "part"))
+    concatenator.appendFile(store, "part");
+
+    assertThatThrownBy(concatenator::finishFile)
         .hasFieldOrPropertyWithValue("code", ErrorCode.SCHEMA_CONFLICT);
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {-1000, 1, 1000L << 32})
-  void refusesIntervalsThatParquetCannotStore(long micros) {
-    assertThatThrownBy(
-            () -> ScanFixture.encodeColumn("elapsed", Type.INTERVAL, new Interval(0, 0, micros)))
-        .hasMessageContaining("Column elapsed has an INTERVAL");
+  @CsvSource({
+    "2, 5000, INTERVAL",
+    "-2, 5000, INTERVAL_TEXT",
+    "0, -1000, INTERVAL_TEXT",
+    "0, 1, INTERVAL_TEXT",
+    "0, 4294967296000, INTERVAL_TEXT"
+  })
+  void keepsIntervalsExactAndPrefersStandardType(int days, long micros, ValueLayout expectedLayout)
+      throws IOException {
+    var interval = new Interval(1, days, micros);
+    Files.write(
+        directory.resolve("part"),
+        ScanFixture.encodeColumn("elapsed", Type.INTERVAL, interval, null));
+    ObjectStore store = ObjectStores.open(directory.toString());
+    try (OutputStream output = Files.newOutputStream(directory.resolve("result"))) {
+      var concatenator =
+          new ParquetConcatenator(List.of(new Field("elapsed", Type.INTERVAL)), output);
+      concatenator.appendFile(store, "part");
+      concatenator.finishFile();
+    }
+
+    assertThat(ScanFixture.readRows(directory))
+        .map(List::getFirst)
+        .containsExactly(interval, null, interval, null);
+    try (ParquetFile result = ParquetFile.open(store, "result")) {
+      assertThat(result.getFooter().schema().columns().getFirst().layout())
+          .isEqualTo(expectedLayout);
+    }
   }
 }
