@@ -211,8 +211,13 @@ class ScalarFunctionConformanceTest {
       }
     }
     for (Type type : List.of(DATE, TIMESTAMP)) {
-      List.of("-", "<", "coalesce")
+      List.of("-", "<")
           .forEach(name -> compareCall(name, listValues(Type.TIMESTAMP_NS), listValues(type)));
+      // DuckDB's TRY(coalesce(...)) returns arbitrary values after a row fails, so none may.
+      compareCall(
+          "coalesce",
+          listValues(Type.TIMESTAMP_NS),
+          parseValues(type, "1969-12-31 23:59:58.5|2024-02-29"));
     }
     List.of("+", "-").forEach(name -> compareCall(name, listValues(DATE), listValues(INTERVAL)));
     List.of("-", "<", "coalesce")
