@@ -15,6 +15,10 @@ public final class ClientSecret {
     this.secret = secret.getBytes(UTF_8);
   }
 
+  public String createBearerHeader() {
+    return "Bearer " + new String(secret, UTF_8);
+  }
+
   public boolean matchesSecret(String candidate) {
     return MessageDigest.isEqual(secret, candidate.getBytes(UTF_8));
   }

@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.cli.Main;
 import dev.waybill.cli.cluster.JvmOptions;
-import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A {@code waybill} command that runs in its own process, on the test's class path. */
@@ -22,8 +22,9 @@ public final class CommandProcess implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
   private final Process process;
-  private final CompletableFuture<String> output;
-  private final CompletableFuture<String> errorOutput;
+  private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+  private final ByteArrayOutputStream errorOutput = new ByteArrayOutputStream();
+  private final CompletableFuture<Void> endOfOutput;
 
   public record Result(int exitStatus, String output, String errorOutput) {
     public Result assertSuccess() {
@@ -39,8 +40,10 @@ public final class CommandProcess implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    output = readAsync(process.inputReader(UTF_8));
-    errorOutput = readAsync(process.errorReader(UTF_8));
+    endOfOutput =
+        CompletableFuture.allOf(
+            copyAsync(process.getInputStream(), output),
+            copyAsync(process.getErrorStream(), errorOutput));
   }
 
   /** Starts {@code waybill}. An argument that is a list contributes each of its elements. */
@@ -75,17 +78,30 @@ public final class CommandProcess implements AutoCloseable {
   public Result waitForExit() {
     int exitStatus =
         process.onExit().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join().exitValue();
-    return new Result(exitStatus, output.join(), errorOutput.join());
+    endOfOutput.join();
+    return new Result(exitStatus, output.toString(UTF_8), getErrorOutput());
+  }
+
+  /** Returns what the process has written to standard error so far. */
+  public String getErrorOutput() {
+    return errorOutput.toString(UTF_8);
   }
 
   @Override
   public void close() {
-    process.destroyForcibly();
+    process.destroyForcibly().onExit().join();
   }
 
-  private static CompletableFuture<String> readAsync(BufferedReader reader) {
-    return CompletableFuture.supplyAsync(
-        () -> reader.lines().map(line -> line + "\n").collect(Collectors.joining()),
+  private static CompletableFuture<Void> copyAsync(
+      InputStream source, ByteArrayOutputStream target) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            source.transferTo(target);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
         task -> Thread.ofPlatform().daemon().start(task));
   }
 }

@@ -15,6 +15,10 @@ public record TestData(Workload workload, double scale, long rowsPerFile) {
   public static final TestData WIDE = new TestData(Workload.WIDE, 0.2, 10_000);
   public static final TestData TPCH = new TestData(Workload.TPCH, 0.05, 0);
 
+  /** A query on the freight tables that does not finish within any test. */
+  public static final String ENDLESS_QUERY =
+      "SELECT count(*) FROM shipment_events a, shipment_events b WHERE sin(a.event_id * b.event_id) > 0.5";
+
   public Path getDataDirectory() {
     return prepareDirectory().resolve("data");
   }

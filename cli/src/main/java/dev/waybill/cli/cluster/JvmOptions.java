@@ -38,6 +38,7 @@ public final class JvmOptions {
             "-Xmn" + Math.min(heapBytes / 4, 64 * MIB),
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:CICompilerCount=2",
+            "--add-opens=java.base/java.nio=ALL-UNNAMED",
             "-XX:TrimNativeHeapInterval=5000"));
   }
 

@@ -231,6 +231,7 @@ public final class LocalCluster {
             "--client-secret-file=" + getClientSecretFile(),
             "--http-port=" + ports.httpPort(),
             "--control-port=" + ports.controlPort(),
+            "--flight-port=" + (isTemporary ? 0 : ports.flightPort()),
             "--table-root=" + TableAccessPolicy.ANY_LOCATION));
     config.dataRoots().forEach(root -> arguments.add("--data=" + root));
     return new ManagedProcess(

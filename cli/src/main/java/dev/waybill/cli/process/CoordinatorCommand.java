@@ -11,6 +11,7 @@ import dev.waybill.server.ClientSecret;
 import dev.waybill.server.ListenerConfig;
 import dev.waybill.server.TableAccessPolicy;
 import dev.waybill.server.TlsFiles;
+import dev.waybill.server.flight.FlightSqlServer;
 import dev.waybill.server.http.HttpApiServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -68,6 +69,12 @@ public final class CoordinatorCommand implements Callable<Integer> {
       paramLabel = "PORT",
       description = "Port for workers (default: ${DEFAULT-VALUE})")
   int controlPort = 8471;
+
+  @Option(
+      names = "--flight-port",
+      paramLabel = "PORT",
+      description = "Arrow Flight SQL; 0 disables it (default: ${DEFAULT-VALUE})")
+  int flightPort = 8472;
 
   @Option(
       names = "--memory",
@@ -135,12 +142,20 @@ public final class CoordinatorCommand implements Callable<Integer> {
       // Releasing the lease lets a standby take over at once.
       Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close));
     }
+    // The HTTP port reports readiness, so it opens last.
     try (var _ =
-        HttpApiServer.start(
-            new ListenerConfig(new InetSocketAddress(options.bindHost, httpPort), secret, tls),
-            coordinator.getQueryService(),
-            dataRoots,
-            tablePolicy)) {
+            flightPort == 0
+                ? null
+                : FlightSqlServer.start(
+                    new ListenerConfig(
+                        new InetSocketAddress(options.bindHost, flightPort), secret, tls),
+                    coordinator.getQueryService());
+        var _ =
+            HttpApiServer.start(
+                new ListenerConfig(new InetSocketAddress(options.bindHost, httpPort), secret, tls),
+                coordinator.getQueryService(),
+                dataRoots,
+                tablePolicy)) {
       LoggerFactory.getLogger(CoordinatorCommand.class)
           .info("Listening at {}, and for workers on port {}", clientUrl, controlPort);
       Thread.currentThread().join();

@@ -4,6 +4,7 @@ import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.session.StatementOptions;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.query.TableInfo;
+import dev.waybill.server.api.TableQueries;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -23,13 +24,12 @@ record NameCompletions(WaybillClient client, StatementOptions options) {
   Set<String> listNames(String statement) {
     Set<String> names = new TreeSet<>(KEYWORDS);
     try {
-      List<String> tableNames = client.listTables().stream().map(TableInfo::name).toList();
-      names.addAll(tableNames);
-      for (String tableName : tableNames) {
-        if (statement.toLowerCase(Locale.ROOT).contains(tableName)) {
-          String sql = "SELECT * FROM \"" + tableName.replace("\"", "\"\"") + '"';
+      for (TableInfo table : client.listTables()) {
+        names.add(table.name());
+        if (statement.toLowerCase(Locale.ROOT).contains(table.name())) {
           client
-              .checkQuery(options.createRequest("", sql, ""), List.of())
+              .checkQuery(
+                  options.createRequest("", TableQueries.createSelectAll(table), ""), List.of())
               .forEach(field -> names.add(field.name()));
         }
       }

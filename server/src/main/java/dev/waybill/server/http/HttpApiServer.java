@@ -60,21 +60,15 @@ public final class HttpApiServer implements AutoCloseable {
     try {
       api = new HttpApiServer(config);
     } catch (IOException e) {
-      throw new WaybillException(
-          ErrorCode.IO_ERROR,
-          "Cannot listen on %s: %s".formatted(config.address(), e.getMessage()),
-          e);
+      throw WaybillException.fromIoFailure("Cannot listen on " + config.address(), e);
     }
     api.routes.addAll(new QueryRoutes(service, tablePolicy).listRoutes());
     api.routes.addAll(new MonitoringRoutes(service, dataRoots).listRoutes());
+    api.routes.addAll(UiRoutes.listRoutes());
     api.server.createContext("/", api::handleExchange);
     api.server.setExecutor(api.executor);
     api.server.start();
     return api;
-  }
-
-  public int getPort() {
-    return server.getAddress().getPort();
   }
 
   @Override

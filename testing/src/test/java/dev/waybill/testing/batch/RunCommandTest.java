@@ -1,5 +1,6 @@
 package dev.waybill.testing.batch;
 
+import static dev.waybill.testing.TestData.ENDLESS_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.cli.batch.BatchReport;
@@ -24,8 +25,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RunCommandTest {
-  private static final String ENDLESS_QUERY =
-      "SELECT count(*) FROM shipment_events a, shipment_events b WHERE (a.event_id * b.event_id) % 7 = 3";
 
   @TempDir static Path clusterDirectory;
   private static ProcessCluster cluster;

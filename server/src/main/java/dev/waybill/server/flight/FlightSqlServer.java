@@ -1,0 +1,81 @@
+package dev.waybill.server.flight;
+
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.QueryService;
+import dev.waybill.server.ClientSecret;
+import dev.waybill.server.ListenerConfig;
+import dev.waybill.server.TlsFiles;
+import java.io.IOException;
+import org.apache.arrow.flight.CallHeaders;
+import org.apache.arrow.flight.CallStatus;
+import org.apache.arrow.flight.FlightServer;
+import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.auth2.Auth2Constants;
+import org.apache.arrow.flight.auth2.CallHeaderAuthenticator.AuthResult;
+import org.apache.arrow.memory.RootAllocator;
+
+/** The Arrow Flight SQL port of a coordinator. */
+public final class FlightSqlServer implements AutoCloseable {
+  private static final int MAX_REQUEST_BYTES = 16 << 20;
+  private static final int SEND_BUFFER_BYTES = 2 << 20;
+  private static final long MAX_ARROW_BYTES = 256 << 20;
+
+  private final FlightServer server;
+
+  /** A client that authenticates with a password expects a bearer token in the response. */
+  private record Authentication(ClientSecret secret) implements AuthResult {
+    @Override
+    public String getPeerIdentity() {
+      return "client";
+    }
+
+    @Override
+    public void appendToOutgoingHeaders(CallHeaders headers) {
+      headers.insert(Auth2Constants.AUTHORIZATION_HEADER, secret.createBearerHeader());
+    }
+  }
+
+  private FlightSqlServer(FlightServer server) {
+    this.server = server;
+  }
+
+  public static FlightSqlServer start(ListenerConfig config, QueryService service) {
+    var allocator = new RootAllocator(MAX_ARROW_BYTES);
+    String host = config.address().getHostString();
+    int port = config.address().getPort();
+    TlsFiles tls = config.tls();
+    try {
+      FlightServer.Builder builder =
+          FlightServer.builder(
+                  allocator,
+                  tls == null
+                      ? Location.forGrpcInsecure(host, port)
+                      : Location.forGrpcTls(host, port),
+                  new StatementProducer(service, allocator))
+              .headerAuthenticator(headers -> authenticateCall(config.secret(), headers))
+              .maxInboundMessageSize(MAX_REQUEST_BYTES)
+              .backpressureThreshold(SEND_BUFFER_BYTES);
+      if (tls != null) {
+        builder.useTls(tls.certificateFile().toFile(), tls.privateKeyFile().toFile());
+      }
+      return new FlightSqlServer(builder.build().start());
+    } catch (IOException e) {
+      throw WaybillException.fromIoFailure("Cannot listen on " + config.address(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    server.shutdown();
+  }
+
+  private static AuthResult authenticateCall(ClientSecret secret, CallHeaders headers) {
+    String header = headers.get(Auth2Constants.AUTHORIZATION_HEADER);
+    if (!secret.matchesBearerToken(header) && !secret.matchesBasicPassword(header)) {
+      throw CallStatus.UNAUTHENTICATED
+          .withDescription("The client secret is missing or wrong")
+          .toRuntimeException();
+    }
+    return new Authentication(secret);
+  }
+}

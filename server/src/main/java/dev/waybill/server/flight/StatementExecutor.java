@@ -1,0 +1,92 @@
+package dev.waybill.server.flight;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.QueryService;
+import dev.waybill.coordinator.query.QueryError;
+import dev.waybill.coordinator.query.QueryInfo;
+import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.coordinator.query.QueryResult;
+import dev.waybill.storage.scan.ParquetFiles;
+import io.grpc.Context;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.arrow.flight.FlightProducer.ServerStreamListener;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
+
+/** Runs statements and streams their saved results on the thread of a Flight call. */
+final class StatementExecutor {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration BACKPRESSURE_DELAY = Duration.ofNanos(200_000);
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(10);
+  private static final int MAX_CONCURRENT_STREAMS = 8;
+
+  private final QueryService service;
+  private final BufferAllocator allocator;
+  private final Semaphore streamPermits = new Semaphore(MAX_CONCURRENT_STREAMS, true);
+
+  StatementExecutor(QueryService service, BufferAllocator allocator) {
+    this.service = service;
+    this.allocator = allocator;
+  }
+
+  /** Returns the succeeded query. If the client abandons the call, the query is canceled. */
+  QueryInfo runQuery(QueryRequest request) {
+    String queryId = service.submitQuery(request).queryId();
+    while (true) {
+      QueryInfo query = pollQuery(queryId);
+      if (query.state().isTerminal()) {
+        return query;
+      }
+      if (Context.current().isCancelled()) {
+        service.cancelQuery(queryId);
+      }
+    }
+  }
+
+  /** Waits briefly, and returns the running or succeeded query or throws its error. */
+  QueryInfo pollQuery(String queryId) {
+    QueryInfo query = service.awaitQuery(queryId, POLL_INTERVAL);
+    QueryError error = query.error();
+    if (error != null) {
+      throw new WaybillException(error.code(), error.message());
+    }
+    return query;
+  }
+
+  void streamResult(String queryId, ServerStreamListener listener) {
+    QueryResult result = pollQuery(queryId).result();
+    if (result == null) {
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT, "Query %s has not finished".formatted(queryId));
+    }
+    streamPermits.acquireUninterruptibly();
+    try (var root = VectorSchemaRoot.create(ArrowTypes.createSchema(result.fields()), allocator)) {
+      var writer = new ArrowBatchWriter(result.fields(), root);
+      listener.start(root);
+      ParquetFiles.readBatches(
+          result.files().stream().map(file -> service.getStore().resolveUri(file.key())).toList(),
+          batch -> {
+            writer.writeBatch(batch);
+            waitUntilWritable(listener);
+            listener.putNext();
+          });
+      listener.completed();
+    } finally {
+      streamPermits.release();
+    }
+  }
+
+  private static void waitUntilWritable(ServerStreamListener listener) {
+    long startNanos = System.nanoTime();
+    while (!listener.isReady()) {
+      if (Context.current().isCancelled()
+          || System.nanoTime() - startNanos > STALL_TIMEOUT.toNanos()) {
+        throw new WaybillException(ErrorCode.CANCELED, "The client stopped reading the result");
+      }
+      LockSupport.parkNanos(BACKPRESSURE_DELAY.toNanos());
+    }
+  }
+}

@@ -1,0 +1,16 @@
+// @ts-check
+
+const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
+
+/** @type {(count: number) => string} */
+export const formatCount = (count) => count.toLocaleString("en-US");
+
+/** @type {(seconds: number) => string} */
+export const formatSeconds = (seconds) =>
+  seconds < 120 ? `${seconds.toFixed(2)} s` : `${(seconds / 60).toFixed(1)} min`;
+
+/** @type {(byteCount: number) => string} */
+export const formatBytes = (byteCount) => {
+  const unitIndex = Math.floor(Math.log2(Math.max(1, byteCount)) / 10);
+  return `${(byteCount / 1024 ** unitIndex).toFixed(unitIndex === 0 ? 0 : 1)} ${BYTE_UNITS[unitIndex]}`;
+};

@@ -1,0 +1,231 @@
+package dev.waybill.testing.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.Any;
+import dev.waybill.cli.support.LocalFiles;
+import dev.waybill.coordinator.query.QueryState;
+import dev.waybill.testing.CommandProcess;
+import dev.waybill.testing.Polling;
+import dev.waybill.testing.ProcessCluster;
+import dev.waybill.testing.TestData;
+import dev.waybill.testing.TestTools;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.arrow.flight.CallOptions;
+import org.apache.arrow.flight.CancelFlightInfoRequest;
+import org.apache.arrow.flight.CancelStatus;
+import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.FlightDescriptor;
+import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.PollInfo;
+import org.apache.arrow.flight.sql.impl.FlightSql;
+import org.apache.arrow.memory.RootAllocator;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FlightSqlTest {
+  @TempDir static Path directory;
+  private static ProcessCluster cluster;
+  private static int port;
+  private static Path secretFile;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    Files.writeString(directory.resolve("coordinator.properties"), "max-running-queries=1");
+    cluster =
+        new ProcessCluster(directory, TestData.NIGHTLY.getDataDirectory(), 1, "--worker-threads=1");
+    port = cluster.getStatus().coordinators().getFirst().flightPort();
+    secretFile = Path.of(cluster.getStatus().clientSecretFile());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void returnsEachTypeThroughJdbc() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      ResultSet rows =
+          statement.executeQuery(
+              """
+              SELECT true, -1::TINYINT, 2::SMALLINT, 3, 4::BIGINT, 0.5::REAL, 1e100, -1.25, -12345678901234567890123.5, 'Köln', NULL::INT,
+                     DATE '1969-12-31', TIMESTAMP '2026-01-02 03:04:05.000006'\
+              """);
+
+      assertThat(readRows(rows, IntStream.rangeClosed(1, 13).toArray()))
+          .containsExactly(
+              "true -1 2 3 4 0.5 1.0E100 -1.25 -12345678901234567890123.5 Köln null 1969-12-31 2026-01-02 03:04:05.000006");
+    }
+  }
+
+  @Test
+  void bindsTypedParametersRepeatedly() throws SQLException {
+    try (Connection connection = openConnection();
+        PreparedStatement statement =
+            connection.prepareStatement(
+                "SELECT carrier_id FROM carriers WHERE carrier_id = ? OR name = ? ORDER BY 1")) {
+      statement.setInt(1, 3);
+      statement.setString(2, "Carrier 9");
+      assertThat(readRows(statement.executeQuery(), 1)).containsExactly("3", "9");
+      statement.setString(2, "' OR true --");
+      assertThat(readRows(statement.executeQuery(), 1)).containsExactly("3");
+    }
+  }
+
+  @Test
+  void listsSourceAndCreatedTables() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      assertThat(statement.executeUpdate("CREATE TABLE carriers_copy AS SELECT * FROM carriers"))
+          .isEqualTo(120);
+
+      assertThat(connection.getMetaData().getDatabaseProductName()).isEqualTo("Waybill");
+      assertThat(readRows(connection.getMetaData().getTables(null, null, "car%", null), 3, 4))
+          .containsExactly("carriers TABLE", "carriers_copy TABLE");
+      assertThat(readRows(connection.getMetaData().getColumns(null, null, "carriers", "%"), 4, 6))
+          .containsExactly("carrier_id INTEGER", "name VARCHAR", "transport_mode VARCHAR");
+    }
+  }
+
+  @Test
+  void reportsPlanningAndExecutionErrors() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      assertThatThrownBy(() -> statement.executeQuery("SELECT missing FROM carriers"))
+          .hasStackTraceContaining("line 1, column 8");
+      assertThatThrownBy(() -> statement.executeQuery("SELECT name::INT FROM carriers"))
+          .hasStackTraceContaining("INVALID_CAST");
+    }
+  }
+
+  @Test
+  void refusesAMissingOrWrongSecret() {
+    assertThatThrownBy(() -> DriverManager.getConnection(getJdbcUrl(), "analyst", "wrong"))
+        .hasStackTraceContaining("UNAUTHENTICATED");
+    assertThatThrownBy(
+            () -> {
+              try (Connection connection = DriverManager.getConnection(getJdbcUrl())) {
+                connection.createStatement().executeQuery("SELECT 1");
+              }
+            })
+        .hasStackTraceContaining("UNAUTHENTICATED");
+  }
+
+  /**
+   * The JDBC query waits behind an endless one. {@code -Dwaybill.flight.waitSeconds} sets for how
+   * long.
+   */
+  @Test
+  void keepsALongCallOpenAndCancelsAPolledQuery() throws Exception {
+    try (var allocator = new RootAllocator();
+        FlightClient client =
+            FlightClient.builder(allocator, Location.forGrpcInsecure("127.0.0.1", port)).build();
+        Connection connection = openConnection();
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      var credentials =
+          client.authenticateBasicToken("analyst", LocalFiles.readSecret(secretFile)).orElseThrow();
+      PollInfo endlessQuery = client.pollInfo(createEndlessQuery(), credentials);
+      Future<List<String>> rows =
+          executor.submit(() ->
+              readRows(
+                  connection.createStatement().executeQuery("SELECT count(*) FROM carriers"), 1));
+      Thread.sleep(Duration.ofSeconds(Long.getLong("waybill.flight.waitSeconds", 125)));
+      boolean finishedEarly = rows.isDone();
+
+      CancelStatus status =
+          client
+              .cancelFlightInfo(
+                  new CancelFlightInfoRequest(endlessQuery.getFlightInfo()), credentials)
+              .getStatus();
+
+      assertThat(finishedEarly).isFalse();
+      assertThat(status).isEqualTo(CancelStatus.CANCELLED);
+      assertThat(rows.get()).containsExactly("120");
+    }
+  }
+
+  @Test
+  void cancelsTheQueryOfAnAbandonedCall() throws Exception {
+    try (var allocator = new RootAllocator();
+        FlightClient client =
+            FlightClient.builder(allocator, Location.forGrpcInsecure("127.0.0.1", port)).build()) {
+      var credentials =
+          client.authenticateBasicToken("analyst", LocalFiles.readSecret(secretFile)).orElseThrow();
+
+      assertThatThrownBy(() ->
+              client.getInfo(
+                  createEndlessQuery(), credentials, CallOptions.timeout(3, TimeUnit.SECONDS)))
+          .hasStackTraceContaining("TIMED_OUT");
+
+      Polling.waitUntil(
+          "the query is canceled",
+          () -> cluster.createClient().listQueries().getFirst().state() == QueryState.CANCELED);
+    }
+  }
+
+  @Test
+  void servesThePythonDriver() {
+    var builder =
+        new ProcessBuilder(
+            TestTools.requireProgram("python").toString(),
+            "src/test/python/flight_client.py",
+            "grpc://127.0.0.1:" + port,
+            secretFile.toString());
+    try (var python = new CommandProcess(builder)) {
+      python.waitForExit().assertSuccess();
+    }
+  }
+
+  private static FlightDescriptor createEndlessQuery() {
+    return FlightDescriptor.command(
+        Any.pack(
+                FlightSql.CommandStatementQuery.newBuilder()
+                    .setQuery(TestData.ENDLESS_QUERY)
+                    .build())
+            .toByteArray());
+  }
+
+  private static String getJdbcUrl() {
+    return "jdbc:arrow-flight-sql://127.0.0.1:" + port + "?useEncryption=false";
+  }
+
+  private static Connection openConnection() throws SQLException {
+    return DriverManager.getConnection(getJdbcUrl(), "analyst", LocalFiles.readSecret(secretFile));
+  }
+
+  private static List<String> readRows(ResultSet resultSet, int... ordinals) throws SQLException {
+    try (resultSet) {
+      List<String> rows = new ArrayList<>();
+      while (resultSet.next()) {
+        var row = new StringJoiner(" ");
+        for (int ordinal : ordinals) {
+          row.add(resultSet.getString(ordinal));
+        }
+        rows.add(row.toString());
+      }
+      return rows;
+    }
+  }
+}

@@ -1,0 +1,264 @@
+package dev.waybill.testing.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waybill.cli.cluster.ClusterConfig;
+import dev.waybill.cli.support.LocalFiles;
+import dev.waybill.server.TlsFiles;
+import dev.waybill.testing.CommandProcess;
+import dev.waybill.testing.Polling;
+import dev.waybill.testing.TestData;
+import dev.waybill.testing.TestTools;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.DriverManager;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs a coordinator and a worker in the foreground with TLS, as a deployment does. */
+class SecurityTest {
+  private static final Set<Integer> USED_PORTS = new HashSet<>();
+  private static final int HTTP_PORT = ClusterConfig.allocatePort(USED_PORTS);
+  private static final int CONTROL_PORT = ClusterConfig.allocatePort(USED_PORTS);
+  private static final int FLIGHT_PORT = ClusterConfig.allocatePort(USED_PORTS);
+  private static final String URL = "https://127.0.0.1:" + HTTP_PORT;
+
+  @TempDir static Path directory;
+  private static final List<CommandProcess> processes = new ArrayList<>();
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    LocalFiles.createSecret(directory.resolve("client.secret"));
+    LocalFiles.createSecret(directory.resolve("worker.secret"));
+    try (var openssl =
+        new CommandProcess(
+            new ProcessBuilder(
+                    TestTools.requireProgram("openssl").toString(),
+                    "req",
+                    "-x509",
+                    "-newkey",
+                    "rsa:2048",
+                    "-nodes",
+                    "-keyout",
+                    "key.pem",
+                    "-out",
+                    "certificate.pem",
+                    "-subj",
+                    "/CN=waybill",
+                    "-addext",
+                    "subjectAltName=IP:127.0.0.1")
+                .directory(directory.toFile()))) {
+      openssl.waitForExit().assertSuccess();
+    }
+    Files.writeString(
+        directory.resolve("common.properties"),
+        """
+        store=$/store
+        worker-secret-file=$/worker.secret
+        tls-certificate=$/certificate.pem
+        tls-key=$/key.pem
+        memory=512m
+        """
+            .replace("$", directory.toString()));
+    processes.add(
+        startServer(
+            "coordinator",
+            "--data",
+            TestData.NIGHTLY.getDataDirectory(),
+            "--client-secret-file",
+            directory.resolve("client.secret"),
+            "--http-port",
+            HTTP_PORT,
+            "--control-port",
+            CONTROL_PORT,
+            "--flight-port",
+            FLIGHT_PORT));
+    processes.add(startWorker());
+    processes.add(startWorker());
+    Polling.waitUntil(
+        "two workers register",
+        () -> sendRequest("/metrics", readSecret("client")).contains("waybill_workers 2"));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    processes.forEach(CommandProcess::close);
+  }
+
+  @Test
+  void runsTheBatchOverTls(@TempDir Path outputDirectory) {
+    runClient(
+            "run",
+            "--output",
+            outputDirectory,
+            "--set=scan.coalesce=false",
+            TestData.NIGHTLY.getQueryDirectory())
+        .assertSuccess();
+
+    TestData.NIGHTLY.assertCorrectResults(outputDirectory);
+  }
+
+  @Test
+  void servesFlightSqlOverTlsOnlyWithTheClientSecret() throws Exception {
+    String url =
+        "jdbc:arrow-flight-sql://127.0.0.1:%d?useEncryption=true&tlsRootCerts=%s"
+            .formatted(FLIGHT_PORT, directory.resolve("certificate.pem"));
+
+    try (var connection = DriverManager.getConnection(url, "analyst", readSecret("client"))) {
+      assertThat(connection.getMetaData().getDatabaseProductName()).isEqualTo("Waybill");
+    }
+    assertThatThrownBy(() -> DriverManager.getConnection(url, "analyst", readSecret("worker")))
+        .hasStackTraceContaining("UNAUTHENTICATED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/", "/app.js", "/metrics", "/v1/queries", "/v1/tables", "/v1/cluster"})
+  void servesHttpOnlyWithTheClientSecret(String path) {
+    assertThat(sendRequest(path, null)).startsWith("401");
+    assertThat(sendRequest(path, readSecret("worker"))).startsWith("401");
+    assertThat(sendRequest(path, readSecret("client"))).startsWith("200");
+  }
+
+  @Test
+  void revealsOnlyABooleanToProbes() {
+    assertThat(sendRequest("/health", null)).isEqualTo("200 {\"is_healthy\":true}");
+    assertThat(sendRequest("/ready", null)).isEqualTo("200 {\"is_ready\":true}");
+  }
+
+  @Test
+  void refusesAWorkerWithTheClientSecret() {
+    try (CommandProcess worker =
+        startWorker("--worker-secret-file", directory.resolve("client.secret"))) {
+      Polling.waitUntil(
+          "the worker reports the refusal", () -> worker.getErrorOutput().contains("secret"));
+
+      assertThat(sendRequest("/metrics", readSecret("client"))).contains("waybill_workers 2");
+      assertThat(worker.getErrorOutput() + processes.getFirst().getErrorOutput())
+          .doesNotContain(readSecret("client"), readSecret("worker"));
+    }
+  }
+
+  @Test
+  void readsOnlyRegisteredLocations() {
+    Path outside = TestData.TPCH.getDataDirectory().resolve("nation");
+    Path relativePath = TestData.NIGHTLY.getDataDirectory().relativize(outside);
+
+    assertThat(runClient("sql", "-c", "SELECT * FROM \"" + relativePath + "\"").errorOutput())
+        .contains("TABLE_NOT_FOUND");
+    assertThat(runClient("sql", "-c", "SELECT * FROM \"" + outside + "\"").errorOutput())
+        .contains("TABLE_NOT_FOUND");
+    assertThat(
+            runClient(
+                    "sql",
+                    "--table",
+                    "t=" + TestData.NIGHTLY.getDataDirectory().resolve(relativePath),
+                    "-c",
+                    "SELECT * FROM t")
+                .errorOutput())
+        .contains("is outside");
+  }
+
+  @Test
+  void refusesUnknownConfigurationKeys() throws IOException {
+    try (CommandProcess worker =
+        startWorker(
+            "--config",
+            Files.writeString(directory.resolve("misspelled.properties"), "tls-kye=key.pem"))) {
+      assertThat(worker.waitForExit().errorOutput()).contains("Unknown key 'tls-kye'");
+    }
+  }
+
+  @Test
+  void refusesANonLoopbackAddressWithoutTls() {
+    CommandProcess.Result result =
+        CommandProcess.run(
+            "worker",
+            "--bind=0.0.0.0",
+            "--store",
+            directory.resolve("store"),
+            "--directory",
+            directory.resolve("unused"),
+            "--worker-secret-file",
+            directory.resolve("worker.secret"),
+            "--coordinator=127.0.0.1:" + CONTROL_PORT);
+
+    assertThat(result.errorOutput()).contains("requires --tls-certificate");
+  }
+
+  @Test
+  void createsSecretsThatOnlyTheOwnerCanRead() throws IOException {
+    assertThat(
+            PosixFilePermissions.toString(
+                Files.getPosixFilePermissions(directory.resolve("client.secret"))))
+        .isEqualTo("rw-------");
+  }
+
+  private static CommandProcess startServer(String role, Object... options) {
+    return CommandProcess.start(
+        role, "--config", directory.resolve("common.properties"), List.of(options));
+  }
+
+  private static CommandProcess startWorker(Object... options) {
+    return startServer(
+        "worker",
+        Stream.concat(
+                Stream.of(
+                    "--port=0",
+                    "--threads=2",
+                    "--coordinator=127.0.0.1:" + CONTROL_PORT,
+                    "--directory=" + directory.resolve(UUID.randomUUID().toString())),
+                Stream.of(options))
+            .toArray());
+  }
+
+  private static CommandProcess.Result runClient(String command, Object... options) {
+    return CommandProcess.run(
+        command,
+        "--coordinator",
+        URL,
+        "--secret-file",
+        directory.resolve("client.secret"),
+        "--tls-trust",
+        directory.resolve("certificate.pem"),
+        List.of(options));
+  }
+
+  private static String readSecret(String role) {
+    return LocalFiles.readSecret(directory.resolve(role + ".secret"));
+  }
+
+  /** Returns the status and the body, or the description of a connection failure. */
+  private static String sendRequest(String path, String secret) {
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(URL + path));
+    if (secret != null) {
+      request.header("Authorization", "Bearer " + secret);
+    }
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .sslContext(TlsFiles.createClientContext(directory.resolve("certificate.pem")))
+            .build()) {
+      return client
+          .sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+          .handle((response, failure) ->
+              failure == null ? response.statusCode() + " " + response.body() : failure.toString())
+          .join();
+    }
+  }
+}
