@@ -1,6 +1,5 @@
 package dev.waybill.sql.optimizer;
 
-import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
@@ -8,6 +7,7 @@ import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -46,13 +46,12 @@ final class JoinKeyExtractor {
       }
     }
     Join.Mark mark = join.mark();
-    if (mark != null
-        && mark.condition() instanceof Call condition
-        && createKey(join, condition) instanceof Join.Key key) {
-      mark =
-          new Join.Mark(
-              mark.output(),
-              Expressions.createComparison(condition.name(), key.left(), key.right()));
+    if (mark != null && mark.condition() != null) {
+      List<Expression> conjuncts =
+          Lists.map(
+              Expressions.splitConjuncts(mark.condition()),
+              conjunct -> compareColumns(join, conjunct));
+      mark = new Join.Mark(mark.output(), Expressions.createAnd(conjuncts));
     }
     return new Join(
         join.type(),
@@ -62,6 +61,12 @@ final class JoinKeyExtractor {
         Joins.createResidual(residual),
         mark,
         join.outputs());
+  }
+
+  /** Rewrites an equality between the inputs into one of two columns, which the join can hash. */
+  private Expression compareColumns(Join join, Expression condition) {
+    Join.Key key = createKey(join, condition);
+    return key == null ? condition : Joins.createEquality(key);
   }
 
   private Join.@Nullable Key createKey(Join join, Expression condition) {

@@ -62,13 +62,13 @@ public final class Joins {
 
   /** Returns the keys as equalities, followed by the conjuncts of the residual. */
   public static List<Expression> getConditions(Join join) {
-    List<Expression> equalities =
-        Lists.map(
-            join.keys(),
-            key ->
-                Expressions.createComparison(
-                    key.isNullSafe() ? "is_not_distinct_from" : "=", key.left(), key.right()));
-    return Lists.union(equalities, Expressions.splitConjuncts(join.residual()));
+    return Lists.union(
+        Lists.map(join.keys(), Joins::createEquality), Expressions.splitConjuncts(join.residual()));
+  }
+
+  public static Expression createEquality(Join.Key key) {
+    return Expressions.createComparison(
+        key.isNullSafe() ? "is_not_distinct_from" : "=", key.left(), key.right());
   }
 
   public static @Nullable Expression getMarkCondition(Join join) {

@@ -193,6 +193,13 @@ public final class PlanNodes {
     };
   }
 
+  /** Returns {@code node} if it is a projection, otherwise one that passes on all its outputs. */
+  public static Project ensureProject(PlanNode node) {
+    return node instanceof Project project
+        ? project
+        : new Project(node, List.copyOf(node.outputs()), node.outputs());
+  }
+
   /** Returns whether {@code project} only selects, repeats and renames columns. */
   public static boolean isColumnMapping(Project project) {
     return project.expressions().stream().allMatch(Column.class::isInstance);

@@ -55,7 +55,7 @@ final class PlanFuser {
   /** Returns the fusion of {@code first} and {@code second}, or null if their rows may differ. */
   @Nullable Fusion fusePlans(PlanNode first, PlanNode second) {
     if (first instanceof Project != second instanceof Project) {
-      return fusePlans(ensureProject(first), ensureProject(second));
+      return fusePlans(PlanNodes.ensureProject(first), PlanNodes.ensureProject(second));
     }
     if (first.getClass() != second.getClass() || first.inputs().size() != second.inputs().size()) {
       return null;
@@ -71,12 +71,6 @@ final class PlanFuser {
     return first instanceof Union
         ? fuseUnions(first, second, inputs)
         : fuseOperators(first, second, inputs);
-  }
-
-  private static PlanNode ensureProject(PlanNode node) {
-    return node instanceof Project
-        ? node
-        : new Project(node, List.copyOf(node.outputs()), node.outputs());
   }
 
   private @Nullable Fusion fuseOperators(PlanNode first, PlanNode second, List<Fusion> inputs) {

@@ -13,6 +13,9 @@ import java.util.List;
 
 /** Marks the stages whose true size may change a decision, and delays the stages it affects. */
 final class ReplanMarker {
+  /** Replanning after each stage takes quadratic time, which a larger plan cannot recover. */
+  private static final int MAX_STAGE_COUNT = 150;
+
   private final StageGraph graph;
   private final Estimator estimator;
   private final CostModel costModel;
@@ -26,6 +29,9 @@ final class ReplanMarker {
   }
 
   void markStages() {
+    if (graph.listUnstartedStages().size() > MAX_STAGE_COUNT) {
+      return;
+    }
     for (Stage stage : graph.listUnstartedStages()) {
       List<Join> joins = stage.findNodes(Join.class);
       joins.forEach(this::delayProbeShuffle);

@@ -22,8 +22,10 @@ import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.sql.rewrite.PlanningBudget;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
  * Filters scans by the keys that the other side of a join has written. The filters with the largest
@@ -43,6 +45,8 @@ final class RuntimeFilterPlanner {
 
   private record Candidate(PlanNode source, KeyTracer.Target target) {}
 
+  private record RankedCandidate(Candidate candidate, double gain) {}
+
   RuntimeFilterPlanner(
       StageGraph graph, Estimator estimator, CostModel costModel, ColumnAllocator allocator) {
     this.graph = graph;
@@ -53,20 +57,40 @@ final class RuntimeFilterPlanner {
 
   void addFilters() {
     List<Candidate> candidates = findCandidates();
-    while (!candidates.isEmpty()) {
-      List<Double> gains = Lists.map(candidates, this::estimateGain);
-      double bestGain = Collections.max(gains);
-      if (bestGain < MIN_GAIN) {
-        return;
-      }
-      Candidate best = candidates.remove(gains.indexOf(bestGain));
-      boolean createsCycle =
-          best.source().findNodes(ShuffleRead.class).stream()
-              .anyMatch(read -> graph.dependsOn(read.stageId(), best.target().stageId()));
-      if (!createsCycle) {
-        addFilter(best);
+    // A filter makes its stage a more selective source, which can justify more filters.
+    boolean hasAddedFilter = true;
+    while (hasAddedFilter) {
+      hasAddedFilter = addBeneficialFilters(candidates);
+    }
+  }
+
+  /** Removes the beneficial filters from {@code candidates}, and returns whether it added any. */
+  private boolean addBeneficialFilters(List<Candidate> candidates) {
+    Queue<RankedCandidate> queue =
+        new PriorityQueue<>(Comparator.comparingDouble(RankedCandidate::gain).reversed());
+    candidates.forEach(
+        candidate -> queue.add(new RankedCandidate(candidate, estimateGain(candidate))));
+    candidates.clear();
+    boolean hasAddedFilter = false;
+    while (!queue.isEmpty()) {
+      RankedCandidate ranked = queue.remove();
+      Candidate candidate = ranked.candidate();
+      double gain = ranked.gain() < MIN_GAIN ? 0 : estimateGain(candidate);
+      if (gain < MIN_GAIN) {
+        candidates.add(candidate);
+      } else if (gain < ranked.gain()) {
+        queue.add(new RankedCandidate(candidate, gain));
+      } else if (!createsCycle(candidate)) {
+        addFilter(candidate);
+        hasAddedFilter = true;
       }
     }
+    return hasAddedFilter;
+  }
+
+  private boolean createsCycle(Candidate candidate) {
+    return candidate.source().findNodes(ShuffleRead.class).stream()
+        .anyMatch(read -> graph.dependsOn(read.stageId(), candidate.target().stageId()));
   }
 
   private List<Candidate> findCandidates() {

@@ -5,6 +5,7 @@ import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.GroupTopN;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RuntimeFilter;
 import dev.waybill.plan.node.ShuffleRead;
@@ -57,8 +58,11 @@ final class StageInliner {
       return ShuffleReads.replaceMode(read, ShuffleRead.Mode.PARTITIONED);
     }
     PlanNode root = inlineNode(stage.root());
-    List<Expression> columns = Lists.map(read.columnIndexes(), root.outputs()::get);
-    return PlanNodes.createProject(root, read.outputs(), Lists.zipToMap(read.outputs(), columns));
+    // Renaming within an existing projection keeps the copies of a shared stage equal in shape.
+    Project project = PlanNodes.ensureProject(root);
+    List<Expression> values = Lists.map(read.columnIndexes(), project.expressions()::get);
+    return PlanNodes.createProject(
+        project.input(), read.outputs(), Lists.zipToMap(read.outputs(), values));
   }
 
   /** States the (file, row) order on which a limit over a scan relies. */
