@@ -24,9 +24,9 @@ public record ClusterConfig(
     List<Integer> workerPorts) {
   static final int FORMAT_VERSION = 1;
 
-  // Below the ephemeral range, so that no outgoing connection takes the port of a stopped process.
+  // Below ephemeral ranges, so that no outgoing connection takes the port of a stopped process.
   private static final int MIN_PORT = 10_240;
-  private static final int MAX_PORT = 32_000;
+  private static final int MAX_PORT = 16_384;
 
   /** The ports of one coordinator. */
   public record CoordinatorPorts(int httpPort, int controlPort, int flightPort) {}

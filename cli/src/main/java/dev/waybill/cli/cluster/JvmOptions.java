@@ -64,7 +64,7 @@ public final class JvmOptions {
           List.of(
               "-XX:+UseParallelGC",
               "-Xms" + heapBytes,
-              "-Xmn" + Math.min(heapBytes / 4, shape.threadCount() * 256 * MIB)));
+              "-Xmn" + Math.min(heapBytes / 4, shape.threadCount() * 256L * MIB)));
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
       }
