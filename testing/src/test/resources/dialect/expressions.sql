@@ -18,3 +18,4 @@ SELECT trim('  a '), trim('xax', 'x'), trim(BOTH 'x' FROM 'xax'), trim(LEADING F
 SELECT 1::INT2, 1::INT8, 1.5::FLOAT, 1::DOUBLE PRECISION, 1.2345::NUMERIC, 1.5::DECIMAL(5), 12::CHARACTER VARYING(1), 1::BOOL, TRY_CAST('x' AS INT);
 SELECT id, if(flag, 1, 2), nullif(k, 1), ifnull(k, -1), replace(s, 'a', 'b') FROM t;
 SELECT id FROM t WHERE k;
+SELECT (TIMESTAMP_NS '2026-01-31 08:00:00.123456789')::VARCHAR;

@@ -30,7 +30,6 @@ final class TypeNames {
           "money",
           "struct",
           "timestamp_ms",
-          "timestamp_ns",
           "timestamp_s",
           "timetz",
           "ubigint",
@@ -56,6 +55,7 @@ final class TypeNames {
     defineType(Type.DATE, "date");
     defineType(Type.TIME, "time");
     defineType(Type.TIMESTAMP, "timestamp", "datetime", "timestamp_us");
+    defineType(Type.TIMESTAMP_NS, "timestamp_ns");
     defineType(Type.TIMESTAMPTZ, "timestamptz");
     defineType(Type.INTERVAL, "interval");
   }
