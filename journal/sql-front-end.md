@@ -11,7 +11,7 @@ The design chose Apache Calcite to parse, validate and decorrelate. Results must
 | First query in a new JVM | 2.2 s elapsed (1.5 s in the design study) | 0.36 and 0.45 s of thread CPU |
 | Warm median: freight, TPC-H, TPC-DS | 3, 3, 10 ms (design study) | 0.7, 1.4, 1.3 ms of thread CPU |
 | Scans in TPC-H q21 after decorrelation | 19 (design study) | 6, as in the text |
-| Runtime jars | 46, 29 MiB | 3 |
+| Runtime jars | 47, 29 MiB | 3 |
 
 These are single runs. The two columns use different clocks and first queries, so they show the order of magnitude only.
 
