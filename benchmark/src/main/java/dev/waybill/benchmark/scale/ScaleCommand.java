@@ -1,0 +1,10 @@
+package dev.waybill.benchmark.scale;
+
+import picocli.CommandLine.Command;
+
+/** {@code bin/benchmark scale}. */
+@Command(
+    name = "scale",
+    description = "Measures wide shuffles on many workers.",
+    subcommands = {ForcedQueryCommand.class})
+public final class ScaleCommand {}
