@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Converts between vector rows and boxed values, for literals, clients and tests.
  *
  * <p>The boxed classes are Boolean, Long (all integers), Double (REAL too), BigDecimal, String,
- * byte[], LocalDate, LocalTime, LocalDateTime, Instant (TIMESTAMPTZ) and Interval.
+ * byte[], LocalDate, LocalTime, LocalDateTime, Instant (TIMESTAMPTZ) and Interval. {@link
+ * LocalTime#MAX} represents the TIME 24:00:00.
  */
 public final class Values {
   private static final long MICROS_PER_SECOND = 1_000_000;
@@ -97,7 +98,10 @@ public final class Values {
       case REAL, DOUBLE -> Double.longBitsToDouble(value);
       case DECIMAL -> BigDecimal.valueOf(value, type.scale());
       case DATE -> LocalDate.ofEpochDay(value);
-      case TIME -> LocalTime.MIDNIGHT.plus(value, ChronoUnit.MICROS);
+      case TIME ->
+          value == Interval.MICROS_PER_DAY
+              ? LocalTime.MAX
+              : LocalTime.MIDNIGHT.plus(value, ChronoUnit.MICROS);
       case TIMESTAMP ->
           LocalDateTime.ofInstant(Instant.EPOCH.plus(value, ChronoUnit.MICROS), ZoneOffset.UTC);
       case TIMESTAMP_NS -> LocalDate.EPOCH.atStartOfDay().plusNanos(value);
@@ -115,7 +119,10 @@ public final class Values {
       case REAL, DOUBLE -> Double.doubleToRawLongBits(((Number) value).doubleValue());
       case DECIMAL -> getUnscaledValue(type, (BigDecimal) value).longValueExact();
       case DATE -> ((LocalDate) value).toEpochDay();
-      case TIME -> ((LocalTime) value).toNanoOfDay() / NANOS_PER_MICRO;
+      case TIME ->
+          value.equals(LocalTime.MAX)
+              ? Interval.MICROS_PER_DAY
+              : ((LocalTime) value).toNanoOfDay() / NANOS_PER_MICRO;
       case TIMESTAMP -> toEpochMicros(((LocalDateTime) value).toInstant(ZoneOffset.UTC));
       case TIMESTAMP_NS ->
           ChronoUnit.NANOS.between(LocalDate.EPOCH.atStartOfDay(), (LocalDateTime) value);

@@ -57,22 +57,26 @@ sealed interface KeySet {
     }
   }
 
-  /** A Bloom filter that sets the bits of one of 1,024 precomputed masks in one word per value. */
+  /**
+   * A Bloom filter that sets the bits of a precomputed mask in one word per value. Adjacent values
+   * share a cache line, so a table that is clustered by the key causes few cache misses.
+   */
   final class Bloom implements KeySet {
     private static final int BITS_PER_MASK = 5;
+    private static final int WORDS_PER_LINE = 8;
+    private static final int ADJACENT_VALUE_BITS = 5;
     private static final long[] MASKS = LongStream.range(1, 1025).map(Bloom::createMask).toArray();
 
     private final long[] words;
 
     Bloom(int wordCount) {
-      this.words = new long[wordCount];
+      this.words = new long[Math.ceilDiv(wordCount, WORDS_PER_LINE) * WORDS_PER_LINE];
     }
 
     @Override
     public void addValues(long[] values) {
       for (long value : values) {
-        long hash = Hashes.hashLong(value);
-        words[Hashes.getBucket(hash, words.length)] |= getMask(hash);
+        words[computeWordIndex(value, words.length)] |= getMask(Hashes.hashLong(value));
       }
     }
 
@@ -83,10 +87,15 @@ sealed interface KeySet {
       testMasks(values, rowCount, scratch, flags);
     }
 
+    private static int computeWordIndex(long value, int wordCount) {
+      int groupIndex = Hashes.getBucket(Hashes.hashLong(value >>> ADJACENT_VALUE_BITS), wordCount);
+      return groupIndex ^ ((int) value & (WORDS_PER_LINE - 1));
+    }
+
     private static void computeWordIndexes(
         long[] values, int rowCount, int wordCount, int[] wordIndexes) {
       for (int row = 0; row < rowCount; row++) {
-        wordIndexes[row] = Hashes.getBucket(Hashes.hashLong(values[row]), wordCount);
+        wordIndexes[row] = computeWordIndex(values[row], wordCount);
       }
     }
 
