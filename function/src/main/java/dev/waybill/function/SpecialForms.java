@@ -61,15 +61,9 @@ public final class SpecialForms {
     return conditions.isEmpty() ? Literal.FALSE : createConnective(Form.OR, conditions);
   }
 
+  /** Keeps nested operands, because one of them may be a GROUP BY key. */
   private static Expression createConnective(Form form, List<Expression> conditions) {
-    List<Expression> operands = new ArrayList<>();
-    for (Expression condition : TypeCoercion.coerceAll(conditions, Type.BOOLEAN)) {
-      if (condition instanceof SpecialForm nested && nested.form() == form) {
-        operands.addAll(nested.arguments());
-      } else {
-        operands.add(condition);
-      }
-    }
+    List<Expression> operands = TypeCoercion.coerceAll(conditions, Type.BOOLEAN);
     return operands.size() == 1
         ? operands.getFirst()
         : new SpecialForm(form, List.copyOf(operands), Type.BOOLEAN);

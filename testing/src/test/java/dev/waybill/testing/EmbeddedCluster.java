@@ -16,6 +16,7 @@ import dev.waybill.protocol.transport.TransportSecurity;
 import dev.waybill.worker.WorkerConfig;
 import dev.waybill.worker.WorkerMemory;
 import dev.waybill.worker.WorkerServer;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,7 +55,7 @@ public final class EmbeddedCluster implements AutoCloseable {
             new CoordinatorConfig(
                 getStoreDirectory().toString(),
                 List.of(dataDirectory.toString()),
-                new InetSocketAddress(LOOPBACK, 0),
+                new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), 0),
                 "embedded",
                 security,
                 BUILD_ID,

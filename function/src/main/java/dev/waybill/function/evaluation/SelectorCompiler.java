@@ -1,11 +1,14 @@
 package dev.waybill.function.evaluation;
 
+import static dev.waybill.plan.expression.Expressions.isCall;
+
 import dev.waybill.common.type.Type;
 import dev.waybill.function.kernel.KeyRange;
 import dev.waybill.function.kernel.PredicateKernel;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.expression.SpecialForm.Form;
 import java.util.ArrayList;
@@ -58,8 +61,9 @@ final class SelectorCompiler {
 
   private Selector compileConnective(SpecialForm form, boolean expected, boolean seesAllRows) {
     boolean isConjunction = form.form() == Form.AND;
+    List<Expression> operands = isConjunction ? Expressions.splitConjuncts(form) : form.arguments();
     Map<Expression, KeyRange> pendingRanges = new HashMap<>();
-    for (Expression operand : form.arguments()) {
+    for (Expression operand : operands) {
       KeyRange range = KeyRange.fromCondition(operand);
       if (range != null) {
         pendingRanges.put(
@@ -67,7 +71,7 @@ final class SelectorCompiler {
       }
     }
     List<Selector> selectors = new ArrayList<>();
-    for (Expression operand : form.arguments()) {
+    for (Expression operand : operands) {
       boolean operandSeesAllRows = seesAllRows && selectors.isEmpty();
       KeyRange range = isConjunction ? KeyRange.fromCondition(operand) : null;
       KeyRange merged = range == null ? null : pendingRanges.remove(range.operand());
@@ -95,9 +99,5 @@ final class SelectorCompiler {
             compiler.compileValues(binding.arguments()),
             expected);
     return needsChildScope ? new Selector.InChildScope(compiler.getScope(), selector) : selector;
-  }
-
-  private static boolean isCall(Expression expression, String name) {
-    return expression instanceof Call call && call.name().equals(name);
   }
 }

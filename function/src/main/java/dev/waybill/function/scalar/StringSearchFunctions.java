@@ -43,11 +43,7 @@ final class StringSearchFunctions {
           signature,
           arguments ->
               like.resolveCall(
-                  arguments.stream()
-                      .map(argument ->
-                          ConstantFolder.foldConstants(
-                              FunctionRegistry.resolveCall("lower", argument)))
-                      .toList()));
+                  arguments.stream().map(StringSearchFunctions::convertToLowerCase).toList()));
     }
     defineContainment(
         functions.define("contains", "Whether the second string occurs in the first."),
@@ -116,6 +112,12 @@ final class StringSearchFunctions {
             BIGINT,
             row ->
                 row.setLong(StringDistances.computeEditDistance(row.getBytes(0), row.getBytes(1))));
+  }
+
+  /** Folds only a literal, because any other argument must remain equal to its GROUP BY key. */
+  private static Expression convertToLowerCase(Expression text) {
+    Expression call = FunctionRegistry.resolveCall("lower", text);
+    return text instanceof Literal ? ConstantFolder.foldConstants(call) : call;
   }
 
   /** A constant search string becomes a LIKE pattern between two optional wildcards. */

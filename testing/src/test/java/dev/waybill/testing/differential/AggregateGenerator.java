@@ -109,7 +109,7 @@ final class AggregateGenerator {
     String offset =
         switch (key.type()) {
           case INTEGER, DECIMAL -> key.magnitude() < 1e15 ? "2" : "UNBOUNDED";
-          case DATE, TIMESTAMP -> "INTERVAL '2' DAY";
+          case DATE, TIMESTAMP, TIMESTAMP_NS -> "INTERVAL '2' DAY";
           default -> "UNBOUNDED";
         };
     String frame =
@@ -169,7 +169,9 @@ final class AggregateGenerator {
 
   private String createPartitionClause(Choices choices) {
     List<Term> keys = choices.createList(0, 2, child -> child.pickElement(input.columns()));
-    return keys.isEmpty() ? "" : "PARTITION BY " + Term.joinElements(keys) + " ";
+    return keys.isEmpty()
+        ? ""
+        : "PARTITION BY " + Term.joinElements(keys.stream().distinct().toList()) + " ";
   }
 
   private static String pickFrame(Choices choices, String offset) {

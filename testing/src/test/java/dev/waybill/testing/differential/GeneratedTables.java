@@ -63,6 +63,11 @@ final class GeneratedTables {
               "TIMESTAMP",
               "TIMESTAMP '2024-02-25' + to_hours($ % 40 * 6)",
               "1969-12-31 23:59:59.999999;2262-04-12 01:02:03.5"),
+          new ColumnDefinition(
+              new Term("ns", TermType.TIMESTAMP_NS, 0),
+              "TIMESTAMP_NS",
+              "make_timestamp_ns(1709164800000000000 + $ % 20 * 300)",
+              "2024-03-01 12:00:00;1969-12-31 23:59:58.999999999"),
           new ColumnDefinition(new Term("b", TermType.BOOLEAN, 0), "BOOLEAN", "$ % 2", "true"));
 
   static final int LARGE_ROW_COUNT = Integer.getInteger("waybill.differential.rows", 6000);

@@ -121,6 +121,10 @@ final class QueryGenerator {
     if (!outer.correlatedTerms().isEmpty() && link.isPicked(85)) {
       conditions.add(fromGenerator.createLink(link, outer.correlatedTerms(), from.columns()));
     }
+    Choices implicitJoin = choices.createChild();
+    if (implicitJoin.isPicked(15) && from.sql().contains(" JOIN ")) {
+      conditions.add(fromGenerator.createLink(implicitJoin, from.columns(), from.columns()));
+    }
     Choices filter = choices.createChild();
     if (filter.isPicked(40)) {
       conditions.add(
@@ -171,7 +175,7 @@ final class QueryGenerator {
       TermScope outer,
       List<TermType> types,
       boolean allowsInexact) {
-    // See ReferenceDefectTest for the correlated forms that DuckDB answers wrongly.
+    // See MinimizedMismatchTest for the correlated forms that DuckDB answers wrongly.
     boolean isCorrelated = !outer.correlatedTerms().isEmpty();
     var generator = new AggregateGenerator(this, input);
     List<Term> keys =

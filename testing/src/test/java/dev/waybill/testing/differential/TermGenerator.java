@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 
 /** Generates scalar expressions that cannot fail, so that evaluation order does not matter. */
 final class TermGenerator {
-  private static final Pattern PLACEHOLDER = Pattern.compile("\\$([A-Z]+)|\\{([^}]*)}");
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\$([A-Z_]+)|\\{([^}]*)}");
 
   // Results stay within SMALLINT, which is the narrowest generated type.
   private static final int MAX_ADDEND = 15_000;
@@ -112,6 +112,7 @@ final class TermGenerator {
                   "$DATE {=|<|<=|>|>=} $TIMESTAMP",
                   "{contains|starts_with}($VARCHAR, $VARCHAR)",
                   "regexp_matches($VARCHAR, '[0-4a]$')",
+                  "$TIMESTAMP_NS {=|<|>=} {DATE|TIMESTAMP} '2024-02-29'",
                   "isnan($DOUBLE)");
         };
     return expandTemplate(choices, template, depth);
@@ -214,9 +215,11 @@ final class TermGenerator {
               "($DATE {+|-} {1|7|30})",
               "last_day($DATE)",
               "CAST(date_trunc('{month|week|year}', $DATE) AS DATE)");
+      case TIMESTAMP_NS -> "coalesce($TIMESTAMP_NS, {DATE|TIMESTAMP} '2024-02-29')";
       default ->
           choices.pickText(
               "CAST($DATE AS TIMESTAMP)",
+              "($TIMESTAMP_NS + INTERVAL '1' DAY)",
               "($TIMESTAMP {+|-} INTERVAL '{1|6}' {DAY|HOUR|MONTH})",
               "($DATE + INTERVAL '1 {month|day}')",
               "date_trunc('{day|hour|month|quarter}', $TIMESTAMP)");

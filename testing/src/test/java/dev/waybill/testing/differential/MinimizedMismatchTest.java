@@ -12,8 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 
-/** The forms that the generator avoids because DuckDB answers them wrongly. */
-class ReferenceDefectTest {
+/** Minimized mismatches: our fixed defects, and forms that DuckDB answers wrongly. */
+class MinimizedMismatchTest {
   private static EmbeddedCluster cluster;
 
   @BeforeAll
@@ -31,7 +31,7 @@ class ReferenceDefectTest {
   }
 
   @ParameterizedTest
-  @CsvFileSource(resources = "/reference-defects.csv", delimiter = ';')
+  @CsvFileSource(resources = "/minimized-mismatches.csv", delimiter = ';')
   void returnsStandardResult(String sql, String expectedRows) {
     assertThat(cluster.queryRows(sql, Map.of())).hasToString(expectedRows);
   }
