@@ -103,6 +103,14 @@ public final class CostModel {
     return rowCount * (PROBE_ROW_COST + KEY_BYTE_COST * keyWidth + ACCUMULATOR_COST * callCount);
   }
 
+  /** Returns what an aggregation costs in addition per row if its table exceeds the cache. */
+  public static double getAggregationMissCost(double groupCount, double keyWidth, int callCount) {
+    double tableBytes =
+        groupCount * (keyWidth + HASH_ENTRY_BYTES + (double) Long.BYTES * callCount);
+    // The keys and each accumulator are separate arrays, whose misses partly overlap.
+    return getCacheMissCost(tableBytes) * (1 + callCount / 2.0);
+  }
+
   /** Returns the cost of building and applying a runtime filter, or infinity if it is too large. */
   public double getRuntimeFilterCost(double sourceRowCount, double targetRowCount) {
     if (sourceRowCount * Long.BYTES > broadcastLimitBytes) {

@@ -280,11 +280,16 @@ final class AggregationPushdown {
 
   /** Returns the cost per input row of delivering the aggregate of {@code node} to its consumer. */
   private double getAggregatingRowCost(PlanNode node, Demand demand, Consumer consumer) {
-    double aggregationCost = getAggregationRowCost(node, demand.keys());
-    return consumer == Consumer.SHUFFLE_JOIN
-        ? aggregationCost
-            + getLocalRowRatio(node, demand.keys()) * (getShuffleRowCost(node) + aggregationCost)
-        : aggregationCost;
+    double localCost = getAggregationRowCost(node, demand.keys());
+    if (consumer != Consumer.SHUFFLE_JOIN) {
+      return localCost;
+    }
+    // After the shuffle, the groups of one partition fit in the cache.
+    double keyWidth = context.estimator().estimateNode(node).getWidth(demand.keys());
+    double mergeCost =
+        getShuffleRowCost(node) + CostModel.getAggregationCost(1, keyWidth, calls.size());
+    double localRowRatio = getLocalRowRatio(node, demand.keys());
+    return localRowRatio < 1 ? localCost + localRowRatio * mergeCost : mergeCost;
   }
 
   private double getLocalRowRatio(PlanNode node, List<Column> keys) {
@@ -300,7 +305,9 @@ final class AggregationPushdown {
   }
 
   private double getAggregationRowCost(PlanNode node, List<Column> keys) {
-    return CostModel.getAggregationCost(
-        1, context.estimator().estimateNode(node).getWidth(keys), calls.size());
+    Estimate estimate = context.estimator().estimateNode(node);
+    double keyWidth = estimate.getWidth(keys);
+    return CostModel.getAggregationCost(1, keyWidth, calls.size())
+        + CostModel.getAggregationMissCost(estimate.getGroupCount(keys), keyWidth, calls.size());
   }
 }

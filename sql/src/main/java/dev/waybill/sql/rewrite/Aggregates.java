@@ -6,11 +6,14 @@ import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Aggregate.Step;
 import dev.waybill.plan.node.AggregateCall;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits aggregates into steps and merges them again. */
@@ -81,18 +84,24 @@ public final class Aggregates {
 
   /** Merges {@code upper} with its input if that is its previous step with the same keys. */
   public static Aggregate mergeSteps(Aggregate upper) {
-    if (!(upper.input() instanceof Aggregate lower)
+    PlanNode input =
+        upper.input() instanceof Project project && project.expressions().equals(project.outputs())
+            ? project.input()
+            : upper.input();
+    if (!(input instanceof Aggregate lower)
         || !upper.step().consumesState()
         || !lower.step().producesState()
-        || !lower.keys().equals(upper.keys())
-        || !getOutputs(lower.calls()).equals(findArgumentColumns(upper.calls()))) {
+        || !lower.keys().equals(upper.keys())) {
       return upper;
     }
+    Map<List<Column>, AggregateCall> callsByState =
+        Lists.zipToMap(Lists.map(lower.calls(), AggregateCall::outputs), lower.calls());
     List<AggregateCall> calls =
-        IntStream.range(0, upper.calls().size())
-            .mapToObj(index ->
-                replaceOutputs(lower.calls().get(index), upper.calls().get(index).outputs()))
-            .toList();
+        Lists.map(
+            upper.calls(),
+            call ->
+                replaceOutputs(
+                    Objects.requireNonNull(callsByState.get(call.inputs())), call.outputs()));
     Step step = getStep(lower.step().consumesState(), upper.step().producesState());
     return new Aggregate(lower.input(), step, upper.keys(), calls);
   }

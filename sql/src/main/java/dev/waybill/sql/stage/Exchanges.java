@@ -1,12 +1,15 @@
 package dev.waybill.sql.stage;
 
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.cost.Estimator;
+import dev.waybill.sql.rewrite.Aggregates;
 import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
@@ -90,6 +93,25 @@ final class Exchanges {
     return writeStages(input, output, input.getOutputs());
   }
 
+  /**
+   * Shuffles by {@code keys}. If {@code input} ends in a partial aggregate, its groups are merged
+   * after the shuffle, and only there if tasks have too few rows per group to reduce them before.
+   */
+  Fragment shuffleAndMerge(Fragment input, List<Column> keys) {
+    if (!(input.branches().getFirst().root() instanceof Aggregate partial)
+        || !partial.step().producesState()) {
+      return shuffle(input, keys);
+    }
+    if (input.branches().size() == 1
+        && estimator.estimateRowCount(partial) >= estimator.estimateRowCount(partial.input())) {
+      return shuffle(Fragment.of(partial.input(), input.getDistribution()), keys).append(partial);
+    }
+    List<AggregateCall> calls =
+        Lists.map(partial.calls(), call -> Aggregates.createMergeCall(call, call.outputs()));
+    return shuffle(input, keys)
+        .append(new Aggregate(partial, Aggregate.Step.INTERMEDIATE, partial.keys(), calls));
+  }
+
   /** Moves all rows to a single task of a stage without a scan, unless they are there already. */
   Fragment gather(Fragment input) {
     return input.isSingleTask() && !input.hasScan() ? input : shuffle(input, List.of());
@@ -149,7 +171,7 @@ final class Exchanges {
         || estimator.estimateRowCount(pipeline.root()) > maxSharedRowCount) {
       return Optional.empty();
     }
-    for (Stage stage : graph.listReadableStages()) {
+    for (Stage stage : graph.findFusionCandidates(pipeline.root())) {
       // A limit or an aggregate has another meaning in a single task than in each of several.
       boolean hasSameTasks = stage.isSingleTask() == pipeline.isSingleTaskScan();
       PlanFuser.Fusion fusion =

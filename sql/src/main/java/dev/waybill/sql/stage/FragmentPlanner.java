@@ -88,8 +88,8 @@ final class FragmentPlanner {
       case Scan scan -> planScan(scan);
       case ConstantRows _ -> Fragment.of(node, Distribution.Basic.SINGLE);
       case ShuffleRead read -> exchanges.readStage(read);
-      case Filter _, Expand _, GroupTopN _ ->
-          planNode(node.inputs().getFirst(), preferredKeys).append(node);
+      case Expand expand -> planExpand(expand);
+      case Filter _, GroupTopN _ -> planNode(node.inputs().getFirst(), preferredKeys).append(node);
       case Project project ->
           planNode(project.input(), findSourceColumns(project, preferredKeys)).append(node);
       case Aggregate aggregate -> planAggregate(aggregate, preferredKeys);
@@ -158,6 +158,21 @@ final class FragmentPlanner {
   private static boolean isPartiallyAggregated(Aggregate aggregate, Fragment input) {
     return aggregate.step().consumesState()
         && (input.isMaterialized() || aggregate.input() instanceof Union);
+  }
+
+  /** Merges a partial aggregate first if many tasks would each expand the same groups. */
+  private Fragment planExpand(Expand expand) {
+    Fragment input = planNode(expand.input(), List.of());
+    if (expand.input() instanceof Aggregate partial
+        && partial.step().producesState()
+        && !exchanges.fitsSingleTask(partial)
+        && !exchanges.isGroupedBy(input, partial.keys())) {
+      Estimate estimate = estimator.estimateNode(partial);
+      if (estimate.getGroupCount(partial.keys()) < estimate.rowCount() / 2) {
+        input = exchanges.shuffleAndMerge(input, partial.keys());
+      }
+    }
+    return input.append(expand);
   }
 
   private Fragment planWindow(Window window, List<Column> preferredKeys) {

@@ -1,8 +1,6 @@
 package dev.waybill.sql.stage;
 
 import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.node.Aggregate;
-import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.PlanNode;
@@ -10,7 +8,6 @@ import dev.waybill.sql.cost.CostModel;
 import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.cost.JoinEstimator;
-import dev.waybill.sql.rewrite.Aggregates;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
@@ -104,7 +101,7 @@ final class JoinPlanner {
     List<Column> buildKeys = Lists.map(keys, Join.Key::right);
     Fragment right =
         shufflesProbe && shouldMaterialize(join, build)
-            ? shuffleInput(build, buildKeys)
+            ? exchanges.shuffleAndMerge(build, buildKeys)
             : partitionInput(build, buildKeys);
     Fragment left = partitionInput(probe, Lists.map(keys, Join.Key::left));
     Distribution distribution = Distribution.Basic.ARBITRARY;
@@ -131,6 +128,7 @@ final class JoinPlanner {
             - JoinEstimator.estimateCoverage(
                 left.getColumn(key.left()), right.getColumn(key.right()));
     return !build.isMaterialized()
+        && !ShuffleReads.isPostShuffleAggregate(build.getRoot())
         && Joins.dropsUnmatchedLeft(join.type())
         && CostModel.getShuffleCost(right.rowCount(), right.getRowWidth())
             < MAX_MATERIALIZATION_COST_RATIO
@@ -139,20 +137,7 @@ final class JoinPlanner {
   }
 
   private Fragment partitionInput(Fragment input, List<Column> keys) {
-    return input.getDistribution().isHashOf(keys) ? input : shuffleInput(input, keys);
-  }
-
-  /** Also merges the groups of a partial aggregate, which the shuffle has brought together. */
-  private Fragment shuffleInput(Fragment input, List<Column> keys) {
-    if (!(input.branches().getFirst().root() instanceof Aggregate partial)
-        || !partial.step().producesState()) {
-      return exchanges.shuffle(input, keys);
-    }
-    List<AggregateCall> calls =
-        Lists.map(partial.calls(), call -> Aggregates.createMergeCall(call, call.outputs()));
-    return exchanges
-        .shuffle(input, keys)
-        .append(new Aggregate(partial, Aggregate.Step.INTERMEDIATE, partial.keys(), calls));
+    return input.getDistribution().isHashOf(keys) ? input : exchanges.shuffleAndMerge(input, keys);
   }
 
   /** Only an inner join makes the right keys equivalent: an outer join replaces them with NULL. */

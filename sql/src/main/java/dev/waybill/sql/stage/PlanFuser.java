@@ -2,9 +2,11 @@ package dev.waybill.sql.stage;
 
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
@@ -50,6 +52,22 @@ final class PlanFuser {
 
   PlanFuser(ColumnAllocator allocator) {
     this.allocator = allocator;
+  }
+
+  /** Returns a value that is equal for any two plans that can be fused. */
+  static List<Object> computeSignature(PlanNode root) {
+    List<Object> signature = new ArrayList<>();
+    for (PlanNode node : root.findNodes(PlanNode.class)) {
+      switch (node) {
+        case Scan scan -> signature.add(scan.tableName());
+        case ShuffleRead read -> signature.add(read.stageId());
+        case Filter filter ->
+            signature.add(
+                Expressions.mapColumns(filter.condition(), column -> new Column(0, column.type())));
+        default -> {}
+      }
+    }
+    return signature;
   }
 
   /** Returns the fusion of {@code first} and {@code second}, or null if their rows may differ. */

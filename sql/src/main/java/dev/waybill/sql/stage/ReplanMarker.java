@@ -13,7 +13,10 @@ import java.util.List;
 
 /** Marks the stages whose true size may change a decision, and delays the stages it affects. */
 final class ReplanMarker {
-  /** Replanning after each stage takes quadratic time, which a larger plan cannot recover. */
+  /**
+   * Replanning after each stage takes quadratic time. Counting started stages too guarantees that
+   * it ends.
+   */
   private static final int MAX_STAGE_COUNT = 150;
 
   private final StageGraph graph;
@@ -29,7 +32,7 @@ final class ReplanMarker {
   }
 
   void markStages() {
-    if (graph.listUnstartedStages().size() > MAX_STAGE_COUNT) {
+    if (graph.getStages().size() > MAX_STAGE_COUNT) {
       return;
     }
     for (Stage stage : graph.listUnstartedStages()) {

@@ -1,5 +1,6 @@
 package dev.waybill.sql.stage;
 
+import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Union;
@@ -15,6 +16,13 @@ final class ShuffleReads {
   static boolean isMaterialized(PlanNode node) {
     return node instanceof ShuffleRead
         || (node instanceof Union && node.inputs().stream().allMatch(ShuffleReads::isMaterialized));
+  }
+
+  /** Returns whether {@code node} only condenses the rows of a shuffle into aggregate state. */
+  static boolean isPostShuffleAggregate(PlanNode node) {
+    return node instanceof Aggregate aggregate
+        && aggregate.step().producesState()
+        && isMaterialized(aggregate.input());
   }
 
   /** Sets the mode of every read in {@code root}. */

@@ -1,10 +1,13 @@
 package dev.waybill.sql.stage;
 
+import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.sql.rewrite.Lists;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,15 +21,18 @@ import java.util.TreeSet;
 final class StageGraph {
   private final Map<Integer, Stage> stages = new TreeMap<>();
   private final Set<Integer> startedStageIds = new TreeSet<>();
-  private final Set<Integer> releasedStageIds;
+  private final Map<List<Object>, List<Integer>> stageIdsBySignature = new HashMap<>();
   private int nextStageId;
 
   /** The outputs of {@code releasedStageIds}, a subset of the started stages, may be deleted. */
   StageGraph(List<Stage> startedStages, Set<Integer> releasedStageIds) {
-    this.releasedStageIds = releasedStageIds;
+
     for (Stage stage : startedStages) {
       stages.put(stage.id(), stage);
       startedStageIds.add(stage.id());
+      if (!releasedStageIds.contains(stage.id())) {
+        indexStage(stage.id());
+      }
     }
   }
 
@@ -43,8 +49,11 @@ final class StageGraph {
     return startedStageIds.contains(stageId);
   }
 
-  List<Stage> listReadableStages() {
-    return Lists.filter(stages.values(), stage -> !releasedStageIds.contains(stage.id()));
+  /** Returns the readable stages that may write the same rows as {@code root}. */
+  List<Stage> findFusionCandidates(PlanNode root) {
+    return Lists.map(
+        stageIdsBySignature.getOrDefault(PlanFuser.computeSignature(root), List.of()),
+        this::getStage);
   }
 
   List<Stage> listUnstartedStages() {
@@ -76,6 +85,7 @@ final class StageGraph {
         new Stage(
             nextStageId, pipeline.root(), output, List.of(), false, pipeline.isSingleTaskScan()));
 
+    indexStage(nextStageId);
     return nextStageId;
   }
 
@@ -111,5 +121,12 @@ final class StageGraph {
           .forEach(dependencyId -> collectInDependencyOrder(dependencyId, stageIds));
       stageIds.add(stageId);
     }
+  }
+
+  private void indexStage(int stageId) {
+    stageIdsBySignature
+        .computeIfAbsent(
+            PlanFuser.computeSignature(getStage(stageId).root()), _ -> new ArrayList<>())
+        .add(stageId);
   }
 }

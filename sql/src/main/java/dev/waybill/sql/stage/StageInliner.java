@@ -1,11 +1,10 @@
 package dev.waybill.sql.stage;
 
-import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.GroupTopN;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RuntimeFilter;
 import dev.waybill.plan.node.ShuffleRead;
@@ -14,11 +13,15 @@ import dev.waybill.plan.node.SortKey;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.sql.rewrite.ColumnPruner;
+import dev.waybill.sql.rewrite.ColumnRenamer;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -29,8 +32,13 @@ import java.util.Set;
 final class StageInliner {
   private final Map<Integer, Stage> unstartedStages = new HashMap<>();
 
+  private final ColumnAllocator allocator = new ColumnAllocator();
+
   private StageInliner(QueryPlan plan, Set<Integer> startedStageIds) {
-    plan.stages().forEach(stage -> unstartedStages.put(stage.id(), stage));
+    for (Stage stage : plan.stages()) {
+      unstartedStages.put(stage.id(), stage);
+      allocator.reserveColumns(stage.root());
+    }
     unstartedStages.keySet().removeAll(startedStageIds);
   }
 
@@ -58,11 +66,20 @@ final class StageInliner {
       return ShuffleReads.replaceMode(read, ShuffleRead.Mode.PARTITIONED);
     }
     PlanNode root = inlineNode(stage.root());
-    // Renaming within an existing projection keeps the copies of a shared stage equal in shape.
-    Project project = PlanNodes.ensureProject(root);
-    List<Expression> values = Lists.map(read.columnIndexes(), project.expressions()::get);
-    return PlanNodes.createProject(
-        project.input(), read.outputs(), Lists.zipToMap(read.outputs(), values));
+    List<Column> sources = Lists.map(read.columnIndexes(), root.outputs()::get);
+    if (!sources.equals(read.outputs())) {
+      // A projection would give the copies of a shared stage different shapes.
+      Map<Column, Column> outputs = Lists.zipToMap(sources, read.outputs());
+      root =
+          ColumnRenamer.renameColumns(
+              root,
+              column ->
+                  Objects.requireNonNullElseGet(
+                      outputs.get(column), () -> allocator.createColumn(column.type())));
+    }
+    return root.outputs().equals(read.outputs())
+        ? root
+        : ColumnPruner.pruneColumns(root, read.outputs());
   }
 
   /** States the (file, row) order on which a limit over a scan relies. */

@@ -106,6 +106,26 @@ class StagePlannerTest {
   }
 
   @Test
+  void addsNoStageForBuildSideThatIsAlreadyWritten() {
+    var settings = new QuerySettings(Map.of("join.broadcast", "false"));
+    QueryPlan plan =
+        planQuery(
+            "SELECT note, min(customer_id) FROM orders JOIN sales ON priority = id GROUP BY 1",
+            "join.broadcast=false");
+    int stageId = getScanStage(plan, "orders").id();
+
+    QueryPlan revised =
+        QueryPlanner.replan(
+            plan,
+            Set.of(stageId),
+            Map.of(stageId, new StageStatistics(5000, 50_000)),
+            settings,
+            TestPlanner.SHAPE);
+
+    assertThat(revised.stages()).hasSameSizeAs(plan.stages());
+  }
+
+  @Test
   void broadcastsShuffleThatTurnsOutSmall() {
     QueryPlan plan = planQuery(SALES_WITH_ORDERS + " WHERE clerk <> 'a'");
     assertThat(getScanStage(plan, "sales").awaitedStageIds())

@@ -42,7 +42,9 @@ import java.util.stream.Stream;
  */
 final class RandomizedPlanRunner {
   private static final int ATTEMPT_COUNT = 2;
-  private static final int MAX_STAGE_COUNT = 500;
+
+  /** Below the count at which the planner stops replanning, so that a replanning loop fails. */
+  private static final int MAX_STAGE_COUNT = 140;
 
   private final AnalyzedStatement.Query query;
   private final QuerySettings settings;
