@@ -1,5 +1,6 @@
 package dev.waybill.benchmark;
 
+import dev.waybill.benchmark.shuffle.ShuffleBenchmarkCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -9,7 +10,12 @@ import picocli.CommandLine.ScopeType;
     name = "benchmark",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = {GenerateCommand.class, RunBenchmarkCommand.class, VerifyCommand.class})
+    subcommands = {
+      GenerateCommand.class,
+      RunBenchmarkCommand.class,
+      ShuffleBenchmarkCommand.class,
+      VerifyCommand.class
+    })
 public final class BenchmarkMain {
   private BenchmarkMain() {}
 

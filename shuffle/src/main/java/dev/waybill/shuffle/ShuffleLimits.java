@@ -25,4 +25,9 @@ public record ShuffleLimits(
   public static final long DEFAULT_MERGE_THRESHOLD_BYTES = 512;
 
   public static final Duration DEFAULT_FETCH_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Returns the unsent bytes allowed per connection: enough to send a chunk in one system call. */
+  int getWriteBufferBytes() {
+    return Math.clamp(fetchWindowBytes / 16, 128 * 1024, 1024 * 1024);
+  }
 }

@@ -92,7 +92,13 @@ public final class ShuffleService implements AutoCloseable {
     try {
       server =
           new ShuffleServer(
-              eventLoops, bindAddress, security, this::getStore, listener, limits.fetchTimeout());
+              eventLoops,
+              bindAddress,
+              security,
+              this::getStore,
+              listener,
+              limits.fetchTimeout(),
+              limits.getWriteBufferBytes());
     } catch (RuntimeException e) {
       stopEventLoops();
       throw e;

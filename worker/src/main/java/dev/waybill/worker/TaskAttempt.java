@@ -146,6 +146,7 @@ final class TaskAttempt implements TaskContext {
     return spillFiles.createPath();
   }
 
+  @Override
   public void recordSpillBytes(long deltaBytes) {
     spillFiles.recordBytes(deltaBytes);
   }

@@ -11,7 +11,7 @@ import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.Projection;
 import dev.waybill.shuffle.read.ShuffleReader;
 import dev.waybill.shuffle.read.StagedInput;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -23,7 +23,7 @@ final class TaskInputReader implements AutoCloseable {
   private final TaskInput task;
   private final FetchGroup group;
   private final SharedValues<ShuffleRead> groupInputs;
-  private final Map<ShuffleRead, ShuffleReader> idleReaders = new HashMap<>();
+  private final IdentityHashMap<ShuffleRead, ShuffleReader> idleReaders = new IdentityHashMap<>();
   private final ResourceStack resources = new ResourceStack();
   private long fetchedBytes;
 
@@ -44,7 +44,7 @@ final class TaskInputReader implements AutoCloseable {
   }
 
   void readSlice(ShuffleRead read, int sliceIndex, BatchSink sink, Runnable cancellationCheck) {
-    // The sink may start an equal read, which then needs a reader of its own.
+    // The sink may start the same read, which then needs a reader of its own.
     ShuffleReader reader = idleReaders.remove(read);
     if (reader == null) {
       reader = openReader(read, cancellationCheck);

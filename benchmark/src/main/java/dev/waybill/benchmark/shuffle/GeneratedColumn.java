@@ -21,6 +21,8 @@ enum GeneratedColumn {
   SMALL,
   /** Eight distinct strings, dictionary-encoded. */
   CATEGORY,
+  /** Eight distinct strings, not dictionary-encoded. */
+  PLAIN_CATEGORY,
   /** Nearly unique strings of 12 to 16 bytes. */
   TEXT;
 
@@ -28,7 +30,7 @@ enum GeneratedColumn {
   private static final int CATEGORY_COUNT = 8;
 
   Type getType() {
-    return this == CATEGORY || this == TEXT ? Type.VARCHAR : Type.BIGINT;
+    return this == CATEGORY || this == PLAIN_CATEGORY || this == TEXT ? Type.VARCHAR : Type.BIGINT;
   }
 
   Vector createVector(SplittableRandom random) {
@@ -43,6 +45,11 @@ enum GeneratedColumn {
               CATEGORY_COUNT,
               random.ints(ROW_COUNT, 0, CATEGORY_COUNT).toArray(),
               null);
+      case PLAIN_CATEGORY -> {
+        var builder = new BytesVectorBuilder();
+        builder.appendRange(CATEGORY.createVector(random), 0, ROW_COUNT);
+        yield builder.build();
+      }
       case TEXT -> createStrings(random, ROW_COUNT);
     };
   }

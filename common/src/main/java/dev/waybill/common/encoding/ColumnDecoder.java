@@ -87,6 +87,12 @@ abstract class ColumnDecoder {
     @Override
     void decodeValues(int start, int count, int targetIndex) {
       BitPacking.unpackValues(data, valuesOffset, start, count, values, targetIndex);
+      long unit = ColumnFlags.getUnit(flags);
+      if (unit > 1) {
+        for (int index = targetIndex; index < targetIndex + count; index++) {
+          values[index] *= unit;
+        }
+      }
     }
 
     @Override

@@ -11,5 +11,18 @@ final class ColumnFlags {
   /** A string column is a block of ids, an entry count and the entries as plain strings. */
   static final int HAS_DICTIONARY = 4;
 
+  /**
+   * A 64-bit column stores its values divided by 1,000, as for timestamps in whole milliseconds.
+   */
+  static final int IS_IN_THOUSANDS = 8;
+
+  /** A 64-bit column stores its values divided by 1,000,000, as for timestamps in whole seconds. */
+  static final int IS_IN_MILLIONS = 16;
+
   private ColumnFlags() {}
+
+  /** Returns the factor between the stored and the actual values of a 64-bit column. */
+  static long getUnit(int flags) {
+    return (flags & IS_IN_MILLIONS) != 0 ? 1_000_000 : (flags & IS_IN_THOUSANDS) != 0 ? 1000 : 1;
+  }
 }

@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 public final class PageEncoder {
   private static final int SHORT_STRING_BYTES = 3 * Long.BYTES;
 
+  /** The multiplicative inverse of 125, the odd factor of 1,000, modulo 2^64. */
+  private static final long INVERSE_OF_125 = 0x1CAC083126E978D5L;
+
+  /** The same for 15,625, the odd factor of 1,000,000. */
+  private static final long INVERSE_OF_15625 = 0x790FB65668C26139L;
+
   private final long[] scratchValues = new long[Batch.MAX_ROW_COUNT];
   private final int[] stringStarts = new int[Batch.MAX_ROW_COUNT];
   private final long[] nullWords = new long[Batch.MAX_ROW_COUNT / Long.SIZE];
@@ -40,7 +46,7 @@ public final class PageEncoder {
       output.writeByte(0);
       int flags = encodeNulls(column.nulls(), start, rowCount, output);
       if (column instanceof LongVector longs) {
-        encodeLongs(longs.values(), start, rowCount, output);
+        flags |= encodeInLargestUnit(longs.values(), start, rowCount, output);
       } else if (column instanceof Int128Vector words) {
         flags |= encodeInt128(words, start, rowCount, output);
       } else {
@@ -80,6 +86,40 @@ public final class PageEncoder {
       word |= (long) (flags[start + index] ? 1 : 0) << index;
     }
     return word;
+  }
+
+  /**
+   * Divides the values by a unit that two samples suggest, if that is lossless; returns its flag.
+   */
+  private int encodeInLargestUnit(long[] values, int start, int count, ByteOutput output) {
+    long first = values[start];
+    long last = values[start + count - 1];
+    if (first != last && first % 1000 == 0 && last % 1000 == 0) {
+      boolean isInMillions = first % 1_000_000 == 0 && last % 1_000_000 == 0;
+      long inverse = isInMillions ? INVERSE_OF_15625 : INVERSE_OF_125;
+      if (tryDivideValues(values, start, count, isInMillions ? 6 : 3, inverse)) {
+        encodeLongs(scratchValues, 0, count, output);
+        return isInMillions ? ColumnFlags.IS_IN_MILLIONS : ColumnFlags.IS_IN_THOUSANDS;
+      }
+    }
+    encodeLongs(values, start, count, output);
+    return 0;
+  }
+
+  /**
+   * Divides by {@code 2^shift} times the odd number whose {@code inverse} is given. Wrapping
+   * multiplication restores every value, a multiple or not, unless the shift discards a set bit.
+   */
+  private boolean tryDivideValues(long[] values, int start, int count, int shift, long inverse) {
+    // The compiler vectorizes an in-place loop, but not one between arrays that might overlap.
+    long[] quotients = scratchValues;
+    System.arraycopy(values, start, quotients, 0, count);
+    long unionBits = 0;
+    for (int index = 0; index < count; index++) {
+      unionBits |= quotients[index];
+      quotients[index] = (quotients[index] >> shift) * inverse;
+    }
+    return Long.numberOfTrailingZeros(unionBits) >= shift;
   }
 
   private void encodeLongs(long[] values, int start, int count, ByteOutput output) {

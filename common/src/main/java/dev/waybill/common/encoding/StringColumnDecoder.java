@@ -100,6 +100,9 @@ final class StringColumnDecoder extends ColumnDecoder {
     }
     translatedDictionary.setSize(0);
     int entryCount = readPageDictionary(offset);
+    if (idsByPageId.length != entryCount) {
+      idsByPageId = new int[entryCount];
+    }
     for (int pageId = 0; pageId < entryCount; pageId++) {
       int id = dictionary.internValue(data, pageEntryOffsets[pageId], pageEntryOffsets[pageId + 1]);
       if (id == StringDictionary.FULL) {
@@ -116,7 +119,6 @@ final class StringColumnDecoder extends ColumnDecoder {
     int entryCount = Objects.checkIndex(LittleEndian.getInt(data, offset), pageRowCount);
     if (pageEntryOffsets.length != entryCount + 1) {
       pageEntryOffsets = new int[entryCount + 1];
-      idsByPageId = new int[entryCount];
     }
     int lengthsOffset = offset + Integer.BYTES;
     BitPacking.unpackValues(data, lengthsOffset, 0, entryCount, scratchValues, 0);

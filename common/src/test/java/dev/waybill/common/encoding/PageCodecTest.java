@@ -6,6 +6,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
 import java.math.BigDecimal;
@@ -50,6 +51,40 @@ class PageCodecTest {
 
     var expected = new Batch(batch.rowCount(), batch.getColumn(3), batch.getColumn(0));
     assertThat(Values.getRows(types, actual)).isEqualTo(Values.getRows(types, expected));
+  }
+
+  @Test
+  void storesWholeSecondsCompactlyAndOtherValuesExactly() {
+    var decoder = new PageDecoder(List.of(Type.TIMESTAMP));
+    long[] values =
+        random.longs(1000, -1 << 23, 1 << 23).map(seconds -> seconds * 1_000_000).toArray();
+    var batch = new Batch(values.length, new LongVector(values, null));
+    assertThat(encodeBatch(batch).getSize()).isLessThan(3100);
+
+    for (int index : new int[] {500, 0}) {
+      for (long value : new long[] {1, 8, 64, 1000, -1000, Long.MIN_VALUE, Long.MAX_VALUE, 0}) {
+        values[index] = value;
+        var actual = (LongVector) decoder.decodePage(encodeBatch(batch).getArray(), 0).getColumn(0);
+        assertThat(actual.values()).startsWith(values);
+      }
+    }
+  }
+
+  @Test
+  void translatesRecurringDictionaryAfterAnotherWasExpanded() {
+    List<Type> types = List.of(Type.VARCHAR);
+    for (int iteration = 0; iteration < 100; iteration++) {
+      var decoder = new PageDecoder(types);
+      List<Batch> pages = Stream.generate(() -> new Batch(20, createStrings(20))).limit(5).toList();
+      for (int batchIndex = 0; batchIndex < 20; batchIndex++) {
+        List<List<Object>> expectedRows = new ArrayList<>();
+        for (int pageIndex : random.ints(2, 0, pages.size()).toArray()) {
+          decoder.appendRows(encodeBatch(pages.get(pageIndex)).getArray(), 0, 0, 20);
+          expectedRows.addAll(Values.getRows(types, pages.get(pageIndex)));
+        }
+        assertThat(Values.getRows(types, decoder.takeBatch())).isEqualTo(expectedRows);
+      }
+    }
   }
 
   @Test

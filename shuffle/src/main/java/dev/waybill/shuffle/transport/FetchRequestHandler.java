@@ -29,19 +29,24 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOGGER = LoggerFactory.getLogger(FetchRequestHandler.class);
   private static final int MAX_PENDING_REQUESTS = 8192;
 
+  /** A reader that accepts no response for this many fetch timeouts is disconnected. */
+  private static final int STALLED_READER_TIMEOUT_COUNT = 6;
+
   private final Supplier<OutputStore> storeSupplier;
   private final FetchListener listener;
-  private final Duration mergeWaitTimeout;
+  private final Duration fetchTimeout;
   private final Deque<ResponseStream> responses = new ArrayDeque<>(1);
   private int pendingRequestCount;
   private boolean isWriting;
+  private boolean hasProgressed;
+  private boolean isProgressCheckScheduled;
 
   FetchRequestHandler(
-      Supplier<OutputStore> storeSupplier, FetchListener listener, Duration mergeWaitTimeout) {
+      Supplier<OutputStore> storeSupplier, FetchListener listener, Duration fetchTimeout) {
     super(ByteBuf.class);
     this.storeSupplier = storeSupplier;
     this.listener = listener;
-    this.mergeWaitTimeout = mergeWaitTimeout;
+    this.fetchTimeout = fetchTimeout;
   }
 
   @Override
@@ -69,7 +74,7 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
     // An interim response keeps the reader from timing out during a long merge.
     resolution
-        .orTimeout(mergeWaitTimeout.toMillis(), TimeUnit.MILLISECONDS)
+        .orTimeout(fetchTimeout.toMillis() / 4, TimeUnit.MILLISECONDS)
         .handleAsync(
             (resolved, _) ->
                 resolved == null
@@ -121,6 +126,36 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private void sendResponse(ChannelHandlerContext context, ResponseStream response) {
     responses.addLast(response);
     writeResponses(context);
+    scheduleProgressCheck(context);
+  }
+
+  private void finishResponse(ResponseStream response) {
+    response.close();
+    pendingRequestCount--;
+    hasProgressed = true;
+  }
+
+  /** Unsent responses retain their shuffle's storage, which a paused reader must not do forever. */
+  private void scheduleProgressCheck(ChannelHandlerContext context) {
+    if (pendingRequestCount > 0 && !isProgressCheckScheduled) {
+      isProgressCheckScheduled = true;
+      hasProgressed = false;
+      context
+          .executor()
+          .schedule(
+              () -> checkProgress(context),
+              STALLED_READER_TIMEOUT_COUNT * fetchTimeout.toMillis(),
+              TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void checkProgress(ChannelHandlerContext context) {
+    isProgressCheckScheduled = false;
+    if (hasProgressed) {
+      scheduleProgressCheck(context);
+    } else {
+      context.close();
+    }
   }
 
   private void writeResponses(ChannelHandlerContext context) {
@@ -153,9 +188,9 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
         context.write(message, context.voidPromise());
       } else {
         responses.removeFirst();
-        pendingRequestCount--;
+
         // Writes complete in order, so no message refers to the storage after the last one.
-        context.write(message).addListener(_ -> response.close());
+        context.write(message).addListener(_ -> finishResponse(response));
       }
     }
   }

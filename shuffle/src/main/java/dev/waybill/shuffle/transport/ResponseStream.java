@@ -117,7 +117,7 @@ final class ResponseStream implements AutoCloseable {
 
   /** Returns the number of bytes before the next zero-copy segment, at most one buffer's worth. */
   private int countCopiedBytes(boolean supportsFileRegions) {
-    long byteCount = prefix.remaining() - segmentOffset;
+    long byteCount = (long) prefix.remaining() - segmentOffset;
     for (int index = segmentIndex;
         index < segments.size() && byteCount < COPY_BUFFER_BYTES;
         index++) {

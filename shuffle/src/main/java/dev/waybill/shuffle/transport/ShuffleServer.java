@@ -22,19 +22,20 @@ public final class ShuffleServer {
   /** Every worker may connect at the same moment. The kernel lowers this to its own limit. */
   private static final int ACCEPT_BACKLOG = 4096;
 
-  private static final WriteBufferWaterMark WATER_MARK =
-      new WriteBufferWaterMark(32 * 1024, 128 * 1024);
-
   private final int port;
 
-  /** Binds the port. {@code fetchTimeout} is the timeout of the clients. */
+  /**
+   * Binds the port. {@code fetchTimeout} is the timeout of the clients, and {@code
+   * writeBufferBytes} limits the unsent bytes of one connection.
+   */
   public ShuffleServer(
       EventLoopGroup eventLoops,
       InetSocketAddress bindAddress,
       ChannelSecurity security,
       Supplier<OutputStore> storeSupplier,
       FetchListener listener,
-      Duration fetchTimeout) {
+      Duration fetchTimeout,
+      int writeBufferBytes) {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
@@ -42,7 +43,9 @@ public final class ShuffleServer {
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+            .childOption(
+                ChannelOption.WRITE_BUFFER_WATER_MARK,
+                new WriteBufferWaterMark(writeBufferBytes / 4, writeBufferBytes))
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
@@ -53,9 +56,7 @@ public final class ShuffleServer {
                         .addLast(
                             new LengthFieldBasedFrameDecoder(
                                 FetchRequest.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES))
-                        .addLast(
-                            new FetchRequestHandler(
-                                storeSupplier, listener, fetchTimeout.dividedBy(4)));
+                        .addLast(new FetchRequestHandler(storeSupplier, listener, fetchTimeout));
                   }
                 })
             .bind(bindAddress)

@@ -31,8 +31,8 @@ public final class ShuffleWriter implements AutoCloseable {
   private static final int CACHE_RESIDENT_RUN_ROWS = 32 * 1024;
   private static final int ASSUMED_STRING_BYTES = 16;
 
-  /** String bytes occupy a buffer that grows by doubling, and the encoded run. */
-  private static final int STRING_COPY_COUNT = 3;
+  /** String bytes occupy a buffer that grows by doubling, a sorted copy and the encoded run. */
+  private static final int STRING_COPY_COUNT = 4;
 
   private final int partitionCount;
   private final RunStorage storage;
@@ -65,10 +65,12 @@ public final class ShuffleWriter implements AutoCloseable {
     int preferredRows =
         Math.clamp(
             (long) partitionCount * TARGET_BLOCK_ROWS, CACHE_RESIDENT_RUN_ROWS, MAX_RUN_ROWS);
-    capacity =
+    int arrayLength =
         ArrayPool.roundLengthDown(
             Math.clamp(
                 bufferBytes / (fixedRowBytes + stringRowBytes), MIN_RUN_ROWS, preferredRows));
+    // String offsets require one more element than there are rows.
+    capacity = arrayLength - 1;
     maxStringBytes =
         Math.max(bufferBytes / 4, bufferBytes - capacity * fixedRowBytes) / STRING_COPY_COUNT;
     partitions = pool.acquireInts(capacity);

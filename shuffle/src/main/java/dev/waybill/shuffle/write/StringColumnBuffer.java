@@ -1,5 +1,6 @@
 package dev.waybill.shuffle.write;
 
+import dev.waybill.common.encoding.LittleEndian;
 import dev.waybill.common.encoding.StringDictionary;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.BytesVectorBuilder;
@@ -27,6 +28,7 @@ final class StringColumnBuffer extends ColumnBuffer {
   private final BytesVectorBuilder plainValues = new BytesVectorBuilder();
   private boolean isPlain;
   private int[] ids;
+  private byte[] sortedBytes = {};
 
   /** The input dictionary that {@link #idsBySourceId} translates; -1 is an entry not yet seen. */
   private @Nullable BytesVector sourceDictionary;
@@ -35,7 +37,7 @@ final class StringColumnBuffer extends ColumnBuffer {
 
   StringColumnBuffer(ArrayPool pool, int capacity) {
     super(pool, capacity);
-    ids = pool.acquireInts(capacity);
+    ids = pool.acquireInts(capacity + 1);
   }
 
   @Override
@@ -44,9 +46,11 @@ final class StringColumnBuffer extends ColumnBuffer {
       plainValues.reset();
     }
     if (!isPlain) {
-      if (source instanceof DictionaryVector encoded
-          ? tryTranslateIds(encoded, count, rowOffset)
-          : tryInternValues((BytesVector) source, count, rowOffset)) {
+      boolean isEncoded =
+          source instanceof DictionaryVector encoded
+              ? tryTranslateIds(encoded, count, rowOffset)
+              : tryInternValues((BytesVector) source, count, rowOffset);
+      if (isEncoded) {
         return;
       }
       isPlain = true;
@@ -64,13 +68,9 @@ final class StringColumnBuffer extends ColumnBuffer {
           : createDictionaryVector(sortedNulls);
     }
     if (isPlain) {
-      // The page encoder gathers the bytes through the inverse permutation, so they move only once.
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        ids[positions[rowIndex]] = rowIndex;
-      }
-      return new DictionaryVector(plainValues.build(), rowCount, ids, sortedNulls);
+      return scatterStrings(plainValues.build(), positions, rowCount, sortedNulls);
     }
-    int[] sortedIds = pool.acquireInts(capacity);
+    int[] sortedIds = pool.acquireInts(capacity + 1);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       sortedIds[positions[rowIndex]] = ids[rowIndex];
     }
@@ -87,7 +87,51 @@ final class StringColumnBuffer extends ColumnBuffer {
   @Override
   void releaseArrays() {
     super.releaseArrays();
+    pool.releaseArray(sortedBytes);
     pool.releaseArray(ids);
+  }
+
+  private BytesVector scatterStrings(
+      BytesVector source, int[] positions, int rowCount, boolean @Nullable [] sortedNulls) {
+    int[] offsets = source.offsets();
+    // Plain values have no ids, so that array is free.
+    int[] sortedOffsets = ids;
+    sortedOffsets[0] = 0;
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      sortedOffsets[positions[rowIndex] + 1] = offsets[rowIndex + 1] - offsets[rowIndex];
+    }
+    int byteCount = 0;
+    for (int position = 1; position <= rowCount; position++) {
+      byteCount += sortedOffsets[position];
+      sortedOffsets[position] = byteCount;
+    }
+    if (sortedBytes.length < byteCount) {
+      sortedBytes = pool.acquireBytes(byteCount);
+    }
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      copyString(
+          source.data(),
+          offsets[rowIndex],
+          sortedBytes,
+          sortedOffsets[positions[rowIndex]],
+          offsets[rowIndex + 1] - offsets[rowIndex]);
+    }
+    return new BytesVector(sortedBytes, sortedOffsets, sortedNulls);
+  }
+
+  /** Copies a string of one to two words as two overlapping words, whatever its exact length. */
+  private static void copyString(
+      byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
+    int tailOffset = length - Long.BYTES;
+    if (tailOffset >= 0 && tailOffset <= Long.BYTES) {
+      LittleEndian.putLong(target, targetOffset, LittleEndian.getLong(source, sourceOffset));
+      LittleEndian.putLong(
+          target,
+          targetOffset + tailOffset,
+          LittleEndian.getLong(source, sourceOffset + tailOffset));
+    } else {
+      System.arraycopy(source, sourceOffset, target, targetOffset, length);
+    }
   }
 
   private DictionaryVector createDictionaryVector(boolean @Nullable [] nulls) {

@@ -1,0 +1,105 @@
+package dev.waybill.shuffle.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.shuffle.ShuffleLimits;
+import dev.waybill.shuffle.ShuffleService;
+import dev.waybill.shuffle.output.FetchListener;
+import dev.waybill.shuffle.output.OutputSet;
+import dev.waybill.shuffle.output.ShuffleOutputs;
+import dev.waybill.shuffle.page.ChunkRequest;
+import dev.waybill.shuffle.page.PartitionRange;
+import dev.waybill.shuffle.run.DiskQuota;
+import dev.waybill.shuffle.write.ShuffleWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sends frames to the test's own server through a plain socket. */
+@Timeout(60)
+class ShuffleServerTest {
+  private static final long SHUFFLE_ID = 1;
+
+  private final DiskQuota quota = new DiskQuota(Long.MAX_VALUE);
+  @AutoClose private final Socket socket = new Socket();
+  @AutoClose private ShuffleService service;
+  private byte[] requestFrame;
+
+  @BeforeEach
+  void startServerWithOutputLargerThanSocketBuffers(@TempDir Path directory) throws IOException {
+    var limits = new ShuffleLimits(0, 1 << 20, 1 << 20, 1 << 22, 1, 0, Duration.ofMillis(50));
+    InetAddress host = InetAddress.getLoopbackAddress();
+    service =
+        new ShuffleService(
+            directory,
+            quota,
+            limits,
+            new InetSocketAddress(host, 0),
+            new ChannelSecurity(_ -> {}, _ -> {}),
+            FetchListener.NONE);
+    ShuffleOutputs outputs = service.getStore().openShuffle(SHUFFLE_ID, List.of(Type.BIGINT), 1);
+    var batch = new Batch(2000, new LongVector(new Random(1).longs(2000).toArray(), null));
+    try (ShuffleWriter writer = outputs.createWriter()) {
+      IntStream.range(0, 2000).forEach(_ -> writer.writeBatch(batch, new int[batch.rowCount()]));
+      outputs.commitOutput(0, 0, writer.finishRuns());
+    }
+    OutputSet outputSet =
+        OutputSet.of(service.getStore().getIncarnation(), SHUFFLE_ID, new int[1], new int[1]);
+    requestFrame =
+        new FetchRequest(
+                0,
+                new ChunkRequest(PartitionRange.ofSingleSlice(0, 1), 0, Integer.MAX_VALUE),
+                outputSet)
+            .encodeFrame();
+    socket.connect(new InetSocketAddress(host, service.getPort()));
+    socket.setSoTimeout(30_000);
+  }
+
+  @Test
+  void freesReleasedShuffleAlthoughReaderIsPaused() throws Exception {
+    socket.getOutputStream().write(requestFrame);
+    ResponseHeader header =
+        ResponseHeader.decodeBytes(socket.getInputStream().readNBytes(ResponseHeader.BYTES));
+
+    service.getStore().releaseShuffle(SHUFFLE_ID);
+
+    while (quota.getUsedBytes() > 0) {
+      Thread.sleep(5);
+    }
+    assertThat(socket.getInputStream().transferTo(OutputStream.nullOutputStream()))
+        .isLessThan(header.bodyLength());
+  }
+
+  @Test
+  void closesConnectionAfterCorruptRequest() throws IOException {
+    requestFrame[20] ^= 1;
+    socket.getOutputStream().write(requestFrame);
+
+    assertThat(socket.getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
+  void closesConnectionAfterOversizedFrameLength() throws IOException {
+    socket
+        .getOutputStream()
+        .write(ByteBuffer.allocate(Integer.BYTES).putInt(FetchRequest.MAX_FRAME_BYTES).array());
+
+    assertThat(socket.getInputStream().read()).isEqualTo(-1);
+  }
+}
