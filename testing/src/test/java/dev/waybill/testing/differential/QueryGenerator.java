@@ -67,6 +67,14 @@ final class QueryGenerator {
   Term createScalarSubquery(Choices choices, TermScope outer, TermType type) {
     if (choices.isPicked(30)) {
       Relation query = createSelect(choices.createChild(), outer, List.of(type), false);
+      if (choices.isPicked(40)) {
+        // The planner cannot infer that this form has at most one row.
+        return query
+            .columns()
+            .getFirst()
+            .withSql(
+                "(SELECT DISTINCT max(c0) OVER () FROM (%s) candidates)".formatted(query.sql()));
+      }
       return query
           .columns()
           .getFirst()

@@ -78,16 +78,19 @@ public final class Decorrelator {
         List.of(
             Aggregates.createCall("min", List.of(value), null, anyValue),
             Aggregates.createCall("count", List.of(), null, rowCount));
-    PlanNode joined =
-        joinSingleRow(new Aggregate(subquery, Aggregate.Step.SINGLE, List.of(), calls));
-    // The check follows the join, so a group that no outer row evaluates cannot fail the query.
+    var aggregate = new Aggregate(subquery, Aggregate.Step.SINGLE, List.of(), calls);
     var check = new Call("require_single_row", List.of(rowCount), Type.BOOLEAN);
     var checkedValue =
         new SpecialForm(
             SpecialForm.Form.CASE,
             List.of(check, anyValue, Literal.of(value.type(), null)),
             value.type());
-    return LogicalPlans.appendColumns(joined, List.of(checkedValue), List.of(output));
+    // A correlated check follows the join, so a group that no outer row uses cannot fail the query.
+    // Any other check precedes it, where it does not prevent filter pushdown or join reordering.
+    return correlation.isCorrelated(subquery)
+        ? LogicalPlans.appendColumns(
+            joinSingleRow(aggregate), List.of(checkedValue), List.of(output))
+        : joinSingleRow(new Project(aggregate, List.of(checkedValue), List.of(output)));
   }
 
   private JoinInput removeCorrelation(PlanNode node) {
