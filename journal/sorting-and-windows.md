@@ -1,0 +1,76 @@
+# Sorting, windows and quantiles
+
+Operator figures are thread CPU ns per row, the best of five passes on a heavily loaded VM. Query
+figures are single runs at freight scale 20 on a quiet 8-core VM with two workers: the second
+execution of each query, with a profiler attached.
+
+## Sorting
+
+Deterministic ties make every referenced column a sort key, so encoding whole keys up front would
+waste most of the work. The sorter keeps the ranges of rows that are still tied, and radix-sorts them
+by one 64-bit word at a time. The ties after the `ORDER BY` keys are a window's peer groups.
+
+The nightly windows have partitions of 2 to 8 rows. Insertion sort was the largest item in their
+profile. The slice is now ordered by 12 leading bits of the first key before the stable grouping,
+which leaves few ties. `row_number` over 8-row partitions went from 35 to 19 ns per row. `lag` over
+3-row partitions showed no gain (34 ns).
+
+Merging runs compared a prefix of the first key, which never differs inside one large partition.
+Skipping the keys that all loaded batches share, and finding partition and peer boundaries with one
+comparison, took a spilled `lag` from 243 to 153 ns per row. The later measurement also omitted two
+unused output columns.
+
+## Windows
+
+Separate in-memory and streaming evaluators would implement every function twice. Instead, all
+evaluators read sorted rows in blocks, from memory or from a spill file with a cache of six blocks.
+Aggregates use a two-level segment tree whose nodes are groups of the ordinary accumulators. A frame
+could be updated by subtraction instead, but `min` and `max` have no inverse.
+
+With four workers of 256 MiB, and one key holding 30% of 200 million rows, all results equaled
+DuckDB's and the largest peak RSS was 291 MiB:
+
+| Query | Seconds |
+|---|---|
+| `row_number`, `lag`, a running sum, a 5,001-row maximum and a partition count | 64.4 |
+| `count(DISTINCT)` | 7.7 |
+| `count(DISTINCT)` and `median` | 13.2 |
+
+## Quantiles and ordered aggregates
+
+I first sorted by (group, value) for every holistic or ordered call, expecting the radix sort to be
+close enough to selection. It was not.
+
+| Change | Before | After |
+|---|---|---|
+| Quickselect in memory, 8-row groups | 46 ns per row | 22 ns per row |
+| Histogram passes over a spill file, and no cast of integers to DOUBLE (a13) | 45.4 s | 7.5 s |
+| Ordered `first` and `last` keep one row per group (a14 at scale 2, loaded VM) | 3.8 CPU s | 1.3 CPU s |
+
+## Analyst queries
+
+Seconds for `benchmark/queries/analyst`, one query at a time. DuckDB ran each query once on the same
+VM, and was probably short of memory in a12. These runs did not check the answers. The gains in a04,
+a06 and a15 came from the planner. Queries whose code did not change, such as a08 and a14, varied by
+up to 50% between the two runs.
+
+| Query | First run | Second run | DuckDB |
+|---|---|---|---|
+| a01 quantiles, few groups | 1.8 | 1.8 | 1.4 |
+| a02 percentiles by facility | 3.3 | 1.9 | 2.0 |
+| a03 median per shipment | 0.7 | 0.8 | 11.2 |
+| a04 two distinct counts | 11.5 | 5.1 | 11.9 |
+| a05 running totals | 1.4 | 1.4 | 4.1 |
+| a06 sorted export | 37.2 | 9.2 | 6.8 |
+| a07 statistics | 2.1 | 2.8 | 2.2 |
+| a08 string `min`, `max` and `arg_max` | 7.1 | 9.8 | 8.5 |
+| a09 `lag` by a string key | 8.4 | 6.0 | 21.8 |
+| a10 global `ntile` | 5.6 | 2.7 | 1.2 |
+| a11 top 3 per group | 1.3 | 1.2 | 13.7 |
+| a12 `string_agg` | 2.4 | 2.8 | 40.7 |
+| a13 global quantiles | 45.4 | 7.5 | 8.3 |
+| a14 ordered `first` and `last` | 2.4 | 3.7 | 2.9 |
+| a15 partition average | 3.6 | 0.7 | 1.1 |
+| a16 `mode` | 0.5 | 0.6 | 1.5 |
+
+a10 and a13 run mostly in one task, so they do not gain from more workers.
