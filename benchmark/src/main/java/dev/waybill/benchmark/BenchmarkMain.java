@@ -1,5 +1,6 @@
 package dev.waybill.benchmark;
 
+import dev.waybill.benchmark.fault.FaultCommand;
 import dev.waybill.benchmark.shuffle.ShuffleBenchmarkCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -14,7 +15,8 @@ import picocli.CommandLine.ScopeType;
       GenerateCommand.class,
       RunBenchmarkCommand.class,
       ShuffleBenchmarkCommand.class,
-      VerifyCommand.class
+      VerifyCommand.class,
+      FaultCommand.class
     })
 public final class BenchmarkMain {
   private BenchmarkMain() {}

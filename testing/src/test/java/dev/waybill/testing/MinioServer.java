@@ -1,7 +1,5 @@
 package dev.waybill.testing;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
@@ -66,12 +64,7 @@ public final class MinioServer implements AutoCloseable {
 
   /** Starts a server in {@code directory}. Without MinIO the test is skipped, or fails in CI. */
   public static MinioServer start(Path directory) throws IOException, InterruptedException {
-    Path executable =
-        Path.of(System.getProperty("waybill.checkout", "."), ".tools/minio/bin/minio");
-    assumeTrue(
-        Files.isExecutable(executable) || Boolean.parseBoolean(System.getenv("CI")),
-        executable + " does not exist; run testing/install-minio.sh");
-    var server = new MinioServer(executable, directory);
+    var server = new MinioServer(TestTools.requireProgram("minio"), directory);
     try {
       server.createBucket();
     } catch (RuntimeException | InterruptedException e) {

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 public enum Workload {
   NIGHTLY,
   WIDE,
+  FAULT,
   ANALYST,
   TPCH,
   TPCDS;
@@ -30,7 +31,7 @@ public enum Workload {
   /** The TPC specifications fix their data, so those generators use only {@code scale}. */
   public DataGenerator createGenerator(double scale, long seed, long rowsPerFile) {
     return switch (this) {
-      case NIGHTLY, WIDE, ANALYST -> new FreightGenerator(scale, seed, rowsPerFile);
+      case NIGHTLY, WIDE, ANALYST, FAULT -> new FreightGenerator(scale, seed, rowsPerFile);
       case TPCH -> new TpchGenerator(scale);
       case TPCDS -> new TpcdsGenerator(scale);
     };

@@ -38,8 +38,10 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A store below a prefix of an S3 bucket. Only a process that uses it loads the AWS SDK. */
 final class S3Store implements ObjectStore {
-  /** With the limit of 10,000 parts, this permits objects of 80 GB. */
   private static final int PART_BYTES = 8_000_000;
+
+  /** The limit of S3. */
+  private static final int MAX_PART_COUNT = 10_000;
 
   private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
 
@@ -267,13 +269,22 @@ final class S3Store implements ObjectStore {
           && IntStream.of(expectedStatuses).anyMatch(expected -> expected == status)) {
         return Optional.empty();
       }
-      // A conflict is a concurrent conditional write of the same key.
-      boolean isTransient = status >= HTTP_INTERNAL_ERROR || status == HTTP_CONFLICT;
       throw new WaybillException(
-          isTransient ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.IO_ERROR,
+          isTransient(e) ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.IO_ERROR,
           "Cannot %s %s: %s".formatted(operation, resolveUri(key), e.getMessage()),
           e);
     }
+  }
+
+  /**
+   * A conflict is a concurrent conditional write of the same key. RequestTimeout has status 400.
+   */
+  private static boolean isTransient(SdkException failure) {
+    return !(failure instanceof S3Exception refusal)
+        || refusal.statusCode() >= HTTP_INTERNAL_ERROR
+        || refusal.statusCode() == HTTP_CONFLICT
+        || refusal.isThrottlingException()
+        || "RequestTimeout".equals(refusal.awsErrorDetails().errorCode());
   }
 
   private String resolveKey(String key) {
@@ -350,6 +361,12 @@ final class S3Store implements ObjectStore {
     }
 
     private void uploadPart() {
+      if (parts.size() == MAX_PART_COUNT) {
+        throw new WaybillException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "%s exceeds the limit of %d bytes"
+                .formatted(resolveUri(key), (long) MAX_PART_COUNT * PART_BYTES));
+      }
       if (uploadId == null) {
         uploadId =
             sendRequest(
