@@ -47,3 +47,5 @@ An exact double sum costs about 2.4 ns per row more than an integer sum.
   8.9 instead of 4.8. It was removed.
 - **Skipping the empty-group flags by the largest id of a batch.** I expected the maximum to be
   vectorized and free. It took 10% of TPC-H query 1. The group count is compared instead.
+- **Loading the groups in a separate loop first,** to overlap cache misses. Four standard deviations
+  over 16,000 groups took 47 ns per row instead of 51, which is within the noise. It was removed.

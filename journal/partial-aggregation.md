@@ -18,13 +18,17 @@ Group ids are assigned in order of first occurrence, which makes two tests cheap
 If the table removed too few rows, 16 to 128 times as many rows bypass it before the next attempt.
 Their state columns are the argument vectors and shared constants, which costs 0.2 ns per row.
 
-## Wrong guess
+## Wrong guesses
 
 The first version doubled the table for 3% more hits at any size. In nightly query 7 at scale 20 the
 table reached 0.5 to 1 million groups and still emitted 57 of 100 million rows; the stage took 34 of
 the batch's 193 CPU seconds. A lookup that misses the cache costs as much as shuffling the row: 8 ns
 per row with 20,000 groups, and 21 to 35 ns with 200,000 to 500,000. Doubling now requires 4% up to
 4 MiB and 11% beyond.
+
+The sample also missed keys that repeat in a long cycle, as in a table sorted by date and item, and
+bypassed the table forever. The table is now kept during a bypass, and 32 rows of each batch are looked
+up in it. If all are found, the limit grows to twice the length of the cycle.
 
 ## Spilling
 

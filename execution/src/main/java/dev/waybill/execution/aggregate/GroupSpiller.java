@@ -25,7 +25,7 @@ final class GroupSpiller implements BatchSink {
   GroupSpiller(Aggregate node, TaskContext context, GroupTable table, int spillLevel) {
     List<Column> inputs = node.input().outputs();
     this.table = table;
-    finder = table.createFinder();
+    finder = table.getFinder();
     partitions =
         new SpillPartitions(
             context,

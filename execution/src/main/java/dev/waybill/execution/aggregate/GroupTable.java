@@ -10,6 +10,7 @@ import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Aggregate;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The groups of an aggregation that are in memory: their keys and their aggregate state. */
 final class GroupTable implements AutoCloseable {
@@ -20,6 +21,7 @@ final class GroupTable implements AutoCloseable {
   private final Aggregators aggregators;
   private int[] groupIds = new int[0];
   private int groupCount;
+  private KeyTable.@Nullable Finder finder;
 
   GroupTable(Aggregate node, TaskContext context) {
     List<Column> inputs = node.input().outputs();
@@ -60,13 +62,26 @@ final class GroupTable implements AutoCloseable {
     return groupIds;
   }
 
-  /** Aggregates rows whose groups a {@linkplain #createFinder finder} has located. */
+  /** Aggregates rows whose groups a {@linkplain #getFinder finder} has located. */
   void addRowsToGroups(Batch batch, int[] existingGroupIds) {
     aggregators.addRows(batch, existingGroupIds, groupCount);
   }
 
-  KeyTable.Finder createFinder() {
-    return keys.createFinder();
+  KeyTable.Finder getFinder() {
+    if (finder == null) {
+      finder = keys.createFinder();
+    }
+    return finder;
+  }
+
+  /** Returns whether {@code batch} starts with {@code rowCount} rows of existing groups. */
+  boolean containsFirstKeys(Batch batch, int rowCount) {
+    if (batch.rowCount() < rowCount || groupCount == 0) {
+      return false;
+    }
+    int[] foundIds = new int[rowCount];
+    getFinder().findKeys(selectKeys(batch), rowCount, foundIds);
+    return Arrays.stream(foundIds).noneMatch(id -> id == KeyTable.ABSENT);
   }
 
   Vector[] selectKeys(Batch batch) {

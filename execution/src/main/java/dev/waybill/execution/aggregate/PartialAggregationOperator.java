@@ -14,12 +14,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When the table reaches its group limit, a sample of the next rows decides between doubling the
  * limit and flushing. If the flushed table reduced too little and no key is hot, rows bypass it for
- * a while.
+ * a while. The table is kept meanwhile, to detect keys that repeat in a cycle longer than its
+ * limit.
  */
 final class PartialAggregationOperator implements Operator {
   /** Keeps a typical table in the L2 cache. */
   private static final int INITIAL_GROUP_LIMIT = 24 * 1024;
 
+  /**
+   * This many consecutive known keys indicate that a cycle, as in daily snapshots, has restarted.
+   */
+  private static final int CYCLE_PROBE_ROW_COUNT = 32;
+
+  private static final int MAX_CYCLE_LENGTH = 1 << 20;
   private static final long MIN_TABLE_BYTES = 512 << 10;
   private static final long MAX_TABLE_BYTES = 64 << 20;
 
@@ -50,6 +57,7 @@ final class PartialAggregationOperator implements Operator {
   private int groupLimit = INITIAL_GROUP_LIMIT;
   private boolean mayGrow = true;
   private long inputRowCount;
+  private long bypassedRowCount;
 
   PartialAggregationOperator(Aggregate node, TaskContext context, BatchSink output) {
     this.node = node;
@@ -62,8 +70,11 @@ final class PartialAggregationOperator implements Operator {
   @Override
   public void addBatch(Batch batch) {
     if (bypassPolicy.bypassesRows(batch.rowCount())) {
-      output.addBatch(table.convertToStates(batch));
+      bypassTable(batch);
       return;
+    }
+    if (bypassedRowCount > 0) {
+      flushTable();
     }
     int[] groupIds = table.addRows(batch);
     inputRowCount += batch.rowCount();
@@ -99,21 +110,35 @@ final class PartialAggregationOperator implements Operator {
         && (reservation.tryResize(2 * tableBytes) || tableBytes <= MIN_TABLE_BYTES);
   }
 
+  private void bypassTable(Batch batch) {
+    bypassedRowCount += batch.rowCount();
+    long cycleLength = inputRowCount + bypassedRowCount;
+    if (mayGrow
+        && cycleLength <= MAX_CYCLE_LENGTH
+        && table.containsFirstKeys(batch, CYCLE_PROBE_ROW_COUNT)) {
+      groupLimit = 2 * (int) cycleLength;
+      bypassedRowCount = 0;
+      bypassPolicy.recordAttempt(inputRowCount, /* wasEffective= */ true);
+    }
+    output.addBatch(table.convertToStates(batch));
+  }
+
   private void growOrFlushTable(GroupHitSample completeSample) {
+    sample = null;
     long tableBytes = table.getRetainedBytes();
     if (mayGrow
         && completeSample.getMarginalHitFraction()
             >= BreakEven.forTableSize(2 * tableBytes).marginalFraction()) {
       groupLimit *= 2;
-      sample = null;
       return;
     }
     double absorbedFraction = 1 - (double) table.getGroupCount() / inputRowCount;
     boolean hasReduced = absorbedFraction >= BreakEven.forTableSize(tableBytes).totalFraction();
-    bypassPolicy.recordAttempt(inputRowCount, hasReduced || completeSample.hasHotKey());
+    boolean isEffective = hasReduced || completeSample.hasHotKey();
+    bypassPolicy.recordAttempt(inputRowCount, isEffective);
     if (!hasReduced && groupLimit > INITIAL_GROUP_LIMIT) {
       shrinkTable(INITIAL_GROUP_LIMIT);
-    } else {
+    } else if (isEffective) {
       flushTable();
     }
   }
@@ -130,6 +155,7 @@ final class PartialAggregationOperator implements Operator {
   private void flushTable() {
     table.emitGroups(output);
     inputRowCount = 0;
+    bypassedRowCount = 0;
     sample = null;
   }
 }

@@ -8,6 +8,10 @@ import static dev.waybill.execution.OperatorHarness.generateRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.execution.InMemoryTaskContext;
+import dev.waybill.execution.Operator;
 import dev.waybill.execution.OperatorHarness;
 import dev.waybill.function.aggregate.AggregateFunction;
 import dev.waybill.function.aggregate.AggregateFunctions;
@@ -25,8 +29,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -154,6 +160,29 @@ class AggregateOperatorsTest {
     assertThat(runAggregate(spillingHarness, node, rows))
         .isEqualTo(runAggregate(new OperatorHarness(UNLIMITED_MEMORY, spillDirectory), node, rows));
     assertThat(spillingHarness.getSpillFileCount()).isPositive();
+  }
+
+  @Test
+  void partialStepDetectsKeysThatRepeatInALongCycle() {
+    int keyCount = 50 * Batch.MAX_ROW_COUNT;
+    var outputRowCount = new AtomicLong();
+    try (var context = new InMemoryTaskContext(UNLIMITED_MEMORY, spillDirectory);
+        Operator operator =
+            AggregateOperators.create(
+                createStep(createInput(KEY), Step.PARTIAL, List.of()),
+                context,
+                batch -> outputRowCount.addAndGet(batch.rowCount()))) {
+      for (long start = 0; start < 20L * keyCount; start += Batch.MAX_ROW_COUNT) {
+        long[] keys =
+            LongStream.range(start, start + Batch.MAX_ROW_COUNT)
+                .map(row -> row % keyCount)
+                .toArray();
+        operator.addBatch(new Batch(keys.length, new LongVector(keys, null)));
+      }
+      operator.finishSlice(true);
+    }
+
+    assertThat(outputRowCount.get()).isBetween((long) keyCount, 2L * keyCount);
   }
 
   @Test

@@ -95,7 +95,7 @@ final class ArithmeticAggregates {
           ofDecomposable(type, Type.DOUBLE, () -> new IntegerAverageAccumulator(type, Type.DOUBLE));
       case REAL, DOUBLE ->
           ofDecomposable(type, Type.DOUBLE, () -> new MomentAccumulator(Statistic.AVG));
-      case DATE -> resolveAverage(List.of(Type.TIMESTAMP));
+      case DATE, TIMESTAMP_NS -> resolveAverage(List.of(Type.TIMESTAMP));
       case TIME, TIMESTAMP, TIMESTAMPTZ ->
           ofDecomposable(type, type, () -> new IntegerAverageAccumulator(type, type));
       case INTERVAL ->

@@ -100,7 +100,17 @@ final class HolisticAggregates {
       // DECIMAL(38,0) is the type of integer sums, whose median has a fraction.
       case DECIMAL ->
           type.equals(Type.ofDecimal(Type.MAX_DECIMAL_PRECISION, 0)) ? Type.DOUBLE : type;
-      case TINYINT, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ -> type;
+      case TINYINT,
+          SMALLINT,
+          INTEGER,
+          BIGINT,
+          REAL,
+          DOUBLE,
+          TIME,
+          TIMESTAMP,
+          TIMESTAMPTZ,
+          TIMESTAMP_NS ->
+          type;
       case DATE -> Type.TIMESTAMP;
       default -> null;
     };
