@@ -6,13 +6,17 @@ import static dev.waybill.function.FunctionRegistry.resolveCall;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.kernel.ComparisonPredicate;
+import dev.waybill.function.kernel.Kernel;
 import dev.waybill.function.kernel.KeyRange;
 import dev.waybill.function.kernel.RangePredicate;
 import dev.waybill.function.kernel.Row;
+import dev.waybill.function.kernel.RowKernel;
+import dev.waybill.function.kernel.WordKernel;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
@@ -136,24 +140,38 @@ final class ConditionalFunctions {
     function
         .acceptNulls()
         .markInfallible()
-        .addRows(
+        .addKernel(
             Signature.ofVariadic(1),
             arguments -> {
               Type type = TypeCoercion.resolveCommonType(arguments);
               return function.createCall(TypeCoercion.coerceAll(arguments, type), type);
             },
-            row -> {
-              int bestIndex = 0;
-              for (int index = 1; index < row.getArgumentCount(); index++) {
-                if (row.isNull(bestIndex)
-                    || (!row.isNull(index)
-                        && Integer.signum(row.compareArguments(index, bestIndex))
-                            == preferredSign)) {
-                  bestIndex = index;
-                }
-              }
-              row.setArgument(bestIndex);
-            });
+            call -> createExtremumKernel(call, preferredSign));
+  }
+
+  private static Kernel createExtremumKernel(Call call, int preferredSign) {
+    Kernel generalKernel = new RowKernel(call, false, row -> selectExtremum(row, preferredSign));
+    if (call.arguments().size() != 2
+        || call.type().isFloatingPoint()
+        || call.type().getPhysicalType() != PhysicalType.LONG) {
+      return generalKernel;
+    }
+    Kernel pairKernel = new WordKernel(call, preferredSign > 0 ? Math::max : Math::min);
+    return (arguments, rowCount) ->
+        (arguments[0].nulls() == null && arguments[1].nulls() == null ? pairKernel : generalKernel)
+            .apply(arguments, rowCount);
+  }
+
+  private static void selectExtremum(Row row, int preferredSign) {
+    int bestIndex = 0;
+    for (int index = 1; index < row.getArgumentCount(); index++) {
+      if (row.isNull(bestIndex)
+          || (!row.isNull(index)
+              && Integer.signum(row.compareArguments(index, bestIndex)) == preferredSign)) {
+        bestIndex = index;
+      }
+    }
+    row.setArgument(bestIndex);
   }
 
   private static Expression expandBetween(List<Expression> arguments) {

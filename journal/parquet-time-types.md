@@ -1,0 +1,25 @@
+# Nanosecond timestamps and intervals in Parquet
+
+## Nanoseconds
+
+pandas writes nanosecond timestamps. The first reader truncated them to microseconds, so `DISTINCT`, joins and results could differ from DuckDB without any message.
+
+| Option | Consequence |
+|---|---|
+| Truncate | Silent wrong answers |
+| Fail on a value with nanoseconds | Correct, but such a file becomes unusable |
+| A TIMESTAMP_NS type | Correct. It is one more 64-bit type, so no operator changes |
+
+We added the type. DuckDB itself truncates nanosecond TIME, UTC-adjusted and INT96 values, so we do too. DuckDB cannot compare the type with `DATE '9999-12-31'`, which is out of its range; we compare in microseconds in that case.
+
+## Intervals
+
+`SELECT end_time - start_time` failed for a negative or sub-millisecond difference, because every result is a Parquet file and Parquet's INTERVAL has unsigned milliseconds. DuckDB 1.5.1 refuses to write a negative interval, truncates 1,500 µs to 1 ms, and turns 2,000 hours into 806:57:12.704.
+
+| Option | Consequence |
+|---|---|
+| Truncate, as DuckDB does | Silent loss, also in the shell |
+| A private 16-byte layout | Exact, but other engines see opaque bytes |
+| Text with a reserved field id | Exact, and other engines can cast it |
+
+Workers write the text, because a task cannot know whether the values of the other tasks fit. A download is rewritten with the standard type if every value fits. The costs are two decoding passes over a result that has an interval column, and a column type in other engines that depends on the values. Neither was measured.
