@@ -43,7 +43,7 @@ public record QuerySettings(Map<String, String> overrides) {
           "join.broadcast_limit",
           "auto",
           text -> text.equalsIgnoreCase("auto") ? -1 : SettingParsers.parseByteSize(text),
-          "The largest broadcast hash table; `auto` is 1/24 of a worker's memory");
+          "The largest broadcast hash table; `auto` is 1/12 of a worker's operator memory");
 
   public static final Setting<Integer> SINGLE_TASK_ROWS =
       define(

@@ -32,8 +32,8 @@ public final class CostModel {
   private static final double MAX_PARTIAL_GROUP_COUNT = 1 << 18;
   private static final int TASKS_PER_SLOT = 2;
 
-  /** The inverse of the share of a worker's memory that one broadcast may occupy. */
-  private static final int BROADCAST_MEMORY_DIVISOR = 24;
+  /** The inverse of the share of a worker's operator memory that one broadcast may occupy. */
+  private static final int BROADCAST_MEMORY_DIVISOR = 12;
 
   private static final long MIN_BROADCAST_LIMIT_BYTES = 4 << 20;
   private static final double PARTITION_BYTES = 2 << 20;

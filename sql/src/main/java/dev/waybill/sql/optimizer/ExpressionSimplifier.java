@@ -49,7 +49,12 @@ final class ExpressionSimplifier {
       return negateCondition(expression.arguments().getFirst());
     }
     Comparison comparison = Comparison.match(expression);
-    return comparison == null ? expression : unwrapCast(comparison.toExpression());
+    return comparison == null
+        ? expression
+        : Expressions.createAnd(
+            Lists.map(
+                PeriodComparisonRewriter.rewriteComparison(comparison),
+                bound -> unwrapCast(bound.toExpression())));
   }
 
   private static Expression negateCondition(Expression condition) {

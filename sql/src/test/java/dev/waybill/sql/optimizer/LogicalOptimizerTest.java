@@ -44,6 +44,8 @@ class LogicalOptimizerTest {
           sold_on < TIMESTAMP '2026-01-01 12:00:00'            | (CAST(sold_on AS TIMESTAMP) < 2026-01-01T12:00)
           CASE WHEN 1 = 2 THEN id ELSE amount END = 3          | (amount = 3)
           id = id                                              | (id = id)
+          year(sold_on) = 2026                                 | ((sold_on >= 2026-01-01) AND (sold_on < 2027-01-01))
+          date_trunc('month', sold_on) <= DATE '2026-02-01'    | (sold_on < 2026-03-01)
           """)
   void simplifiesScanFilter(String condition, String expected) {
     assertThat(formatScanFilter(planQuery("SELECT id FROM sales WHERE " + condition), "sales"))

@@ -50,6 +50,10 @@ class PlanSemanticsTest {
         (i - 20)::INT narrow, i - 20 wide, ((i - 20) / 2)::DECIMAL(5, 1) short_decimal,
         ((i - 20) / 4)::DECIMAL(20, 3) long_decimal, (i - 20) / 2 fraction\
         """);
+    fixture.createTable(
+        "times",
+        401,
+        "TIMESTAMP '2025-12-01' + to_hours(nullif(i, 400) // 2 * 12) - to_microseconds(i % 2) t");
     fixture.createTable("a", 20, "i + 1 k");
     fixture.createTable("b", 5, "i + 1 k");
     fixture.createTable("b_with_null", 6, "nullif(i, 0) k");
@@ -190,6 +194,21 @@ class PlanSemanticsTest {
       })
   void neverEvaluatesCastBeforeItsGuard(String sql) {
     assertThat(fixture.assertPlansAgree(sql, PLAN_COUNT)).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"=", "<>", "<", "<=", ">", ">="})
+  void comparesPeriodsExactlyAtTheirBoundaries(String operator) throws IOException {
+    // DuckDB folds an equality with an impossible truncation to FALSE even for NULL.
+    fixture.assertPlansEqualReference(
+        """
+        SELECT t, year(t) ? 2026, year(t::DATE) ? 2025, t::DATE ? '2026-01-02',
+               date_trunc('month', t) ? DATE '2026-01-01', t IS NULL OR date_trunc('month', t) ? DATE '2026-01-02',
+               date_trunc('week', t) ? DATE '2026-01-05'
+        FROM times\
+        """
+            .replace("?", operator),
+        2);
   }
 
   private static List<Long> countDistinctIds(

@@ -1,0 +1,117 @@
+package dev.waybill.sql.optimizer;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.function.ConstantFolder;
+import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.SpecialForm.Form;
+import dev.waybill.sql.rewrite.Comparison;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.Period;
+import java.time.ZoneOffset;
+import java.time.temporal.TemporalAmount;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites a comparison of the year, date or truncation of a column as a range of the column
+ * itself, by which scans can skip row groups.
+ */
+final class PeriodComparisonRewriter {
+  private static final int MAX_YEAR = 9999;
+  private static final Map<String, TemporalAmount> UNIT_LENGTHS =
+      Map.of(
+          "year",
+          Period.ofYears(1),
+          "quarter",
+          Period.ofMonths(3),
+          "month",
+          Period.ofMonths(1),
+          "week",
+          Period.ofWeeks(1),
+          "day",
+          Period.ofDays(1),
+          "hour",
+          Duration.ofHours(1));
+
+  /** The times for which a function of a time equals a given literal. */
+  private record TimeRange(LocalDateTime start, TemporalAmount length) {}
+
+  private PeriodComparisonRewriter() {}
+
+  /** Returns comparisons whose conjunction is equivalent to {@code comparison}. */
+  static List<Comparison> rewriteComparison(Comparison comparison) {
+    TimeRange range = findRange(comparison.value(), comparison.literal());
+    if (range == null || range.start().getYear() < 1 || range.start().getYear() > MAX_YEAR) {
+      return List.of(comparison);
+    }
+    Expression time = comparison.value().arguments().getLast();
+    if (!Set.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(time.type())
+        || !isColumnOrCastDate(time)) {
+      return List.of(comparison);
+    }
+    Literal start = createLiteral(range.start(), time.type());
+    Literal end = createLiteral(range.start().plus(range.length()), time.type());
+    return switch (comparison.operator()) {
+      case "=" -> List.of(new Comparison(">=", time, start), new Comparison("<", time, end));
+      case "<", ">=" -> List.of(new Comparison(comparison.operator(), time, start));
+      case "<=" -> List.of(new Comparison("<", time, end));
+      case ">" -> List.of(new Comparison(">=", time, end));
+      default -> List.of(comparison);
+    };
+  }
+
+  private static boolean isColumnOrCastDate(Expression time) {
+    return Expressions.isForm(time, Form.CAST)
+        ? time.arguments().getFirst() instanceof Column column && column.type().equals(Type.DATE)
+        : time instanceof Column;
+  }
+
+  private static @Nullable TimeRange findRange(Expression function, Literal result) {
+    if (Expressions.isForm(function, Form.CAST) && result.getValue() instanceof LocalDate date) {
+      return new TimeRange(date.atStartOfDay(), Period.ofDays(1));
+    }
+    if (!(function instanceof Call call)
+        || call.arguments().size() != 2
+        || !(call.arguments().getFirst() instanceof Literal unit)) {
+      return null;
+    }
+    if (call.name().equals("date_part")
+        && unit.text().equals("year")
+        && result.getValue() instanceof Long year) {
+      return new TimeRange(
+          LocalDate.ofYearDay(Math.clamp(year, 0, MAX_YEAR + 1), 1).atStartOfDay(),
+          Period.ofYears(1));
+    }
+    TemporalAmount length = UNIT_LENGTHS.get(unit.text());
+    if (!call.name().equals("date_trunc") || length == null || !isPeriodStart(result, unit)) {
+      return null;
+    }
+    return switch (result.getValue()) {
+      case LocalDateTime start -> new TimeRange(start, length);
+      case Instant start -> new TimeRange(LocalDateTime.ofInstant(start, ZoneOffset.UTC), length);
+      case null, default -> null;
+    };
+  }
+
+  private static boolean isPeriodStart(Literal time, Literal unit) {
+    return ConstantFolder.foldConstants(new Call("date_trunc", List.of(unit, time), time.type()))
+        .equals(time);
+  }
+
+  private static Literal createLiteral(LocalDateTime time, Type type) {
+    return switch (type.kind()) {
+      case DATE -> Literal.of(type, time.toLocalDate());
+      case TIMESTAMPTZ -> Literal.of(type, time.toInstant(ZoneOffset.UTC));
+      default -> Literal.of(type, time);
+    };
+  }
+}
