@@ -1,15 +1,21 @@
 package dev.waybill.coordinator.log;
 
 import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectStores;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The single-writer log of one leader, with blocking operations and no thread or clock. Not
- * thread-safe.
+ * The single-writer log of one leader, with blocking operations and no background thread or clock.
+ * Not thread-safe.
  *
  * <p>The store holds three sequences of numbered objects:
  *
@@ -26,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class FencedLog {
   private static final int SNAPSHOT_ENTRY_COUNT = 256;
   private static final long SNAPSHOT_ENTRY_BYTES = 16 << 20;
+  private static final int MAX_CONCURRENT_READS = 16;
 
   private final NumberedObjects epochs;
   private final NumberedObjects entries;
@@ -62,6 +69,7 @@ public final class FencedLog {
     var log = new FencedLog(store);
     Optional<byte[]> snapshot = log.readLatestSnapshot();
     List<byte[]> records = log.replayAndFence();
+    log.entryBytesSinceSnapshot = records.stream().mapToLong(record -> record.length).sum();
     log.verifyLeadership();
     return new Recovery(log, snapshot, records);
   }
@@ -159,12 +167,10 @@ public final class FencedLog {
    * which an unacknowledged append of an earlier leader could still arrive.
    */
   private List<byte[]> replayAndFence() {
-    List<byte[]> records = new ArrayList<>();
-    long lastListedIndex = entries.findLastNumber();
+    List<byte[]> records = readListedEntries();
     while (true) {
       lastIndex++;
-      if (lastIndex > lastListedIndex
-          && entries.putIfAbsent(lastIndex, new LogObject(epoch, lastIndex, List.of()).encode())) {
+      if (entries.putIfAbsent(lastIndex, new LogObject(epoch, lastIndex, List.of()).encode())) {
         return records;
       }
       LogObject entry = readRequiredObject(entries, lastIndex);
@@ -172,8 +178,23 @@ public final class FencedLog {
         return records;
       }
       records.addAll(entry.records());
-      entryBytesSinceSnapshot += entry.records().stream().mapToLong(bytes -> bytes.length).sum();
     }
+  }
+
+  /**
+   * Overlaps the requests to a remote store, whose round trips would otherwise delay a failover.
+   */
+  private List<byte[]> readListedEntries() {
+    lastIndex = Math.max(snapshotIndex, entries.findLastNumber());
+    Stream<Long> indexes = LongStream.rangeClosed(snapshotIndex + 1, lastIndex).boxed();
+    Function<Long, LogObject> reader = index -> readRequiredObject(entries, index);
+    Stream<LogObject> listedEntries =
+        ObjectStores.isRemote(entries.store().getUri())
+            ? indexes.gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, reader))
+            : indexes.map(reader);
+    return listedEntries
+        .flatMap(entry -> entry.records().stream())
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   private LogObject readRequiredObject(NumberedObjects objects, long index) {

@@ -113,12 +113,13 @@ abstract class ObjectStoreContract {
   void fencesTheCoordinatorLog() {
     FencedLog oldLog = FencedLog.recoverLog(store).log();
     oldLog.writeSnapshot(new byte[] {1});
-    oldLog.appendRecords(List.of(new byte[] {2}));
+    List<byte[]> records = IntStream.range(0, 40).mapToObj(length -> new byte[length]).toList();
+    records.forEach(record -> oldLog.appendRecords(List.of(record)));
 
     FencedLog.Recovery recovery = FencedLog.recoverLog(store);
 
     assertThat(recovery.snapshot()).contains(new byte[] {1});
-    assertThat(recovery.records()).containsExactly(new byte[] {2});
+    assertThat(recovery.records()).containsExactlyElementsOf(records);
     assertThatThrownBy(() -> oldLog.appendRecords(List.of(new byte[] {3})))
         .isInstanceOf(LogFencedException.class);
   }
