@@ -1,6 +1,7 @@
 package dev.waybill.benchmark;
 
 import dev.waybill.benchmark.fault.FaultCommand;
+import dev.waybill.benchmark.scale.ScaleCommand;
 import dev.waybill.benchmark.shuffle.ShuffleBenchmarkCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -16,6 +17,7 @@ import picocli.CommandLine.ScopeType;
       RunBenchmarkCommand.class,
       ShuffleBenchmarkCommand.class,
       VerifyCommand.class,
+      ScaleCommand.class,
       FaultCommand.class
     })
 public final class BenchmarkMain {

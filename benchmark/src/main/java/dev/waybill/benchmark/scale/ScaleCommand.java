@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "scale",
     description = "Measures wide shuffles on many workers.",
-    subcommands = {ForcedQueryCommand.class})
+    subcommands = {ForcedQueryCommand.class, SimulatedScaleCommand.class, EncodingsCommand.class})
 public final class ScaleCommand {}
