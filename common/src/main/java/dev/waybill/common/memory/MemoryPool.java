@@ -58,12 +58,6 @@ public final class MemoryPool {
     return reservedBytes.get();
   }
 
-  /** Returns the bytes that a new reservation could obtain now. */
-  public long getAvailableBytes() {
-    long unusedGuarantee = parent == null ? 0 : taskGuaranteeBytes - reservedBytes.get();
-    return Math.max(0, unusedGuarantee) + Math.max(0, sharedLimitBytes - sharedBytes.get());
-  }
-
   public MemoryReservation createReservation() {
     return new MemoryReservation(this);
   }

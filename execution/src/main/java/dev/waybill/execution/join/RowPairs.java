@@ -36,13 +36,18 @@ final class RowPairs {
     count += addedCount;
     // Copying whole groups makes the loop predictable for the few rows of a typical key.
     do {
-      for (int offset = 0; offset < GROUP_SIZE; offset++) {
-        probeRows[target + offset] = probeRow;
-        buildRows[target + offset] = candidates[source + offset];
-      }
+      setPair(target, probeRow, candidates[source]);
+      setPair(target + 1, probeRow, candidates[source + 1]);
+      setPair(target + 2, probeRow, candidates[source + 2]);
+      setPair(target + 3, probeRow, candidates[source + 3]);
       source += GROUP_SIZE;
       target += GROUP_SIZE;
     } while (target < count);
+  }
+
+  private void setPair(int index, int probeRow, int buildRow) {
+    probeRows[index] = probeRow;
+    buildRows[index] = buildRow;
   }
 
   void clear() {
