@@ -46,4 +46,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Each test class runs a cluster that uses several processors. -->
+          <forkCount>0.4C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
