@@ -78,8 +78,10 @@ final class AggregateGenerator {
       case 5, 6 -> {
         Term number = terms.createTerm(choices, choices.pickElement(List.of(INTEGER, DECIMAL)), 1);
         Term addend = number.magnitude() > MAX_SUMMED_MAGNITUDE ? number.limitMagnitude(0) : number;
+        // With the largest scale, a common type never rounds the other operand of a 38-digit sum.
+        String rescaling = addend.type() == DECIMAL ? " + 0.0000" : "";
         yield new Term(
-            "sum(" + quantifier + addend + ")",
+            "sum(" + quantifier + addend + rescaling + ")",
             addend.type(),
             addend.magnitude() * input.maxRowCount());
       }

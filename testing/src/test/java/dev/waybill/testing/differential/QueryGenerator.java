@@ -13,6 +13,8 @@ final class QueryGenerator {
 
   private final FromGenerator fromGenerator = new FromGenerator(this);
 
+  private int setOperationDepth;
+
   private QueryGenerator() {}
 
   static String generateStatement(Choices choices) {
@@ -94,12 +96,14 @@ final class QueryGenerator {
   }
 
   private Relation createSetOperation(Choices choices, TermScope outer, List<TermType> types) {
+    setOperationDepth++;
     Relation left = createQuery(choices.createChild(), outer.enterSubquery(true), types);
     Relation right =
         createQuery(
             choices.createChild(),
             outer.enterSubquery(true),
             left.columns().stream().map(Term::type).toList());
+    setOperationDepth--;
     String operator =
         choices.pickText(
             "UNION ALL",
@@ -186,8 +190,9 @@ final class QueryGenerator {
     // See MinimizedMismatchTest for the correlated forms that DuckDB answers wrongly.
     boolean isCorrelated = !outer.correlatedTerms().isEmpty();
     var generator = new AggregateGenerator(this, input);
+    int minKeyCount = isCorrelated && setOperationDepth > 0 ? 1 : 0;
     List<Term> keys =
-        choices.createList(0, 3, child -> createGroupKey(child, input)).stream()
+        choices.createList(minKeyCount, 3, child -> createGroupKey(child, input)).stream()
             .distinct()
             .toList();
     List<Term> terms = new ArrayList<>(keys);
@@ -218,6 +223,7 @@ final class QueryGenerator {
     String having =
         choices.isPicked(20)
             ? " HAVING "
+                + (isCorrelated && keys.isEmpty() ? "count(*) >= 0 AND " : "")
                 + new TermGenerator(this, scope)
                     .createTerm(choices, TermType.BOOLEAN, MAX_TERM_DEPTH)
             : "";
