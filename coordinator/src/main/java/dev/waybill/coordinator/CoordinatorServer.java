@@ -40,7 +40,9 @@ public final class CoordinatorServer implements AutoCloseable {
     ObjectStore store = ObjectStores.open(config.storeUri());
     ObjectStores.verifyConditionalWrites(store);
     var planner = new SqlPlanner(new FileCatalog(config.dataRoots()), store);
-    var resources =
+    // This overlaps recovery and the start of the workers.
+ plannerPool.execute(planner::warmUpPlanner);
+var resources =
         new LeaderTerm.Resources(
             config, store, initializeClusterId(store), planner, plannerPool, storePool);
     leadership = new Leadership(resources);

@@ -40,7 +40,13 @@ import org.jspecify.annotations.Nullable;
 public final class SqlPlanner implements Planner {
   private static final String STATUS_COLUMN = "status";
 
-  private final FileCatalog files;
+  private static final String WARM_UP_SQL = """
+      WITH t AS (SELECT * FROM (VALUES (1, 'a'), (2, 'b')) AS v(k, s))
+      SELECT a.s, sum(CASE WHEN b.k > 1 THEN b.k * 1.5 END), rank() OVER (ORDER BY count(*))
+      FROM t a JOIN t b ON a.k = b.k WHERE a.s IN ('a', 'b') GROUP BY a.s ORDER BY 2 LIMIT 1
+      """;
+
+private final FileCatalog files;
   private final ObjectStore store;
 
   /** The latest input of each table URI while any query holds it, so that queries share it. */
@@ -139,7 +145,10 @@ public final class SqlPlanner implements Planner {
         submission.getSql(), createContext(submission, openCatalog(submission, catalog), catalog));
   }
 
-  public List<TableInfo> listTables(Catalog catalog) {
+  /** Initializes the parser, the function registry and the optimizer, without reading a table. */
+public void warmUpPlanner() { var _ = planQuery(Submission.newBuilder().setSql(WARM_UP_SQL).build(), new Catalog(Map.of()), new ClusterShape(1, 1, 1L << 30)); }
+
+public List<TableInfo> listTables(Catalog catalog) {
     Map<String, TableInfo> tables = new TreeMap<>();
     openCatalog(Submission.getDefaultInstance(), catalog)
         .listTableNames()
