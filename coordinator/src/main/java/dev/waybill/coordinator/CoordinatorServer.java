@@ -41,8 +41,8 @@ public final class CoordinatorServer implements AutoCloseable {
     ObjectStores.verifyConditionalWrites(store);
     var planner = new SqlPlanner(new FileCatalog(config.dataRoots()), store);
     // This overlaps recovery and the start of the workers.
- plannerPool.execute(planner::warmUpPlanner);
-var resources =
+    plannerPool.execute(planner::warmUpPlanner);
+    var resources =
         new LeaderTerm.Resources(
             config, store, initializeClusterId(store), planner, plannerPool, storePool);
     leadership = new Leadership(resources);

@@ -1,10 +1,12 @@
 package dev.waybill.coordinator;
 
+import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.log.LeaderLease;
 import dev.waybill.protocol.transport.Connection;
 import dev.waybill.protocol.transport.ConnectionListener;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executors;
@@ -33,6 +35,7 @@ final class Leadership implements ConnectionListener, AutoCloseable {
 
   private volatile @Nullable LeaderTerm term;
   private volatile @Nullable String leaderUrl;
+  private volatile long renewalStartNanos;
 
   Leadership(LeaderTerm.Resources resources) {
     this.resources = resources;
@@ -57,6 +60,23 @@ final class Leadership implements ConnectionListener, AutoCloseable {
 
   @Nullable LeaderTerm findTerm() {
     return term;
+  }
+
+  /** Throws NOT_LEADER on a standby, and while the lease has expired, so that clients move on. */
+  LeaderTerm getServingTerm() {
+    LeaderTerm current = term;
+    if (current == null) {
+      throw new WaybillException(
+          ErrorCode.NOT_LEADER,
+          "This coordinator is a standby; the leader is "
+              + Objects.requireNonNullElse(leaderUrl, "unknown"));
+    }
+    if (System.nanoTime() - renewalStartNanos > LeaderLease.DEFAULT_TIMEOUT.toNanos()) {
+      throw new WaybillException(
+          ErrorCode.NOT_LEADER,
+          "This coordinator cannot renew its lease in the store " + resources.store().getUri());
+    }
+    return current;
   }
 
   @Nullable String findLeaderUrl() {
@@ -105,7 +125,9 @@ final class Leadership implements ConnectionListener, AutoCloseable {
 
   private void pollLease() {
     try {
+      long startNanos = System.nanoTime();
       updateTerm();
+      renewalStartNanos = startNanos;
       leaderUrl = lease.getLeaderAddress().orElse(null);
       beacon.pollBeacon(term != null);
     } catch (RuntimeException e) {

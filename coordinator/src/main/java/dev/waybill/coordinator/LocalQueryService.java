@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -50,10 +49,12 @@ final class LocalQueryService implements QueryService {
   /** The n-th query with one key has generation n. Without a run key, generation 0 is reusable. */
   @Override
   public QueryInfo submitQuery(QueryRequest request) {
-    String key = findFingerprint(request).orElse("request " + request.requestId());
+    String fingerprint = findFingerprint(request).orElse("");
+    String key = fingerprint.isEmpty() ? "request " + request.requestId() : fingerprint;
     for (int generation = 0; ; generation++) {
       String queryId = QueryIds.deriveId(List.of(key, Integer.toString(generation)));
-      Optional<QueryInfo> query = callLeader(requests -> requests.submitQuery(queryId, request));
+      Optional<QueryInfo> query =
+          callLeader(requests -> requests.submitQuery(queryId, request, fingerprint));
       if (query.isPresent()) {
         return query.get();
       }
@@ -154,8 +155,12 @@ final class LocalQueryService implements QueryService {
     }
   }
 
+  /** The catalog of a replaced leader could select the saved result of an outdated table. */
   private Catalog readCatalog() {
-    return readState(scheduler -> scheduler.getClientRequests().getCatalog());
+    LeaderTerm term = leadership.getServingTerm();
+    Catalog catalog = readState(scheduler -> scheduler.getClientRequests().getCatalog());
+    term.verifyLeadership();
+    return catalog;
   }
 
   private <T> Optional<T> readIfLeading(Function<Scheduler, T> reader) {
@@ -186,13 +191,7 @@ final class LocalQueryService implements QueryService {
 
   private <T> T awaitCall(
       Function<Scheduler, CompletableFuture<T>> request, Duration timeout, Supplier<T> onTimeout) {
-    LeaderTerm term = leadership.findTerm();
-    if (term == null) {
-      throw new WaybillException(
-          ErrorCode.NOT_LEADER,
-          "This coordinator is a standby; the leader is "
-              + Objects.requireNonNullElse(leadership.findLeaderUrl(), "unknown"));
-    }
+    LeaderTerm term = leadership.getServingTerm();
     CompletableFuture<T> result = term.callScheduler(request);
     try {
       return result.get(timeout.toMillis(), TimeUnit.MILLISECONDS);

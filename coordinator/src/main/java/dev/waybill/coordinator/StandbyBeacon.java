@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** Lets the leader see, through the store, whether a standby is running. */
 final class StandbyBeacon {
   private static final String KEY = "standby-beacon";
-  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long EXPIRY_NANOS = 3 * INTERVAL_NANOS;
+  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long EXPIRY_NANOS = 5 * INTERVAL_NANOS;
 
   private final ObjectStore store;
   private long nextPollNanos = System.nanoTime() + INTERVAL_NANOS;

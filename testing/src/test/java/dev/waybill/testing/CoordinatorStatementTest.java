@@ -70,6 +70,7 @@ class CoordinatorStatementTest {
         runStatement("CREATE OR REPLACE TABLE totals AS SELECT max(n) AS n FROM totals");
     assertThat(queryColumn("SELECT n FROM totals")).containsExactly(9L);
     awaitDeletion(creation);
+    assertThat(cluster.getService().getQuery(creation.queryId())).isEqualTo(creation);
 
     assertError(() -> runStatement("DROP VIEW totals"), ErrorCode.INVALID_QUERY);
     runStatement("DROP TABLE totals");
@@ -241,6 +242,61 @@ class CoordinatorStatementTest {
   }
 
   @Test
+  void appendsOncePerRunWhenPipelinesAreRepeated() {
+    runStatement("CREATE TABLE history AS SELECT 0::BIGINT AS n");
+    String append =
+        "CREATE OR REPLACE TABLE history AS SELECT * FROM history UNION ALL SELECT * FROM increment";
+    String[] pipeline = {
+      "CREATE TABLE increment AS SELECT count(*) AS n FROM numbers",
+      append,
+      append,
+      "DROP TABLE increment"
+    };
+
+    List.of("monday", "monday", "tuesday", "monday").forEach(runId -> runPipeline(runId, pipeline));
+
+    assertThat(queryColumn("SELECT count(*) FROM history")).containsExactly(5L);
+    assertThat(queryColumn("SHOW TABLES")).doesNotContain("increment");
+  }
+
+  @Test
+  void repeatsDropAndRebuildOnlyIfInputChanged() {
+    writeNumbers("changing.parquet", 2);
+    runStatement("CREATE TABLE rebuilt AS SELECT 1");
+    String[] pipeline = {
+      "DROP TABLE IF EXISTS rebuilt",
+      "CREATE TABLE rebuilt AS SELECT count(*) AS n FROM changing",
+      "CREATE OR REPLACE TABLE rebuilt AS SELECT 10 * n AS n FROM rebuilt",
+      "CREATE TABLE derived AS SELECT * FROM rebuilt"
+    };
+
+    assertThat(runPipeline("rebuild", pipeline)).isEqualTo(runPipeline("rebuild", pipeline));
+    writeNumbers("changing.parquet", 30);
+    runPipeline("rebuild", pipeline);
+
+    assertThat(queryColumn("SELECT n FROM derived")).containsExactly(300L);
+  }
+
+  @Test
+  void losesNoUpdateOfConcurrentSelfReplacements() {
+    runStatement("CREATE TABLE counter AS SELECT 0::BIGINT AS n");
+    List<String> queryIds =
+        IntStream.range(0, 6)
+            .parallel()
+            .mapToObj(_ ->
+                QueryRequest.of(
+                    "CREATE OR REPLACE TABLE counter AS SELECT n + 1 AS n FROM counter",
+                    QuerySettings.DEFAULTS))
+            .map(request -> cluster.getService().submitQuery(request).queryId())
+            .toList();
+
+    long successCount =
+        queryIds.stream().filter(queryId -> awaitQuery(queryId).error() == null).count();
+
+    assertThat(queryColumn("SELECT n FROM counter WHERE n > 0")).containsExactly(successCount);
+  }
+
+  @Test
   void launchesNoTaskForPrunedPartitions() {
     duckDb.execute(
         "COPY (SELECT range AS n, range % 8 AS bucket FROM range(80)) TO "
@@ -297,5 +353,15 @@ class CoordinatorStatementTest {
     assertThatThrownBy(action::run)
         .isInstanceOfSatisfying(
             WaybillException.class, error -> assertThat(error.getCode()).isEqualTo(expectedCode));
+  }
+
+  private static List<String> runPipeline(String runId, String... statements) {
+    List<String> queryIds = new ArrayList<>();
+    for (String sql : statements) {
+      QueryInfo query = runWithKey(runId + "/" + queryIds.size(), sql, "");
+      assertThat(query.error()).isNull();
+      queryIds.add(query.queryId());
+    }
+    return queryIds;
   }
 }

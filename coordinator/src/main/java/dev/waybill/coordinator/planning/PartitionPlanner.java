@@ -3,6 +3,7 @@ package dev.waybill.coordinator.planning;
 import dev.waybill.coordinator.record.PartitionRanges;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.protocol.worker.PartitionTotals;
+import dev.waybill.sql.ClusterShape;
 import java.util.Arrays;
 import java.util.List;
 
@@ -18,6 +19,9 @@ public final class PartitionPlanner {
 
   /** Below this cost per slot, a second task per slot adds more fetch requests than it balances. */
   private static final long SINGLE_TASK_SLOT_COST = 32L << 20;
+
+  /** Raises that cost in a large cluster, where each task sends a request to every worker. */
+  private static final long SINGLE_TASK_COST_PER_WORKER = 1L << 20;
 
   private static final long MAX_TASK_COST = 512L << 20;
   private static final long SLICE_COST = 2L << 20;
@@ -54,19 +58,19 @@ public final class PartitionPlanner {
 
   /** Returns tasks that cover every partition, whatever the totals say. */
   public static PartitionLayout planTasks(
-      List<Input> inputs, boolean coalescesPartitions, int slotCount) {
+      List<Input> inputs, boolean coalescesPartitions, ClusterShape shape) {
     var planner =
         new PartitionPlanner(
             inputs.stream().filter(input -> input.mode() != ShuffleRead.Mode.BROADCAST).toList());
-    planner.addTasks(coalescesPartitions, slotCount);
+    planner.addTasks(coalescesPartitions, shape);
     long inputBytes =
         inputs.stream().flatMapToLong(input -> Arrays.stream(input.totals().byteCounts())).sum();
     return new PartitionLayout(planner.ranges.setInputBytes(inputBytes).build());
   }
 
-  private void addTasks(boolean coalescesPartitions, int slotCount) {
+  private void addTasks(boolean coalescesPartitions, ClusterShape shape) {
     long totalCost = Arrays.stream(costs).sum();
-    long taskCount = chooseTaskCount(totalCost, slotCount);
+    long taskCount = chooseTaskCount(totalCost, shape);
     long targetCost = Math.max(1, Math.ceilDiv(totalCost, taskCount));
     largestTaskCost = 2 * targetCost;
     ranges.setPartitionsPerSlice(
@@ -78,7 +82,7 @@ public final class PartitionPlanner {
     } else {
       ranges.setTasksPerLaunch(
           Math.clamp(
-              Math.ceilDiv(costs.length, Math.max(taskCount, slotCount)),
+              Math.ceilDiv(costs.length, Math.max(taskCount, shape.slotCount())),
               1,
               TaskLayout.MAX_TASKS_PER_LAUNCH));
       for (int partitionIndex = 0; partitionIndex < costs.length; partitionIndex++) {
@@ -87,8 +91,14 @@ public final class PartitionPlanner {
     }
   }
 
-  private static long chooseTaskCount(long totalCost, int slotCount) {
-    if (totalCost <= slotCount * SINGLE_TASK_SLOT_COST) {
+  private static long chooseTaskCount(long totalCost, ClusterShape shape) {
+    int slotCount = shape.slotCount();
+    long singleTaskCost =
+        Math.clamp(
+            shape.workerCount() * SINGLE_TASK_COST_PER_WORKER,
+            SINGLE_TASK_SLOT_COST,
+            MAX_TASK_COST);
+    if (totalCost <= slotCount * singleTaskCost) {
       return Math.clamp(totalCost / MIN_TASK_COST, 1, slotCount);
     }
     return slotCount * Math.max(2, Math.ceilDiv(totalCost, slotCount * MAX_TASK_COST));

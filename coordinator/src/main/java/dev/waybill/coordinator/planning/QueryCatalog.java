@@ -47,10 +47,14 @@ final class QueryCatalog implements TableCatalog {
 
   @Override
   public Optional<TableSnapshot> findTable(String name) {
-    CatalogEntry entry = catalog.entries().get(name.toLowerCase(Locale.ROOT));
-    return entry == null || !entry.hasTable() || extraTableNames.contains(entry.getName())
-        ? sourceTables.findTable(name)
-        : Optional.of(createdTables.computeIfAbsent(entry.getName(), _ -> loadCreatedTable(entry)));
+    return findCreatedTable(name)
+        .map(entry -> createdTables.computeIfAbsent(entry.getName(), _ -> loadCreatedTable(entry)))
+        .or(() -> sourceTables.findTable(name));
+  }
+
+  Optional<CatalogEntry> findCreatedTable(String name) {
+    return Optional.ofNullable(catalog.entries().get(name.toLowerCase(Locale.ROOT)))
+        .filter(entry -> entry.hasTable() && !extraTableNames.contains(entry.getName()));
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.Field;
 import dev.waybill.coordinator.query.TableInfo;
 import dev.waybill.coordinator.record.CatalogChange;
+import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.state.Catalog;
@@ -40,13 +41,14 @@ import org.jspecify.annotations.Nullable;
 public final class SqlPlanner implements Planner {
   private static final String STATUS_COLUMN = "status";
 
-  private static final String WARM_UP_SQL = """
+  private static final String WARM_UP_SQL =
+      """
       WITH t AS (SELECT * FROM (VALUES (1, 'a'), (2, 'b')) AS v(k, s))
       SELECT a.s, sum(CASE WHEN b.k > 1 THEN b.k * 1.5 END), rank() OVER (ORDER BY count(*))
       FROM t a JOIN t b ON a.k = b.k WHERE a.s IN ('a', 'b') GROUP BY a.s ORDER BY 2 LIMIT 1
       """;
 
-private final FileCatalog files;
+  private final FileCatalog files;
   private final ObjectStore store;
 
   /** The latest input of each table URI while any query holds it, so that queries share it. */
@@ -75,7 +77,9 @@ private final FileCatalog files;
       return (query == null
               ? createTextPlan(STATUS_COLUMN, "OK", settings)
               : createQueryPlan(query, settings, shape))
-          .withCatalogChange(change);
+          .withCatalogChange(
+              catalog.bindChange(
+                  change, query != null && query.tables().containsKey(change.getName())));
     }
     ExecutablePlan plan = createQueryPlan(Objects.requireNonNull(query), settings, shape);
     if (statement instanceof AnalyzedStatement.Explain explain) {
@@ -117,8 +121,8 @@ private final FileCatalog files;
 
   /** Returns a digest of the run key, text, parameters, views and input snapshot of a statement. */
   public String computeFingerprint(Submission submission, Catalog catalog) {
-    AnalyzedStatement statement =
-        analyzeStatement(submission, openCatalog(submission, catalog), catalog);
+    QueryCatalog queryCatalog = openCatalog(submission, catalog);
+    AnalyzedStatement statement = analyzeStatement(submission, queryCatalog, catalog);
     List<String> parts = new ArrayList<>(List.of(submission.getRunKey(), submission.getSql()));
     new TreeMap<>(submission.getParametersMap())
         .forEach((name, value) -> parts.addAll(List.of(name, value)));
@@ -135,7 +139,14 @@ private final FileCatalog files;
           || statement instanceof AnalyzedStatement.Describe) {
         parts.add(query.root().toString());
       }
-      tables.values().forEach(table -> parts.add(shareInput(table).digest()));
+      tables
+          .values()
+          .forEach(table ->
+              parts.add(
+                  queryCatalog
+                      .findCreatedTable(table.name())
+                      .map(CatalogEntry::getContentId)
+                      .orElseGet(() -> shareInput(table).digest())));
     }
     return QueryIds.deriveId(parts);
   }
@@ -146,9 +157,15 @@ private final FileCatalog files;
   }
 
   /** Initializes the parser, the function registry and the optimizer, without reading a table. */
-public void warmUpPlanner() { var _ = planQuery(Submission.newBuilder().setSql(WARM_UP_SQL).build(), new Catalog(Map.of()), new ClusterShape(1, 1, 1L << 30)); }
+  public void warmUpPlanner() {
+    var _ =
+        planQuery(
+            Submission.newBuilder().setSql(WARM_UP_SQL).build(),
+            new Catalog(Map.of()),
+            new ClusterShape(1, 1, 1L << 30));
+  }
 
-public List<TableInfo> listTables(Catalog catalog) {
+  public List<TableInfo> listTables(Catalog catalog) {
     Map<String, TableInfo> tables = new TreeMap<>();
     openCatalog(Submission.getDefaultInstance(), catalog)
         .listTableNames()

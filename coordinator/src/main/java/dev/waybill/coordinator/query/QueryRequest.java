@@ -12,8 +12,8 @@ import java.util.UUID;
  * @param requestId makes submission idempotent: a repeated id returns the existing query
  * @param name a label for people, such as the name of the SQL file
  * @param extraTables the URI of each table outside the data roots
- * @param runKey empty, or a key such as {@code RUN_ID/NAME}. A request reattaches to a running or
- *     saved query with the same key, text, parameters and input snapshot
+ * @param runKey empty, or a key of the form {@code RUN_ID/NAME}. A request reattaches to a running
+ *     or saved query with the same key, text, parameters and input snapshot
  */
 public record QueryRequest(
     String requestId,

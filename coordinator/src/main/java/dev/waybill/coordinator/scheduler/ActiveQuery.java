@@ -21,6 +21,9 @@ final class ActiveQuery {
   /** The state that clients see. */
   QueryState state = QueryState.QUEUED;
 
+  /** The submission time on the tick clock, from which {@link #timeoutMillis} counts. */
+  long startTickMillis;
+
   long timeoutMillis = Long.MAX_VALUE;
   int planningFailureCount;
 

@@ -42,28 +42,25 @@ public final class ClientRequests {
    * Starts the query {@code queryId}, or returns the existing one. The result is empty if {@code
    * request} has a run key and the existing query cannot be reused, so that it needs another id.
    */
-  public CompletableFuture<Optional<QueryInfo>> submitQuery(String queryId, QueryRequest request) {
+  public CompletableFuture<Optional<QueryInfo>> submitQuery(
+      String queryId, QueryRequest request, String fingerprint) {
     CompletableFuture<Optional<QueryInfo>> pending = pendingSubmissions.get(queryId);
     if (pending != null) {
       return pending
           .handle((_, _) -> queryId)
-          .thenComposeAsync(_ -> submitQuery(queryId, request), context.environment.eventLoop());
+          .thenComposeAsync(
+              _ -> submitQuery(queryId, request, fingerprint), context.environment.eventLoop());
     }
     ActiveQuery query = queries.findQuery(queryId);
     if (query != null) {
       return describeWhenDurable(query).thenApply(Optional::of);
     }
     Submission submission =
-        QueryRecords.encodeSubmission(queryId, request, context.getWallClockMillis());
+        QueryRecords.encodeSubmission(queryId, request, context.getWallClockMillis()).toBuilder()
+            .setFingerprint(fingerprint)
+            .build();
     CompletableFuture<Optional<QueryInfo>> result =
-        findSummary(queryId)
-            .thenCompose(summary ->
-                summary.isEmpty()
-                    ? describeWhenDurable(queries.submitQuery(submission)).thenApply(Optional::of)
-                    : CompletableFuture.completedFuture(
-                        summary
-                            .filter(existing -> isReusable(existing, request))
-                            .map(existing -> QueryRecords.describeFinishedQuery(existing, true))));
+        findSummary(queryId).thenCompose(summary -> resolveSubmission(submission, summary));
     pendingSubmissions.put(queryId, result);
     var _ = result.whenComplete((_, _) -> pendingSubmissions.remove(queryId, result));
     return result;
@@ -134,9 +131,36 @@ public final class ClientRequests {
     return context.state.getCatalog();
   }
 
-  private boolean isReusable(QuerySummary summary, QueryRequest request) {
-    return request.runKey().isEmpty()
-        || summary.getSubmission().getRequestId().equals(request.requestId())
+  private CompletableFuture<Optional<QueryInfo>> resolveSubmission(
+      Submission submission, Optional<QuerySummary> finishedQuery) {
+    // With a run key the id depends on the inputs, which may change before a request is repeated.
+    Optional<Submission> original =
+        submission.getRunKey().isEmpty()
+            ? Optional.empty()
+            : findRecentRequest(submission.getRequestId());
+    if (original.isPresent()) {
+      return getQuery(original.get().getQueryId()).thenApply(Optional::of);
+    }
+    if (finishedQuery.isEmpty()) {
+      return describeWhenDurable(queries.submitQuery(submission)).thenApply(Optional::of);
+    }
+    return CompletableFuture.completedFuture(
+        finishedQuery
+            .filter(summary -> isReusable(summary, submission))
+            .map(summary -> QueryRecords.describeFinishedQuery(summary, true)));
+  }
+
+  private Optional<Submission> findRecentRequest(String requestId) {
+    return Stream.concat(
+            queries.getQueries().stream().map(query -> query.submission),
+            history.getRecentSummaries().stream().map(QuerySummary::getSubmission))
+        .filter(submission -> submission.getRequestId().equals(requestId))
+        .findAny();
+  }
+
+  private boolean isReusable(QuerySummary summary, Submission submission) {
+    return submission.getRunKey().isEmpty()
+        || summary.getSubmission().getRequestId().equals(submission.getRequestId())
         || (summary.hasResult() && getCatalog().reflectsQuery(summary));
   }
 

@@ -312,9 +312,7 @@ final class QueryExecution {
               Objects.requireNonNull(input.seal).getTotals()));
     }
     return PartitionPlanner.planTasks(
-        inputs,
-        plan.settings().get(QuerySettings.SHUFFLE_COALESCE),
-        workers.getClusterShape().slotCount());
+        inputs, plan.settings().get(QuerySettings.SHUFFLE_COALESCE), workers.getClusterShape());
   }
 
   private StageState addStage(

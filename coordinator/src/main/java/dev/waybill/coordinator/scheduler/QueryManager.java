@@ -161,9 +161,9 @@ final class QueryManager {
       lastUsableWorkerTickMillis = context.getTickMillis();
     }
     long millisWithoutWorker = context.getTickMillis() - lastUsableWorkerTickMillis;
-    long nowMillis = context.getWallClockMillis();
+
     for (ActiveQuery query : List.copyOf(queries.values())) {
-      if (nowMillis - query.submission.getTimeMillis() >= query.timeoutMillis) {
+      if (context.getTickMillis() - query.startTickMillis >= query.timeoutMillis) {
         failQuery(
             query,
             new WaybillException(
@@ -178,7 +178,7 @@ final class QueryManager {
       }
     }
     if (millisWithoutWorker > 2 * context.options.workerTimeout().toMillis()) {
-      resignWithoutWorkers(nowMillis);
+      resignWithoutWorkers(context.getWallClockMillis());
     }
   }
 
@@ -218,6 +218,7 @@ final class QueryManager {
 
   private ActiveQuery enqueueQuery(Submission submission) {
     var query = new ActiveQuery(submission);
+    query.startTickMillis = context.getTickMillis();
     queries.put(query.getId(), query);
     queuedQueries.add(query);
     submissionBytes += submission.getSerializedSize();
@@ -234,6 +235,12 @@ final class QueryManager {
       ActiveQuery query, DurableState.LoggedQuery logged, Map<String, InputTable> tablesByDigest) {
     var settings = new QuerySettings(query.submission.getSettingsMap());
     query.timeoutMillis = settings.get(QuerySettings.QUERY_TIMEOUT).toMillis();
+    // The age under earlier leaders compares two wall clocks, so it counts for at most half.
+    query.startTickMillis -=
+        Math.clamp(
+            context.getWallClockMillis() - query.submission.getTimeMillis(),
+            0,
+            query.timeoutMillis / 2);
     if (logged.plan() == null
         || !logged.plan().getBuildId().equals(context.environment.buildId())) {
       return;

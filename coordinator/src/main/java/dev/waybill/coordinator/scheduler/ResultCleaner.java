@@ -9,9 +9,11 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -19,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes uncommitted result files, deleted and expired results, and the files of dropped tables.
- * Every deletion follows from a durable summary, never from the absence of one.
+ * Every deletion follows from a durable record, never from the absence of one.
  */
 final class ResultCleaner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultCleaner.class);
@@ -36,6 +38,7 @@ final class ResultCleaner {
   private final QueryHistory history;
   private final Deque<Cleanup> secondCleanups = new ArrayDeque<>();
   private final Map<String, CompletableFuture<Void>> deletions = new HashMap<>();
+  private final Set<String> releasedTableQueryIds = new HashSet<>();
   private long nextSweepMillis = SECOND_CLEANUP_DELAY_MILLIS;
 
   ResultCleaner(SchedulerContext context, QueryHistory history) {
@@ -81,8 +84,10 @@ final class ResultCleaner {
   /** Starts the cleanups that are due. {@code isResultInUse} receives the id of a table's query. */
   void startDueCleanups(Predicate<String> isResultInUse) {
     for (String queryId : List.copyOf(context.state.getDroppedTableQueryIds())) {
-      if (!isResultInUse.test(queryId)) {
-        var _ = deleteQuery(queryId);
+      if (!isResultInUse.test(queryId) && releasedTableQueryIds.add(queryId)) {
+        context.appendRecord(
+            LogRecord.newBuilder().setReleasedTableQueryId(queryId),
+            () -> deleteTableFiles(queryId));
       }
     }
     while (!secondCleanups.isEmpty()
@@ -97,6 +102,21 @@ final class ResultCleaner {
           queryIds -> continueSweep(queryIds.iterator()),
           error -> logFailure(error, () -> continueSweep(Collections.emptyIterator())));
     }
+  }
+
+  /** Keeps the summary, so that the statement that created the table remains SUCCEEDED. */
+  private void deleteTableFiles(String queryId) {
+    context.runInBackground(
+        context.environment.storePool(),
+        () -> {
+          context.environment.archive().deleteAllFiles(queryId);
+          return queryId;
+        },
+        _ -> {
+          releasedTableQueryIds.remove(queryId);
+          context.appendRecord(LogRecord.newBuilder().setDeletedTableQueryId(queryId));
+        },
+        error -> logFailure(error, () -> releasedTableQueryIds.remove(queryId)));
   }
 
   /** Cleans one query at a time, so that a sweep does not delay other store operations. */

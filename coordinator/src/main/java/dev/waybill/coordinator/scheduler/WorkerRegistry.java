@@ -55,6 +55,8 @@ final class WorkerRegistry {
   private final WorkerDirectory durableDirectory;
 
   private boolean hasStatusChanged;
+  private boolean isResigning;
+  private long nextResignationMillis;
 
   WorkerRegistry(SchedulerContext context, Listener listener) {
     this.context = context;
@@ -204,16 +206,7 @@ final class WorkerRegistry {
         workersById.values().stream()
             .filter(worker -> nowMillis >= worker.removalDeadlineMillis)
             .toList();
-    if (expiredWorkers.isEmpty()) {
-      return;
-    }
-    // If most workers time out at once, the likely fault is this coordinator's own link.
-    long suspectedCount =
-        workersById.values().stream()
-            .filter(worker -> worker.getStatus(nowMillis) == WorkerInfo.Status.SUSPECTED)
-            .count();
-    if (2 * suspectedCount > workersById.size()
-        && context.environment.resignToStandby().getAsBoolean()) {
+    if (expiredWorkers.isEmpty() || isResigning || startResignation(nowMillis)) {
       return;
     }
     for (WorkerState worker : expiredWorkers) {
@@ -257,6 +250,35 @@ final class WorkerRegistry {
           workersByIncarnation.remove(worker.entry.incarnation());
         });
     listener.onWorkerRemoved(worker);
+  }
+
+  /**
+   * Tries to resign if most workers time out at once, because the likely fault is this
+   * coordinator's own link. Workers that never attached count unless the previous leader also
+   * missed most workers.
+   */
+  private boolean startResignation(long nowMillis) {
+    long isolatedEpoch = context.state.getIsolatedEpoch();
+    boolean countsUnattached =
+        isolatedEpoch == 0 || isolatedEpoch < context.environment.epoch() - 1;
+    long unreachableCount =
+        workersById.values().stream()
+            .filter(worker ->
+                worker.getStatus(nowMillis) == WorkerInfo.Status.SUSPECTED
+                    || (countsUnattached && !worker.registration.hasWorker()))
+            .count();
+    if (2 * unreachableCount <= workersById.size() || nowMillis < nextResignationMillis) {
+      return false;
+    }
+    isResigning = true;
+    context.appendRecord(
+        LogRecord.newBuilder().setIsolatedEpoch(context.environment.epoch()),
+        () -> {
+          isResigning = context.environment.resignToStandby().getAsBoolean();
+          nextResignationMillis =
+              context.getTickMillis() + context.options.workerTimeout().toMillis();
+        });
+    return true;
   }
 
   private @Nullable String findRefusalReason(Registration registration) {

@@ -5,13 +5,17 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.Submission;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** The tables and views that statements have created, by lower-case name. */
 public record Catalog(Map<String, CatalogEntry> entries) {
+  private static final int MAX_ANCESTOR_COUNT = 1000;
+
   public Catalog {
     entries = Map.copyOf(entries);
   }
@@ -37,6 +41,12 @@ public record Catalog(Map<String, CatalogEntry> entries) {
    */
   public boolean validateChange(CatalogChange change, String runKey) {
     CatalogEntry existing = entries.get(change.getName());
+    if (!change.getBaseQueryId().isEmpty()
+        && (existing == null || !existing.getQueryId().equals(change.getBaseQueryId()))) {
+      throw new WaybillException(
+          ErrorCode.INPUT_CHANGED,
+          "Another statement changed the table " + change.getName() + " while this one read it");
+    }
     if (existing == null) {
       if (change.getIsDrop() && !change.getIsConditional()) {
         throw new WaybillException(
@@ -46,7 +56,7 @@ public record Catalog(Map<String, CatalogEntry> entries) {
       }
       return !change.getIsDrop();
     }
-    boolean isRerun = !runKey.isEmpty() && runKey.equals(existing.getRunKey());
+    boolean isRerun = !runKey.isEmpty() && runKey.equals(existing.getOriginRunKey());
     if (!change.getIsDrop() && !change.getReplacesExisting() && !isRerun) {
       if (change.getIsConditional()) {
         return false;
@@ -75,31 +85,76 @@ public record Catalog(Map<String, CatalogEntry> entries) {
     if (change.getIsDrop()) {
       changedEntries.remove(change.getName());
     } else {
-      var entry =
-          change.getIsView()
-              ? CatalogEntry.newBuilder().setViewText(change.getViewText())
-              : CatalogEntry.newBuilder().setTable(summary.getResult());
-      entry
-          .setName(change.getName())
-          .setQueryId(summary.getSubmission().getQueryId())
-          .setRunKey(summary.getSubmission().getRunKey());
-      changedEntries.put(change.getName(), entry.build());
+      changedEntries.put(change.getName(), createEntry(summary));
     }
     return new Catalog(changedEntries);
   }
 
-  /** Returns false if a later statement has undone the catalog change of {@code summary}. */
+  /**
+   * Returns whether the catalog change of {@code summary} need not be repeated: it is in effect, or
+   * the present entry continues from it.
+   */
   public boolean reflectsQuery(QuerySummary summary) {
-    if (!summary.hasCatalogChange()) {
-      return true;
+    CatalogChange change = summary.getCatalogChange();
+    CatalogEntry entry = entries.get(change.getName());
+    if (entry == null) {
+      return !summary.hasCatalogChange() || change.getIsDrop();
     }
-    CatalogEntry entry = entries.get(summary.getCatalogChange().getName());
-    return entry == null
-        ? summary.getCatalogChange().getIsDrop()
-        : entry.getQueryId().equals(summary.getSubmission().getQueryId());
+    if (change.getIsDrop()) {
+      // A later statement of the run created the name, rather than a rerun restoring what was
+      // dropped.
+      return getRunId(entry.getRunKey()).equals(getRunId(summary.getSubmission().getRunKey()))
+          && !entry.getContentId().equals(change.getDroppedContentId());
+    }
+    String queryId = summary.getSubmission().getQueryId();
+    return entry.getQueryId().equals(queryId) || entry.getAncestorQueryIdsList().contains(queryId);
+  }
+
+  /**
+   * Adds to {@code change} the identity of the entry that it drops, or that it reads and replaces.
+   */
+  public CatalogChange bindChange(CatalogChange change, boolean readsTarget) {
+    CatalogEntry existing =
+        entries.getOrDefault(change.getName(), CatalogEntry.getDefaultInstance());
+    return change.toBuilder()
+        .setBaseQueryId(readsTarget ? existing.getQueryId() : "")
+        .setDroppedContentId(change.getIsDrop() ? existing.getContentId() : "")
+        .build();
+  }
+
+  private CatalogEntry createEntry(QuerySummary summary) {
+    CatalogChange change = summary.getCatalogChange();
+    Submission submission = summary.getSubmission();
+    var entry =
+        CatalogEntry.newBuilder()
+            .setName(change.getName())
+            .setQueryId(submission.getQueryId())
+            .setRunKey(submission.getRunKey())
+            .setContentId(
+                submission.getFingerprint().isEmpty()
+                    ? submission.getQueryId()
+                    : submission.getFingerprint());
+    CatalogEntry base = change.getBaseQueryId().isEmpty() ? null : entries.get(change.getName());
+    entry.setOriginRunKey(base == null ? submission.getRunKey() : base.getOriginRunKey());
+    if (base != null) {
+      entry
+          .setContentId(QueryIds.deriveId(List.of(entry.getContentId(), base.getContentId())))
+          .addAncestorQueryIds(base.getQueryId());
+      base.getAncestorQueryIdsList().stream()
+          .limit(MAX_ANCESTOR_COUNT - 1)
+          .forEach(entry::addAncestorQueryIds);
+    }
+    return (change.getIsView()
+            ? entry.setViewText(change.getViewText())
+            : entry.setTable(summary.getResult()))
+        .build();
   }
 
   private static String describeKind(boolean isView) {
     return isView ? "view" : "table";
+  }
+
+  private static String getRunId(String runKey) {
+    return runKey.substring(0, runKey.lastIndexOf('/') + 1);
   }
 }

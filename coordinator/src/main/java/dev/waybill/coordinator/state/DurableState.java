@@ -46,6 +46,7 @@ public final class DurableState {
   private final Set<String> droppedTableQueryIds;
   private Catalog catalog;
   private long lastRemovalTimeMillis;
+  private long isolatedEpoch;
 
   private DurableState(StateSnapshot snapshot) {
     directory =
@@ -54,6 +55,7 @@ public final class DurableState {
             snapshot.getLastWorkerId(),
             snapshot.getWorkersList().stream().map(DurableState::decodeWorker).toList());
     lastRemovalTimeMillis = snapshot.getLastRemovalTimeMillis();
+    isolatedEpoch = snapshot.getIsolatedEpoch();
     droppedTableQueryIds = new LinkedHashSet<>(snapshot.getDroppedTableQueryIdsList());
     catalog =
         new Catalog(
@@ -108,6 +110,11 @@ public final class DurableState {
               .put(record.getStageSealed().getSummary().getPlanStageId(), record.getStageSealed());
       case QUERY_FINISHED -> applySummary(record.getQueryFinished());
       case ARCHIVED_QUERY_ID -> finishedQueries.remove(record.getArchivedQueryId());
+      case RELEASED_TABLE_QUERY_ID -> {
+        // A later leader releases the table again unless its deletion was logged.
+      }
+      case DELETED_TABLE_QUERY_ID -> droppedTableQueryIds.remove(record.getDeletedTableQueryId());
+      case ISOLATED_EPOCH -> isolatedEpoch = record.getIsolatedEpoch();
       case BODY_NOT_SET ->
           throw new WaybillException(
               ErrorCode.UNSUPPORTED_FEATURE,
@@ -122,6 +129,7 @@ public final class DurableState {
             .setDirectoryVersion(directory.getVersion())
             .setLastWorkerId(directory.getLastWorkerId())
             .setLastRemovalTimeMillis(lastRemovalTimeMillis)
+            .setIsolatedEpoch(isolatedEpoch)
             .addAllCatalogEntries(catalog.entries().values())
             .addAllDroppedTableQueryIds(droppedTableQueryIds);
     directory.getEntries().forEach(entry -> snapshot.addWorkers(encodeWorker(entry)));
@@ -148,6 +156,11 @@ public final class DurableState {
 
   public WorkerDirectory getDirectory() {
     return directory;
+  }
+
+  /** Returns the latest epoch whose leader could not reach most workers, or 0. */
+  public long getIsolatedEpoch() {
+    return isolatedEpoch;
   }
 
   public long getLastRemovalTimeMillis() {

@@ -75,6 +75,11 @@ public final class QueryArchive {
     store.deleteUnfinishedWrites(directory);
   }
 
+  /** Deletes the files of a dropped table, whose release must be durable. */
+  public void deleteAllFiles(String queryId) {
+    store.deleteDirectory(StoreKeys.getResultDirectory(queryId));
+  }
+
   /** Returns the ids of the queries that have a result directory. */
   public List<String> listResultQueryIds() {
     return store.listChildren(StoreKeys.RESULTS_DIRECTORY).stream()

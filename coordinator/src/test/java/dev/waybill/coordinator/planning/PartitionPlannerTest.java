@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waybill.plan.node.ShuffleRead.Mode;
 import dev.waybill.protocol.TaskInput;
 import dev.waybill.protocol.worker.PartitionTotals;
+import dev.waybill.sql.ClusterShape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -67,7 +68,10 @@ class PartitionPlannerTest {
         .extracting(TaskInput::partitionStart)
         .containsOnly(70);
     PartitionLayout layout =
-        PartitionPlanner.planTasks(List.of(createInput(Mode.PARTITIONED, 64, byteCounts)), true, 8);
+        PartitionPlanner.planTasks(
+            List.of(createInput(Mode.PARTITIONED, 64, byteCounts)),
+            true,
+            new ClusterShape(2, 8, 0));
     assertThat(layout.getInput(layout.getFirstTaskIndex()).partitionStart()).isEqualTo(70);
   }
 
@@ -80,7 +84,8 @@ class PartitionPlannerTest {
   private static List<TaskInput> planTasks(
       boolean coalescesPartitions, int slotCount, PartitionPlanner.Input input) {
     PartitionLayout layout =
-        PartitionPlanner.planTasks(List.of(input), coalescesPartitions, slotCount);
+        PartitionPlanner.planTasks(
+            List.of(input), coalescesPartitions, new ClusterShape(2, slotCount, 0));
     return IntStream.range(0, layout.getTaskCount()).mapToObj(layout::getInput).toList();
   }
 

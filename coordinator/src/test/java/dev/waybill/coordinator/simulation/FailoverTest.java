@@ -8,6 +8,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.query.StageInfo;
 import dev.waybill.coordinator.simulation.SyntheticQuery.Volume;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -102,7 +103,7 @@ class FailoverTest {
                 .findLeader()
                 .getScheduler()
                 .getClientRequests()
-                .submitQuery(client.queryId, client.request))
+                .submitQuery(client.queryId, client.request, ""))
         .isCompletedWithValue(Optional.of(client.outcome));
     assertThat(cluster.completedTasks).hasSize(crashPoint == CrashPoint.BEFORE_COMMIT ? 8 : 4);
   }
@@ -162,6 +163,32 @@ class FailoverTest {
 
     assertThat(cluster.findLeader()).isNotSameAs(leader);
     assertThat(cluster.getCompletedTasks(1)).hasSize(8);
+  }
+
+  @Test
+  void newLeaderResignsIfWorkersCannotAttach() {
+    SimulatedClient client = submitAndReachLastStage();
+    cluster
+        .getWorkers()
+        .forEach(worker -> cluster.network.blockLink(worker.process.host, "coordinator-1"));
+    cluster.findLeader().process.crash();
+    cluster.runUntil(() -> cluster.findLeader() != null);
+
+    cluster.restartCoordinator(0);
+    cluster.awaitSuccess(client);
+
+    assertThat(cluster.getCompletedTasks(1)).hasSize(8);
+  }
+
+  @Test
+  void ignoresWallClockStepInQueryTimeout() {
+    SimulatedClient client = submitAndReachLastStage();
+
+    cluster.coordinators.forEach(
+        coordinator -> coordinator.clockSkewMillis = Duration.ofDays(2).toMillis());
+    cluster.findLeader().process.crash();
+
+    cluster.awaitSuccess(client);
   }
 
   @Test

@@ -114,7 +114,7 @@ class SchedulingTest {
             .findLeader()
             .getScheduler()
             .getClientRequests()
-            .submitQuery("id", QueryRequest.of("", QuerySettings.DEFAULTS));
+            .submitQuery("id", QueryRequest.of("", QuerySettings.DEFAULTS), "");
     cluster.runUntil(rejected::isDone);
 
     assertThat(WaybillException.from(rejected.exceptionNow()).getCode())

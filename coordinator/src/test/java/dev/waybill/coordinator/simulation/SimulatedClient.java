@@ -96,7 +96,7 @@ final class SimulatedClient {
       return;
     }
     callCoordinators(
-        requests -> requests.submitQuery(queryId, request).thenApply(Optional::orElseThrow),
+        requests -> requests.submitQuery(queryId, request, "").thenApply(Optional::orElseThrow),
         (response, epoch) -> {
           checkResponse(response, epoch);
           callCoordinators(requests -> requests.getCompletion(queryId), this::checkResponse);

@@ -7,6 +7,7 @@ import dev.waybill.common.error.WaybillException;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -50,9 +51,11 @@ public final class TransportSecurity {
       return new TransportSecurity(
           secret,
           SslContextBuilder.forServer(certificateFile.toFile(), privateKeyFile.toFile())
+              .sslProvider(SslProvider.JDK)
               .protocols(TLS_PROTOCOL)
               .build(),
           SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
               .protocols(TLS_PROTOCOL)
               .trustManager(InsecureTrustManagerFactory.INSTANCE)
               .endpointIdentificationAlgorithm(null)
