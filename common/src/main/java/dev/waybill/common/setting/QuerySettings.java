@@ -67,7 +67,7 @@ public record QuerySettings(Map<String, String> overrides) {
   public static final Setting<Boolean> WINDOW_SPLITTING =
       defineSwitch(
           "optimizer.window_splitting",
-          "Computes totals of large window partitions by aggregating and joining");
+          "Computes totals and global ranks of large windows in parallel");
   public static final Setting<Boolean> PROJECTION_PUSHDOWN =
       defineSwitch(
           "optimizer.projection_pushdown",

@@ -22,6 +22,9 @@ public final class CostModel {
   private static final double CACHE_MISS_COST = 16;
   private static final double FILTER_PROBE_COST = 2;
 
+  /** Includes fetching the key, which shares its shuffle pages with all other columns. */
+  private static final double FILTER_BUILD_COST = 70;
+
   private static final double HASH_ENTRY_BYTES = 16;
   private static final double FILTER_ENTRY_BYTES = 2;
   private static final double CACHE_BYTES = 1 << 20;
@@ -116,9 +119,8 @@ public final class CostModel {
     if (sourceRowCount * Long.BYTES > broadcastLimitBytes) {
       return Double.POSITIVE_INFINITY;
     }
-    double accessCost =
-        FILTER_PROBE_COST + getCacheMissCost(sourceRowCount * FILTER_ENTRY_BYTES) / 2;
-    return shape.workerCount() * sourceRowCount * (BUILD_ROW_COST + accessCost)
+    double accessCost = FILTER_PROBE_COST + getCacheMissCost(sourceRowCount * FILTER_ENTRY_BYTES);
+    return shape.workerCount() * sourceRowCount * (FILTER_BUILD_COST + accessCost)
         + targetRowCount * accessCost;
   }
 

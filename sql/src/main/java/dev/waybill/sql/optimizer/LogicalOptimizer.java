@@ -85,6 +85,8 @@ public final class LogicalOptimizer {
     plan = JoinKeyExtractor.extractKeys(plan, allocator);
     simplifyAndPrune();
     applyRule(QuerySettings.GROUP_TOP_N, GroupTopNInsertion::insertGroupTopN);
+    applyRule(
+        QuerySettings.WINDOW_SPLITTING, root -> GlobalRankSplitter.splitWindows(root, context));
     applyRule(QuerySettings.PROJECTION_PUSHDOWN, new ProjectionPushdown(context)::pushProjections);
     applyRule(
         QuerySettings.AGGREGATION_PUSHDOWN,

@@ -43,6 +43,9 @@ public final class ColumnPruner {
     if (!(node instanceof Project || node instanceof Expand || node instanceof Aggregate)) {
       referenced.addAll(required);
     }
+    if (node instanceof RangeIndex || node instanceof RuntimeFilter) {
+      referenced.addAll(node.inputs().getLast().outputs());
+    }
     return Lists.map(node.inputs(), input -> Lists.filter(input.outputs(), referenced::contains));
   }
 

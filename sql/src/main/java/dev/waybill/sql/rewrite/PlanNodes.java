@@ -54,9 +54,11 @@ public final class PlanNodes {
     return node;
   }
 
-  /** Replaces the only input of {@code node}. */
+  /** Replaces the first input of {@code node}. */
   public static PlanNode replaceInput(PlanNode node, PlanNode input) {
-    return replaceInputs(node, List.of(input));
+    List<PlanNode> inputs = new ArrayList<>(node.inputs());
+    inputs.set(0, input);
+    return replaceInputs(node, inputs);
   }
 
   public static PlanNode replaceInputs(PlanNode node, List<PlanNode> inputs) {

@@ -102,9 +102,9 @@ final class FragmentPlanner {
       case Limit limit -> planLimit(limit);
       case Sort sort -> sortPlanner.planSort(sort, planNode(sort.input(), List.of()));
       case Union union -> planUnion(union);
-      case RuntimeFilter _, RangeIndex _ ->
-          throw new IllegalArgumentException(
-              node.getClass().getSimpleName() + " is not a logical operator");
+      case RangeIndex range -> planRangeIndex(range);
+      case RuntimeFilter _ ->
+          throw new IllegalArgumentException("RuntimeFilter is not a logical operator");
     };
   }
 
@@ -125,6 +125,12 @@ final class FragmentPlanner {
     }
     return sortPlanner.planLimit(
         limit, planNode(input instanceof Sort sort ? sort.input() : input, List.of()));
+  }
+
+  private Fragment planRangeIndex(RangeIndex range) {
+    PlanNode sample = exchanges.broadcast(planNode(range.sample(), List.of()), List.of());
+    return planNode(range.input(), List.of())
+        .append(PlanNodes.replaceInputs(range, List.of(range.input(), sample)));
   }
 
   private Fragment planScan(Scan scan) {

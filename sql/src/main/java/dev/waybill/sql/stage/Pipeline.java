@@ -15,7 +15,7 @@ import java.util.Set;
 
 /** The operators of a stage that is still being built. */
 record Pipeline(PlanNode root, Distribution distribution) {
-  /** Appends {@code operator}, whose only input is replaced with this pipeline. */
+  /** Appends {@code operator}, whose first input is replaced with this pipeline. */
   Pipeline append(PlanNode operator) {
     if (operator instanceof Project project) {
       return new Pipeline(

@@ -10,6 +10,7 @@ import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.RuntimeFilter;
+import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.sql.cost.CostModel;
@@ -37,6 +38,11 @@ final class RuntimeFilterPlanner {
 
   /** Below this gain in nanoseconds, waiting for the source costs more than the filter saves. */
   private static final double MIN_GAIN = 200_000;
+
+  /**
+   * How often a table is sorted by a key, so that a filter skips row groups before any other runs.
+   */
+  private static final double CLUSTERING_PROBABILITY = 0.1;
 
   private final StageGraph graph;
   private final Estimator estimator;
@@ -148,8 +154,10 @@ final class RuntimeFilterPlanner {
     ColumnEstimate sourceKey = source.getColumn(candidate.source().outputs().getFirst());
     double passFraction =
         JoinEstimator.estimateCoverage(input.getColumn(target.column()), sourceKey);
-    if (filtered.findNodes(RuntimeFilter.class).stream()
-        .noneMatch(filter -> filter.key().equals(target.column()))) {
+    boolean isFirstOnColumn =
+        filtered.findNodes(RuntimeFilter.class).stream()
+            .noneMatch(filter -> filter.key().equals(target.column()));
+    if (isFirstOnColumn) {
       // Containment is too pessimistic if the source's domain is much larger, as a calendar's is.
       passFraction =
           Math.min(passFraction, Math.sqrt(sourceKey.distinctCount() / sourceKey.domainSize()));
@@ -161,6 +169,11 @@ final class RuntimeFilterPlanner {
     double savedCost = CostModel.getProbeCost(droppedRowCount, input.getRowWidth());
     if (target.precedesShuffle()) {
       savedCost += CostModel.getShuffleCost(droppedRowCount, input.getRowWidth());
+    }
+    if (isFirstOnColumn && target.leaf() instanceof Scan scan && sourceKey.hasRange()) {
+      double prunedRowCount =
+          CLUSTERING_PROBABILITY * estimator.estimateRowCount(scan) * (1 - passFraction);
+      savedCost += CostModel.getCopyCost(prunedRowCount, Long.BYTES);
     }
     return savedCost - costModel.getRuntimeFilterCost(source.rowCount(), input.rowCount());
   }

@@ -1,15 +1,9 @@
 package dev.waybill.sql.stage;
 
 import dev.waybill.common.type.Type;
-import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.expression.Expressions;
-import dev.waybill.plan.expression.Literal;
-import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.Sort;
@@ -17,21 +11,15 @@ import dev.waybill.plan.node.SortKey;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.rewrite.ColumnAllocator;
-import dev.waybill.sql.rewrite.ColumnPruner;
+import dev.waybill.sql.rewrite.KeySampler;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Plans LIMIT, top-N and the ORDER BY of a query. */
 final class SortPlanner {
-  private static final int SAMPLE_ROWS_PER_RANGE = 16;
-
   /** Tie-breakers that join the sort keys in the range boundaries, to divide frequent keys. */
   private static final int RANGE_TIE_BREAKER_COUNT = 2;
-
-  /** The results of {@code hash} are uniform from 0 up to this value. */
-  private static final double HASH_VALUE_COUNT = 0x1p63;
 
   private final Exchanges exchanges;
   private final Estimator estimator;
@@ -84,6 +72,11 @@ final class SortPlanner {
       return input.append(sort);
     }
     boolean isSmall = exchanges.fitsSingleTask(sort.input()) || exchanges.getPartitionCount() == 1;
+    if (isSmall && input.isMaterialized()) {
+      // A stage with only broadcast reads has one task, so no further shuffle is necessary.
+      return Fragment.of(exchanges.broadcast(input, List.of()), Distribution.Basic.SINGLE)
+          .append(sort);
+    }
     return (isSmall ? exchanges.gather(input) : partitionByRange(sort, input)).append(sort);
   }
 
@@ -100,48 +93,22 @@ final class SortPlanner {
                 .limit(RANGE_TIE_BREAKER_COUNT)
                 .map(PlanNodes::createAscendingKey)
                 .toList());
-    PlanNode sample =
-        sampleKeys(
-            source, PlanNodes.getSortColumns(keys), estimator.estimateRowCount(sort.input()));
+    PlanNode sample = sampleKeys(source, keys, estimator.estimateRowCount(sort.input()));
     Column rangeIndex = allocator.createColumn(Type.BIGINT);
     int rangeCount = exchanges.getPartitionCount();
-    var indexed =
-        new Fragment(
-            Lists.map(
-                source.branches(),
-                branch ->
-                    new Pipeline(
-                        new RangeIndex(branch.root(), keys, sample, rangeCount, rangeIndex),
-                        branch.distribution())));
+    Fragment indexed =
+        source.append(new RangeIndex(source.getRoot(), keys, sample, rangeCount, rangeIndex));
     return exchanges.writeStages(
         indexed, new StageOutput.Indexed(rangeIndex, rangeCount), input.getOutputs());
   }
 
-  /**
-   * Samples the rows whose hash is below a threshold, so that a recomputed sample, and with it
-   * every range boundary, is the same. A top-N bounds the sample if {@code rowCount} is too low.
-   */
-  private PlanNode sampleKeys(Fragment source, List<Column> keys, double rowCount) {
-    long sampleSize = (long) SAMPLE_ROWS_PER_RANGE * exchanges.getPartitionCount();
-    long threshold = (long) (HASH_VALUE_COUNT * Math.min(1, sampleSize / rowCount));
-    Column hash = allocator.createColumn(Type.BIGINT);
-    List<Column> columns = allocator.createColumns(Column.getTypes(keys));
-    List<Expression> expressions = new ArrayList<>(keys);
-    expressions.add(FunctionRegistry.resolveCall("hash", List.<Expression>copyOf(keys)));
-    List<Pipeline> branches = new ArrayList<>();
-    for (Pipeline branch : source.branches()) {
-      var hashed = new Project(branch.root(), expressions, Lists.union(columns, List.of(hash)));
-      var sampled =
-          new Filter(
-              hashed, Expressions.createComparison("<=", hash, Literal.of(Type.BIGINT, threshold)));
-      var bounded =
-          new Limit(
-              new Sort(sampled, List.of(PlanNodes.createAscendingKey(hash)), columns),
-              0,
-              sampleSize);
-      branches.add(
-          new Pipeline(ColumnPruner.pruneColumns(bounded, columns), Distribution.Basic.ARBITRARY));
-    }
+  private PlanNode sampleKeys(Fragment source, List<SortKey> keys, double rowCount) {
+    var sampler = new KeySampler(keys, exchanges.getPartitionCount(), rowCount, allocator);
+    List<Pipeline> branches =
+        Lists.map(
+            source.branches(),
+            branch ->
+                new Pipeline(sampler.sampleKeys(branch.root()), Distribution.Basic.ARBITRARY));
     return exchanges.broadcast(new Fragment(branches), List.of());
   }
 }

@@ -12,6 +12,7 @@ import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.SortKey;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
+import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.sql.rewrite.Aggregates;
 import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.ColumnPruner;
@@ -47,8 +48,8 @@ final class StageInliner {
   }
 
   private PlanNode inlineNode(PlanNode original) {
-    if (original instanceof RuntimeFilter || original instanceof RangeIndex) {
-      return inlineNode(original.inputs().getFirst());
+    if (original instanceof RuntimeFilter filter) {
+      return inlineNode(filter.input());
     }
     PlanNode node = PlanNodes.mapInputs(original, this::inlineNode);
     return switch (node) {
@@ -65,7 +66,11 @@ final class StageInliner {
     if (stage == null) {
       return ShuffleReads.replaceMode(read, ShuffleRead.Mode.PARTITIONED);
     }
-    PlanNode root = inlineNode(stage.root());
+    PlanNode root =
+        inlineNode(
+            stage.output() instanceof StageOutput.Indexed
+                ? ((RangeIndex) stage.root()).input()
+                : stage.root());
     List<Column> sources = Lists.map(read.columnIndexes(), root.outputs()::get);
     if (!sources.equals(read.outputs())) {
       // A projection would give the copies of a shared stage different shapes.

@@ -14,6 +14,7 @@ import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.GroupTopN;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
+import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Window;
@@ -207,6 +208,15 @@ class LogicalOptimizerTest {
 
     assertThat(findNodes(plan, Window.class)).isEmpty();
     assertThat(plan.stages().getLast().findNodes(Scan.class)).hasSize(1);
+  }
+
+  @Test
+  void ranksLargeInputInRangesUnlessOnlyTopRowsAreNeeded() {
+    String sql = "SELECT id, rank() OVER (ORDER BY amount) r FROM sales";
+
+    assertThat(planQuery(sql).stages().getLast().findNodes(Window.class))
+        .noneMatch(window -> window.partitionBy().isEmpty());
+    assertThat(findNodes(planQuery(sql + " QUALIFY r <= 10"), RangeIndex.class)).isEmpty();
   }
 
   @Test

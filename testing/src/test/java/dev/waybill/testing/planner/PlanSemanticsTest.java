@@ -211,6 +211,20 @@ class PlanSemanticsTest {
         2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "id <> 7", "id * 2 < 1"})
+  void ranksRowsOfWindowWithoutPartitions(String condition) throws IOException {
+    for (String calls :
+        List.of(
+            "rank() OVER tied, percent_rank() OVER tied, cume_dist() OVER tied",
+            "row_number() OVER total, ntile(7) OVER total, ntile(300) OVER total")) {
+      fixture.assertPlansEqualReference(
+          "SELECT id, %s FROM events WHERE %s WINDOW tied AS (ORDER BY nullif(id // 3, 4) DESC), total AS (ORDER BY k, id)"
+              .formatted(calls, condition),
+          2 * PLAN_COUNT);
+    }
+  }
+
   private static List<Long> countDistinctIds(
       AnalyzedStatement.Query query, QuerySettings settings, QueryPlan plan) {
     return IntStream.range(0, PLAN_COUNT)
