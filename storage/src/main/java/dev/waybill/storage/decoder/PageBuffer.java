@@ -3,6 +3,7 @@ package dev.waybill.storage.decoder;
 import dev.waybill.storage.parquet.ParquetErrors;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +24,16 @@ final class PageBuffer implements AutoCloseable {
   private static final byte[] EMPTY = {};
   private static final List<ArrayDeque<byte[]>> POOL =
       Stream.generate(() -> new ArrayDeque<byte[]>()).limit(Integer.SIZE).toList();
+  private static final long SCARCITY_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final AtomicLong USED_BYTES = new AtomicLong();
   private static long pooledBytes;
 
   private byte[] array = EMPTY;
+
+  /** Returns whether the open buffers of this process use much of the heap, as in wide scans. */
+  static boolean isMemoryScarce() {
+    return USED_BYTES.get() > SCARCITY_BYTES;
+  }
 
   /** Returns an array for {@code size} bytes and the padding. Its content is unspecified. */
   byte[] reserveArray(long size) {
@@ -49,6 +57,16 @@ final class PageBuffer implements AutoCloseable {
     return array;
   }
 
+  /**
+   * Replaces the array with a smaller one that has only {@code length} bytes from {@code offset}.
+   */
+  void shrinkArray(int offset, int length) {
+    byte[] target = acquireArray(length + PADDING_BYTES);
+    System.arraycopy(array, offset, target, 0, length);
+    close();
+    array = target;
+  }
+
   byte[] getArray() {
     return array;
   }
@@ -60,6 +78,7 @@ final class PageBuffer implements AutoCloseable {
   @Override
   public void close() {
     if (array.length > 0) {
+      USED_BYTES.addAndGet(-array.length);
       offerArray(array);
       array = EMPTY;
     }
@@ -67,11 +86,13 @@ final class PageBuffer implements AutoCloseable {
 
   private static byte[] acquireArray(int length) {
     int sizeClass = getSizeClass(length);
-    if (getClassLength(sizeClass) > MAX_POOLED_BYTES / 2) {
-      return new byte[length];
+    boolean isPooledSize = getClassLength(sizeClass) <= MAX_POOLED_BYTES / 2;
+    byte[] acquired = isPooledSize ? pollArray(sizeClass) : new byte[length];
+    if (acquired == null) {
+      acquired = new byte[(int) getClassLength(sizeClass)];
     }
-    byte[] pooled = pollArray(sizeClass);
-    return pooled != null ? pooled : new byte[(int) getClassLength(sizeClass)];
+    USED_BYTES.addAndGet(acquired.length);
+    return acquired;
   }
 
   private static synchronized byte @Nullable [] pollArray(int sizeClass) {

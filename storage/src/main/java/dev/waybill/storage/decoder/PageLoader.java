@@ -113,6 +113,10 @@ final class PageLoader {
     } while (pageEndRow <= rowIndex);
     if (header.getType() == PageType.DATA_PAGE) {
       loadVersion1Page(header.getData_page_header(), readDecompressedBody(header));
+      // The decoders of any other page read the stored bytes directly.
+      if (codec != CompressionCodec.UNCOMPRESSED && PageBuffer.isMemoryScarce()) {
+        pages.releaseConsumedBytes();
+      }
     } else {
       loadVersion2Page(header);
     }
@@ -158,6 +162,11 @@ final class PageLoader {
     decoder.loadDictionary(
         converter.convertValues(readDecompressedBody(header), buffers.converted()),
         header.getDictionary_page_header().getNum_values());
+    if (PageBuffer.isMemoryScarce()) {
+      pages.releaseConsumedBytes();
+      buffers.decompressor().close();
+      buffers.converted().close();
+    }
   }
 
   private void loadVersion1Page(DataPageHeader header, ByteReader body) {

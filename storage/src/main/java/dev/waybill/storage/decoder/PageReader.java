@@ -65,6 +65,17 @@ final class PageReader {
     return body;
   }
 
+  /**
+   * Frees the bytes before the next header if they fill most of the window. Invalidates the body.
+   */
+  void releaseConsumedBytes() {
+    int retainedLength = (int) (windowEnd - nextHeaderPosition);
+    if (retainedLength < window.getRetainedBytes() / 4) {
+      window.shrinkArray((int) (nextHeaderPosition - windowStart), retainedLength);
+      windowStart = nextHeaderPosition;
+    }
+  }
+
   private void locateBody(int headerSize, int bodySize) {
     bodyPosition = nextHeaderPosition + headerSize;
     if (bodySize < 0 || bodySize > chunkEnd - bodyPosition) {
