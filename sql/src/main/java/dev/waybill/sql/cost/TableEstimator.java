@@ -1,9 +1,9 @@
 package dev.waybill.sql.cost;
 
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.ExpressionCompiler;
-import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.estimate.ColumnEstimate;
 import dev.waybill.plan.estimate.TableEstimate;
 import dev.waybill.plan.expression.Column;
@@ -12,6 +12,7 @@ import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Scan;
+import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.storage.table.ColumnStatistics;
 import dev.waybill.storage.table.TableSnapshot;
@@ -71,7 +72,15 @@ public final class TableEstimator {
     Set<TableEstimate.SampledPredicate> predicates = new LinkedHashSet<>();
     for (Filter filter : filters) {
       if (filter.input() instanceof Scan scan && scan.tableName().equals(tableName)) {
-        samplePredicate(filter.condition(), scan, snapshot, columnNames).ifPresent(predicates::add);
+        try {
+          samplePredicate(filter.condition(), scan, snapshot, columnNames)
+              .ifPresent(predicates::add);
+        } catch (WaybillException e) {
+          // An overflow in a sample row fails the query only if execution evaluates that row too.
+          if (e.getCode().isRetryable()) {
+            throw e;
+          }
+        }
       }
     }
     return new TableEstimate(
@@ -107,14 +116,14 @@ public final class TableEstimator {
         type);
   }
 
-  /** Evaluates the conjuncts of {@code condition} that cannot fail on the table's sample. */
+  /** Evaluates the conjuncts of {@code condition} that accept any input on the table's sample. */
   private static Optional<TableEstimate.SampledPredicate> samplePredicate(
       Expression condition, Scan scan, TableSnapshot snapshot, List<String> columnNames) {
     Expression sampled =
         Expressions.createAnd(
             Lists.filter(
                 Expressions.splitConjuncts(condition),
-                conjunct -> !FunctionRegistry.canFail(conjunct)));
+                conjunct -> !ExpressionProperties.canRejectInput(conjunct)));
     List<Column> columns = List.copyOf(Expressions.findColumns(sampled));
     if (columns.isEmpty()) {
       return Optional.empty();

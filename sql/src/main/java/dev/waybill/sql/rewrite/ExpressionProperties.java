@@ -11,14 +11,47 @@ import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.expression.SpecialForm.Form;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The properties of expressions that decide whether a rewrite is legal. */
 public final class ExpressionProperties {
-  private static final Set<String> ARITHMETIC_FUNCTIONS =
-      Set.of("+", "-", "*", "/", "//", "%", "negate", "abs");
+  /** Functions that accept every input, and fail only if their result exceeds its type. */
+  private static final Set<String> TOTAL_FUNCTIONS =
+      Set.of(
+          """
+          + - * / // % negate abs round round_even ceil floor trunc exp || concat concat_ws lpad rpad
+          overlay repeat replace translate initcap md5 sha1 sha256 levenshtein age dayname monthname
+          epoch_ms epoch_us to_years to_quarters to_months to_weeks to_days to_hours to_minutes
+          to_seconds to_milliseconds to_microseconds\
+          """
+              .split("\\s"));
+
+  /**
+   * Functions that are total if their pattern, format, unit or zone, at this index, is constant.
+   */
+  private static final Map<String, Integer> PARAMETER_INDEXES =
+      Stream.concat(
+              Stream.of(
+                      "date_part", "date_trunc", "date_diff", "date_sub", "time_bucket", "timezone")
+                  .map(name -> Map.entry(name, 0)),
+              Stream.of(
+                      "strftime",
+                      "to_char",
+                      "try_strptime",
+                      "similar_to",
+                      "regexp_matches",
+                      "regexp_full_match",
+                      "regexp_replace",
+                      "regexp_extract",
+                      "regexp_substr",
+                      "regexp_count")
+                  .map(name -> Map.entry(name, 1)))
+          .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
 
   private ExpressionProperties() {}
 
@@ -31,7 +64,7 @@ public final class ExpressionProperties {
     if (expression.arguments().stream().anyMatch(ExpressionProperties::canRejectInput)) {
       return true;
     }
-    if (expression instanceof Call call && ARITHMETIC_FUNCTIONS.contains(call.name())) {
+    if (expression instanceof Call call && isTotal(call)) {
       return false;
     }
     if (Expressions.isForm(expression, Form.CAST) && expression.type().isDecimal()) {
@@ -42,6 +75,13 @@ public final class ExpressionProperties {
         Expressions.mapArguments(
             expression,
             argument -> argument instanceof Literal ? argument : new Column(0, argument.type())));
+  }
+
+  private static boolean isTotal(Call call) {
+    Integer parameterIndex = PARAMETER_INDEXES.get(call.name());
+    return parameterIndex == null
+        ? TOTAL_FUNCTIONS.contains(call.name())
+        : call.arguments().get(parameterIndex) instanceof Literal;
   }
 
   /** Returns whether equal values are indistinguishable, unlike 0.0 and -0.0 or 1 day and 24 h. */

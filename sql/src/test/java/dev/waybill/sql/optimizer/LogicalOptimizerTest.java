@@ -91,6 +91,26 @@ class LogicalOptimizerTest {
         .containsExactly(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          regexp_matches(note || 'x', 'a.b')                  ; true
+          date_diff('day', sold_on, DATE '2026-01-01') > 3    ; true
+          strftime(sold_on + to_days(store_id), '%m') = '01'  ; true
+          dayname(sold_on) = 'Monday'                         ; true
+          regexp_matches('a', note)                           ; false
+          ln(amount) > 1                                      ; false
+          """)
+  void filtersBeforeJoinUnlessFunctionCanRejectInput(String condition, boolean isPushed) {
+    QueryPlan plan =
+        planQuery("SELECT id FROM sales JOIN stores USING (store_id) WHERE " + condition);
+
+    assertThat(formatScanFilter(plan, "sales").isEmpty()).isNotEqualTo(isPushed);
+  }
+
   @Test
   void scansOnlyReferencedColumns() {
     QueryPlan plan =
