@@ -226,6 +226,25 @@ class CoordinatorStatementTest {
   }
 
   @Test
+  void returnsExistingQueryForRepeatedRequestAfterInputChanged() {
+    writeNumbers("arriving.parquet", 5);
+    var request =
+        new QueryRequest(
+            "repeated",
+            "",
+            "SELECT * FROM arriving",
+            Map.of(),
+            QuerySettings.DEFAULTS,
+            Map.of(),
+            "night/arriving");
+    QueryInfo first = awaitQuery(cluster.getService().submitQuery(request).queryId());
+
+    writeNumbers("arriving.parquet", 50);
+
+    assertThat(cluster.getService().submitQuery(request)).isEqualTo(first);
+  }
+
+  @Test
   void rerunsFailedQueryAndUndoneCreation() {
     String failingSql = "SELECT CAST(n * 1000 AS TINYINT) FROM numbers";
     QueryInfo failure = runWithKey("night/failing", failingSql, "");

@@ -1,0 +1,78 @@
+package dev.waybill.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.coordinator.log.FencedLog;
+import dev.waybill.coordinator.log.LeaderLease;
+import dev.waybill.coordinator.scheduler.SchedulerOptions;
+import dev.waybill.protocol.transport.TransportSecurity;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class CoordinatorServerTest {
+  @TempDir Path storeDirectory;
+  private CoordinatorServer server;
+  private QueryService service;
+
+  @BeforeEach
+  void startServer() {
+    server =
+        CoordinatorServer.start(
+            new CoordinatorConfig(
+                storeDirectory.toString(),
+                List.of(),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                "test",
+                TransportSecurity.createPlaintext("secret"),
+                "build",
+                SchedulerOptions.DEFAULTS));
+    service = server.getQueryService();
+    assertThat(service.listTables()).isEmpty();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void refusesCatalogAndUnknownQueryAfterItIsFenced() {
+    var _ = FencedLog.recoverLog(service.getStore());
+
+    assertThatThrownBy(service::listTables)
+        .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_LEADER);
+    assertThatThrownBy(() -> service.getQuery("unknown"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_LEADER);
+  }
+
+  @Test
+  void refusesClientsWhileLeaseCannotBeRenewed() throws IOException {
+    Path leaseDirectory = storeDirectory.resolve("lease");
+    // A concurrent renewal may recreate the directory before the file takes its name.
+    do {
+      Files.move(leaseDirectory, storeDirectory.resolve(UUID.randomUUID().toString()));
+    } while (!leaseDirectory.toFile().createNewFile());
+
+    assertThatThrownBy(
+            () -> {
+              while (service.listQueries().isEmpty()) {
+                Thread.sleep(LeaderLease.POLL_INTERVAL);
+              }
+            })
+        .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_LEADER)
+        .hasMessageContaining("cannot renew");
+  }
+}
