@@ -22,7 +22,7 @@ public record ShuffleLimits(
     long mergeThresholdBytes,
     Duration fetchTimeout) {
   /** The measured break-even size; see journal/small-blocks.md. */
-  public static final long DEFAULT_MERGE_THRESHOLD_BYTES = 512;
+  public static final long DEFAULT_MERGE_THRESHOLD_BYTES = 200;
 
   public static final Duration DEFAULT_FETCH_TIMEOUT = Duration.ofSeconds(20);
 

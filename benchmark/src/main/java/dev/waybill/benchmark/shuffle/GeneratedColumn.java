@@ -23,6 +23,8 @@ enum GeneratedColumn {
   CATEGORY,
   /** Eight distinct strings, not dictionary-encoded. */
   PLAIN_CATEGORY,
+  /** Nearly unique strings of 12 bytes. */
+  CODE,
   /** Nearly unique strings of 12 to 16 bytes. */
   TEXT;
 
@@ -30,7 +32,10 @@ enum GeneratedColumn {
   private static final int CATEGORY_COUNT = 8;
 
   Type getType() {
-    return this == CATEGORY || this == PLAIN_CATEGORY || this == TEXT ? Type.VARCHAR : Type.BIGINT;
+    return switch (this) {
+      case KEY, NULLABLE_KEY, TIMESTAMP, SMALL -> Type.BIGINT;
+      case CATEGORY, PLAIN_CATEGORY, CODE, TEXT -> Type.VARCHAR;
+    };
   }
 
   Vector createVector(SplittableRandom random) {
@@ -41,7 +46,7 @@ enum GeneratedColumn {
       case SMALL -> new LongVector(createLongs(random, 8), null);
       case CATEGORY ->
           new DictionaryVector(
-              createStrings(new SplittableRandom(0), CATEGORY_COUNT),
+              createStrings(new SplittableRandom(0), CATEGORY_COUNT, 16),
               CATEGORY_COUNT,
               random.ints(ROW_COUNT, 0, CATEGORY_COUNT).toArray(),
               null);
@@ -50,7 +55,8 @@ enum GeneratedColumn {
         builder.appendRange(CATEGORY.createVector(random), 0, ROW_COUNT);
         yield builder.build();
       }
-      case TEXT -> createStrings(random, ROW_COUNT);
+      case CODE -> createStrings(random, ROW_COUNT, 12);
+      case TEXT -> createStrings(random, ROW_COUNT, 16);
     };
   }
 
@@ -64,11 +70,12 @@ enum GeneratedColumn {
     return nulls;
   }
 
-  private static BytesVector createStrings(SplittableRandom random, int count) {
+  private static BytesVector createStrings(SplittableRandom random, int count, int maxLength) {
     var builder = new BytesVectorBuilder();
     for (int index = 0; index < count; index++) {
       builder.appendString(
-          ("text-" + random.nextLong(1L << 40, 1L << 41)).substring(0, random.nextInt(12, 17)));
+          ("text-" + random.nextLong(1L << 40, 1L << 41))
+              .substring(0, random.nextInt(12, maxLength + 1)));
     }
     return builder.build();
   }

@@ -42,7 +42,7 @@ public final class OutputStore implements AutoCloseable {
     public ServedChunk serveChunk(ChunkRequest request, FetchListener listener) {
       ChunkPlan plan = runs.planChunk(request);
       listener.onChunkServed(writerIncarnation, outputs, request);
-      return new ServedChunk(plan, shuffle.retainStorage());
+      return shuffle.retainChunk(plan);
     }
 
     /** Applies {@code factory} to the row count and the encoded size of each partition. */

@@ -17,9 +17,15 @@ import java.util.concurrent.Executor;
 
 /** Rewrites many runs with small blocks as runs that cover nearly disjoint partition ranges. */
 public final class RunMerger {
-  /** Bounds the runs that are read together, so that each read of one is large. */
-  static final int MAX_FAN_IN = 64;
+  private static final int MIN_FAN_IN = 64;
 
+  /** The size of the reads from each run during a merge. */
+  private static final int MERGE_READ_BYTES = 4 * 1024;
+
+  /** A chunk repeats a page per run, so smaller shares of a chunk are read several times over. */
+  private static final int CHUNK_SHARE_THRESHOLD_FACTOR = 5;
+
+  private static final int ASSUMED_SOURCE_COUNT = 4;
   private static final int MIN_RUN_COUNT = 8;
   private static final int MIN_SLICE_COUNT = 16;
   private static final int ROWS_PER_MERGE_SLICE = 32 * 1024;
@@ -44,9 +50,19 @@ public final class RunMerger {
   /** Returns whether merging costs less than reading {@code sliceCount} slices from each run. */
   boolean isMergeBeneficial(RunSet runs, int sliceCount) {
     int runCount = runs.getRuns().size();
-    return runCount >= MIN_RUN_COUNT
-        && sliceCount >= MIN_SLICE_COUNT
-        && runs.getByteCount() / runCount / sliceCount < thresholdBytes;
+    if (runCount < MIN_RUN_COUNT || sliceCount < MIN_SLICE_COUNT) {
+      return false;
+    }
+    long sliceBytesPerRun = runs.getByteCount() / runCount / sliceCount;
+    long chunkBytesPerRun =
+        Math.max(sliceBytesPerRun, readerFactory.getMaxChunkBytes(ASSUMED_SOURCE_COUNT) / runCount);
+    return sliceBytesPerRun < thresholdBytes
+        || chunkBytesPerRun < CHUNK_SHARE_THRESHOLD_FACTOR * thresholdBytes;
+  }
+
+  /** Returns the number of runs that are merged together. */
+  int getFanIn() {
+    return Math.max(MIN_FAN_IN, readerFactory.getMaxChunkBytes(1) / MERGE_READ_BYTES);
   }
 
   /** Starts to merge {@code input} into its own {@code storage}. */
@@ -60,7 +76,7 @@ public final class RunMerger {
         () -> {
           try (ShuffleWriter writer = writerFactory.createWriter(types, partitionCount, storage)) {
             List<Run> runs = input.getRuns();
-            int passSize = Math.ceilDiv(runs.size(), Math.max(1, runs.size() / MAX_FAN_IN));
+            int passSize = Math.ceilDiv(runs.size(), Math.max(1, runs.size() / getFanIn()));
             for (int start = 0; start < runs.size(); start += passSize) {
               var pass =
                   new RunSet(

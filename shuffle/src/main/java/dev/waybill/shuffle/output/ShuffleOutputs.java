@@ -2,6 +2,7 @@ package dev.waybill.shuffle.output;
 
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
+import dev.waybill.shuffle.run.ChunkPlan;
 import dev.waybill.shuffle.run.Run;
 import dev.waybill.shuffle.run.RunSet;
 import dev.waybill.shuffle.run.RunStorage;
@@ -91,6 +92,10 @@ public final class ShuffleOutputs {
 
   int getPartitionCount() {
     return partitionCount;
+  }
+
+  ServedChunk retainChunk(ChunkPlan plan) {
+    return new ServedChunk(plan, types, retainStorage(), writerFactory.pool());
   }
 
   /** Returns the storage with one more reference, which the caller releases. */
@@ -183,7 +188,7 @@ public final class ShuffleOutputs {
     int runCount = 0;
     for (int index = 0; index < outputIds.size(); index++) {
       runCount += getOutput(outputIds.get(index)).getRuns().size();
-      if (runCount >= RunMerger.MAX_FAN_IN || index == outputIds.size() - 1) {
+      if (runCount >= merger.getFanIn() || index == outputIds.size() - 1) {
         startMergeGroup(List.copyOf(outputIds.subList(groupStart, index + 1)));
         groupStart = index + 1;
         runCount = 0;

@@ -1,8 +1,11 @@
 package dev.waybill.shuffle.page;
 
+import dev.waybill.common.encoding.ByteOutput;
 import dev.waybill.common.encoding.CorruptPageException;
+import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.BatchSink;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -40,11 +43,14 @@ public final class Chunk {
     int salt();
   }
 
+  private record TrimmedSegment(int byteLength, int salt) implements SegmentEntry {}
+
   private final byte[] data;
   private final int byteLength;
   private final Header header;
   private final int[] segmentPositions;
   private final int[] segmentEnds;
+  private final int[] segmentSalts;
 
   /** Parses {@code data[0, byteLength)}; throws CorruptPageException unless all of it is intact. */
   public Chunk(byte[] data, int byteLength) {
@@ -64,6 +70,7 @@ public final class Chunk {
             buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getInt(), buffer.getInt());
     segmentPositions = new int[segmentCount];
     segmentEnds = new int[segmentCount];
+    segmentSalts = new int[segmentCount];
     for (int segmentIndex = 0; segmentIndex < segmentCount; segmentIndex++) {
       int segmentLength = buffer.getInt();
       if (segmentLength < 0 || segmentLength > byteLength - offset) {
@@ -71,7 +78,8 @@ public final class Chunk {
             "A segment has the length %d, with %d bytes remaining"
                 .formatted(segmentLength, byteLength - offset));
       }
-      ShufflePage.verifyPages(data, offset, offset + segmentLength, buffer.getInt());
+      segmentSalts[segmentIndex] = buffer.getInt();
+      ShufflePage.verifyPages(data, offset, offset + segmentLength, segmentSalts[segmentIndex]);
       segmentPositions[segmentIndex] = offset;
       offset += segmentLength;
       segmentEnds[segmentIndex] = offset;
@@ -117,6 +125,25 @@ public final class Chunk {
       }
       segmentPositions[segmentIndex] = offset;
     }
+  }
+
+  /** Encodes this unread chunk again, without the rows outside the partitions of its header. */
+  public ByteOutput encodeTrimmed(List<Type> types) {
+    var trimmer = new PageTrimmer(types, header.partitionStart(), header.partitionEnd());
+    var output = new ByteOutput(new byte[byteLength + ByteOutput.PADDING_BYTES]);
+    output.setSize(FIXED_HEADER_BYTES + segmentEnds.length * SEGMENT_ENTRY_BYTES);
+    List<TrimmedSegment> segments = new ArrayList<>();
+    for (int segmentIndex = 0; segmentIndex < segmentEnds.length; segmentIndex++) {
+      int segmentStart = output.getSize();
+      int offset = segmentPositions[segmentIndex];
+      for (; offset < segmentEnds[segmentIndex]; offset += ShufflePage.getLength(data, offset)) {
+        trimmer.copyPage(data, offset, segmentSalts[segmentIndex], output);
+      }
+      segments.add(new TrimmedSegment(output.getSize() - segmentStart, segmentSalts[segmentIndex]));
+    }
+    byte[] headerBytes = encodeHeader(header, segments);
+    System.arraycopy(headerBytes, 0, output.getArray(), 0, headerBytes.length);
+    return output;
   }
 
   /** Returns the array to {@code pool}, after which the chunk must not be used. */

@@ -18,22 +18,25 @@ public record ReaderFactory(ArrayPool pool, long windowBytes) {
     return 2L * sourceCount * MIN_CHUNK_BYTES <= windowBytes;
   }
 
+  /** Returns the size limit of the chunks that a reader of {@code sourceCount} sources requests. */
+  public int getMaxChunkBytes(int sourceCount) {
+    long bytesPerChunk = windowBytes / (2L * Math.max(1, sourceCount));
+    return ArrayPool.roundLengthDown(Math.clamp(bytesPerChunk, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES))
+        - ByteOutput.PADDING_BYTES;
+  }
+
   /** Returns a reader that calls {@code cancellationCheck} for each chunk and while it waits. */
   public ShuffleReader createReader(
       List<ChunkSource> sources,
       Projection projection,
       PartitionRange range,
       Runnable cancellationCheck) {
-    long bytesPerChunk = windowBytes / (2L * Math.max(1, sources.size()));
-    int arrayLength =
-        ArrayPool.roundLengthDown(Math.clamp(bytesPerChunk, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
+    int maxChunkBytes = getMaxChunkBytes(sources.size());
     List<SourceCursor> cursors = new ArrayList<>(sources.size());
     for (ChunkSource source : sources) {
-      cursors.add(
-          new SourceCursor(
-              source, range, arrayLength - ByteOutput.PADDING_BYTES, pool, cancellationCheck));
+      cursors.add(new SourceCursor(source, range, maxChunkBytes, pool, cancellationCheck));
     }
-    int prefetchedSourceCount = Math.clamp(windowBytes / arrayLength - 1, 1, Short.MAX_VALUE);
+    int prefetchedSourceCount = Math.clamp(windowBytes / maxChunkBytes - 1, 1, Short.MAX_VALUE);
     return new ShuffleReader(cursors, new BatchAssembler(projection), range, prefetchedSourceCount);
   }
 }

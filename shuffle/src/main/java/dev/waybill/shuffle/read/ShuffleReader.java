@@ -4,6 +4,9 @@ import dev.waybill.common.vector.BatchSink;
 import dev.waybill.shuffle.page.BatchAssembler;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.write.ShuffleWriter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 
@@ -40,13 +43,7 @@ public final class ShuffleReader implements AutoCloseable {
     nextSliceIndex = Integer.MAX_VALUE;
     int start = range.getSliceStart(sliceIndex);
     int end = range.getSliceStart(sliceIndex + 1);
-    int requestedCount = 0;
-    for (int sourceIndex = 0; sourceIndex < cursors.size(); sourceIndex++) {
-      while (requestedCount < Math.min(cursors.size(), sourceIndex + prefetchedSourceCount)) {
-        cursors.get(requestedCount++).prefetchSlice(start);
-      }
-      cursors.get(sourceIndex).readSlice(start, end, assembler, sink);
-    }
+    readSources(start, end, sink);
     assembler.flushRows(sink);
     nextSliceIndex = sliceIndex + 1;
   }
@@ -71,5 +68,21 @@ public final class ShuffleReader implements AutoCloseable {
   public void close() {
     assembler.discardRows();
     cursors.forEach(SourceCursor::reset);
+  }
+
+  /** Takes one chunk from each active source in turn, so that all their links stay busy. */
+  private void readSources(int start, int end, BatchSink sink) {
+    Deque<SourceCursor> activeCursors = new ArrayDeque<>();
+    Iterator<SourceCursor> remainingCursors = cursors.iterator();
+    while (remainingCursors.hasNext() || !activeCursors.isEmpty()) {
+      while (remainingCursors.hasNext() && activeCursors.size() < prefetchedSourceCount) {
+        activeCursors.addLast(remainingCursors.next());
+        activeCursors.getLast().prefetchSlice(start);
+      }
+      SourceCursor cursor = activeCursors.removeFirst();
+      if (!cursor.readNextChunk(start, end, assembler, sink)) {
+        activeCursors.addLast(cursor);
+      }
+    }
   }
 }

@@ -22,6 +22,8 @@ final class SourceCursor {
   private final Runnable cancellationCheck;
   private @Nullable Chunk currentChunk;
   private @Nullable Prefetch prefetch;
+  private long layoutId;
+  private long nextCursor;
   private long fetchedBytes;
 
   SourceCursor(
@@ -51,30 +53,30 @@ final class SourceCursor {
     }
   }
 
-  /** Decodes the partitions {@code [start, end)}, which must ascend between calls. */
-  void readSlice(int start, int end, BatchAssembler assembler, BatchSink sink) {
-    prefetchSlice(start);
-    Chunk chunk = currentChunk != null ? currentChunk : takeChunk(start, 0);
-    while (true) {
-      chunk.decodeSlice(start, end, assembler, sink);
-      Chunk.Header header = chunk.getHeader();
-      if (header.partitionEnd() == end) {
-        releaseChunk();
-      }
-      if (header.nextCursor() == 0) {
-        return;
-      }
-      chunk = takeChunk(start, header.nextCursor());
-      if (chunk.getHeader().layoutId() != header.layoutId()) {
-        throw new WaybillException(
-            ErrorCode.IO_ERROR,
-            "A shuffle source replaced its runs in the middle of partition " + start);
-      }
+  /**
+   * Decodes one chunk of the prefetched slice {@code [start, end)}; returns whether it was the
+   * last.
+   */
+  boolean readNextChunk(int start, int end, BatchAssembler assembler, BatchSink sink) {
+    Chunk chunk = currentChunk != null ? currentChunk : takeChunk(start, nextCursor);
+    Chunk.Header header = chunk.getHeader();
+    if (nextCursor != 0 && header.layoutId() != layoutId) {
+      throw new WaybillException(
+          ErrorCode.IO_ERROR,
+          "A shuffle source replaced its runs in the middle of partition " + start);
     }
+    layoutId = header.layoutId();
+    nextCursor = header.nextCursor();
+    chunk.decodeSlice(start, end, assembler, sink);
+    if (header.partitionEnd() == end) {
+      releaseChunk();
+    }
+    return nextCursor == 0;
   }
 
   /** Discards the buffered chunks, after which any slice may be read. */
   void reset() {
+    nextCursor = 0;
     releaseChunk();
     prefetch = null;
   }

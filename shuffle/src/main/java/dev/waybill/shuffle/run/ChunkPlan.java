@@ -7,8 +7,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** The content of a {@link Chunk} of {@code byteLength} bytes, before its segments are read. */
-public record ChunkPlan(byte[] headerBytes, List<Segment> segments, int byteLength) {
+/**
+ * The content of a {@link Chunk} of {@code byteLength} bytes, before its segments are read.
+ *
+ * @param boundaryPageBytes the size of the pages that may have rows of unrequested partitions
+ */
+public record ChunkPlan(
+    byte[] headerBytes, List<Segment> segments, int byteLength, int boundaryPageBytes) {
   /** Consecutive pages of one run. */
   public record Segment(ByteStore store, long address, int byteLength, int salt)
       implements Chunk.SegmentEntry {}

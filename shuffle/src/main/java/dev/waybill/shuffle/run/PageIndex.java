@@ -79,9 +79,18 @@ public final class PageIndex {
     if (partition <= firstPartition || pageIndex == entries.length) {
       return pageIndex;
     }
-    boolean hasSeveralPartitions = (entries[pageIndex] & (1L << 32)) != 0;
+
     boolean startsAtPartition = pageIndex > 0 && getLastPartition(pageIndex - 1) == partition - 1;
-    return hasSeveralPartitions && !startsAtPartition ? pageIndex + 1 : pageIndex;
+    return hasSeveralPartitions(pageIndex) && !startsAtPartition ? pageIndex + 1 : pageIndex;
+  }
+
+  /** Returns the size of a page that has several partitions, or 0 for any other page. */
+  int getSharedPageBytes(int pageIndex) {
+    return hasSeveralPartitions(pageIndex) ? getOffset(pageIndex + 1) - getOffset(pageIndex) : 0;
+  }
+
+  private boolean hasSeveralPartitions(int pageIndex) {
+    return (entries[pageIndex] & (1L << 32)) != 0;
   }
 
   private int getLastPartition(int pageIndex) {

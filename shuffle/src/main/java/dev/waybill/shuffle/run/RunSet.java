@@ -105,6 +105,7 @@ public final class RunSet {
     int byteLength = Chunk.FIXED_HEADER_BYTES;
     int firstRunIndex = (int) (request.cursor() >>> Integer.SIZE);
     long nextCursor = 0;
+    int boundaryPageBytes = 0;
     for (int runIndex = firstRunIndex; runIndex < runs.size() && nextCursor == 0; runIndex++) {
       Run run = runs.get(runIndex);
       PageIndex index = run.index();
@@ -136,11 +137,19 @@ public final class RunSet {
                 segmentLength,
                 run.salt()));
         byteLength += Chunk.SEGMENT_ENTRY_BYTES + segmentLength;
+        if (request.range().start() > 0 || partitionEnd < partitionCount) {
+          boundaryPageBytes +=
+              Math.min(
+                  segmentLength,
+                  index.getSharedPageBytes(startPage)
+                      + index.getSharedPageBytes(fittingEndPage - 1));
+        }
       }
     }
     var header =
         new Chunk.Header(outputDigest, layoutId, nextCursor, request.range().start(), partitionEnd);
-    return new ChunkPlan(Chunk.encodeHeader(header, segments), segments, byteLength);
+    return new ChunkPlan(
+        Chunk.encodeHeader(header, segments), segments, byteLength, boundaryPageBytes);
   }
 
   private static int findFittingEndPage(

@@ -157,8 +157,7 @@ final class FetchConnection extends SimpleChannelInboundHandler<ByteBuf> {
       throw new CorruptPageException(
           "A response has the unknown requestId " + completedHeader.requestId());
     }
-    response.complete(
-        new FetchResponse(completedHeader.status(), target, completedHeader.bodyLength()));
+    response.complete(new FetchResponse(completedHeader, target, pool));
     header = null;
     target = headerBytes;
   }

@@ -6,7 +6,6 @@ import dev.waybill.shuffle.output.FetchListener;
 import dev.waybill.shuffle.output.FetchRefusedException;
 import dev.waybill.shuffle.output.FetchStatus;
 import dev.waybill.shuffle.output.OutputStore;
-import dev.waybill.shuffle.output.ServedChunk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
@@ -20,6 +19,7 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,15 +35,24 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private final Supplier<OutputStore> storeSupplier;
   private final FetchListener listener;
   private final Duration fetchTimeout;
-  private final Deque<ResponseStream> responses = new ArrayDeque<>(1);
+  private final ResponseEncoder encoder;
+
+  /** Responses are created when their turn comes, so only the current one occupies memory. */
+  private final Deque<Supplier<ResponseStream>> responses = new ArrayDeque<>(1);
+
+  private @Nullable ResponseStream currentResponse;
   private int pendingRequestCount;
   private boolean isWriting;
   private boolean hasProgressed;
   private boolean isProgressCheckScheduled;
 
   FetchRequestHandler(
-      Supplier<OutputStore> storeSupplier, FetchListener listener, Duration fetchTimeout) {
+      Supplier<OutputStore> storeSupplier,
+      FetchListener listener,
+      Duration fetchTimeout,
+      ResponseEncoder encoder) {
     super(ByteBuf.class);
+    this.encoder = encoder;
     this.storeSupplier = storeSupplier;
     this.listener = listener;
     this.fetchTimeout = fetchTimeout;
@@ -65,24 +74,20 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
               .resolveOutputs(request.outputs(), request.chunk().range().sliceWidth());
     } catch (FetchRefusedException e) {
       sendResponse(
-          context, ResponseStream.ofRefusal(request.requestId(), e.getStatus(), e.getMessage()));
+          context,
+          () -> ResponseStream.ofRefusal(request.requestId(), e.getStatus(), e.getMessage()));
       return;
     }
     if (resolution.isDone()) {
-      sendResponse(context, createResponse(request, resolution.join()));
+      sendResponse(context, () -> createResponse(request, resolution.join()));
       return;
     }
     // An interim response keeps the reader from timing out during a long merge.
     resolution
         .orTimeout(fetchTimeout.toMillis() / 4, TimeUnit.MILLISECONDS)
-        .handleAsync(
-            (resolved, _) ->
-                resolved == null
-                    ? ResponseStream.ofRefusal(
-                        request.requestId(), FetchStatus.MERGING, "The outputs are being merged")
-                    : createResponse(request, resolved),
-            context.executor())
-        .thenAccept(response -> sendResponse(context, response));
+        .whenCompleteAsync(
+            (resolved, _) -> sendResponse(context, () -> createResponse(request, resolved)),
+            context.executor());
   }
 
   @Override
@@ -107,23 +112,20 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private ResponseStream createResponse(
-      FetchRequest request, OutputStore.ResolvedOutputs resolved) {
-    ServedChunk chunk;
+      FetchRequest request, OutputStore.@Nullable ResolvedOutputs resolved) {
+    if (resolved == null) {
+      return ResponseStream.ofRefusal(
+          request.requestId(), FetchStatus.MERGING, "The outputs are being merged");
+    }
     try {
-      chunk = resolved.serveChunk(request.chunk(), listener);
+      return encoder.encodeResponse(
+          request.requestId(), resolved.serveChunk(request.chunk(), listener));
     } catch (FetchRefusedException e) {
       return ResponseStream.ofRefusal(request.requestId(), e.getStatus(), e.getMessage());
     }
-    try {
-      chunk.plan().verifyFileLength();
-      return ResponseStream.ofChunk(request.requestId(), chunk);
-    } catch (IOException e) {
-      chunk.close();
-      return ResponseStream.ofRefusal(request.requestId(), FetchStatus.OUTPUT_LOST, e.toString());
-    }
   }
 
-  private void sendResponse(ChannelHandlerContext context, ResponseStream response) {
+  private void sendResponse(ChannelHandlerContext context, Supplier<ResponseStream> response) {
     responses.addLast(response);
     writeResponses(context);
     scheduleProgressCheck(context);
@@ -171,24 +173,32 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
       }
     } catch (IOException e) {
       exceptionCaught(context, new UncheckedIOException(e));
+    } catch (RuntimeException e) {
+      exceptionCaught(context, e);
     } finally {
       isWriting = false;
     }
-    while (!context.channel().isActive() && !responses.isEmpty()) {
-      responses.removeFirst().close();
+    if (!context.channel().isActive()) {
+      responses.clear();
+      if (currentResponse != null) {
+        currentResponse.close();
+        currentResponse = null;
+      }
     }
   }
 
   private void writeMessages(ChannelHandlerContext context) throws IOException {
     boolean supportsFileRegions = context.pipeline().get(SslHandler.class) == null;
     while (!responses.isEmpty() && context.channel().isWritable()) {
-      ResponseStream response = responses.getFirst();
+      ResponseStream response =
+          currentResponse != null ? currentResponse : responses.getFirst().get();
+      currentResponse = response;
       Object message = response.readNextMessage(context.alloc(), supportsFileRegions);
       if (response.hasNextMessage()) {
         context.write(message, context.voidPromise());
       } else {
         responses.removeFirst();
-
+        currentResponse = null;
         // Writes complete in order, so no message refers to the storage after the last one.
         context.write(message).addListener(_ -> finishResponse(response));
       }

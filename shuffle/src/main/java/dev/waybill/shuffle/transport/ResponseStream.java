@@ -33,10 +33,11 @@ final class ResponseStream implements AutoCloseable {
   private int segmentOffset;
 
   private ResponseStream(ResponseHeader header, byte[] bodyPrefix, @Nullable ServedChunk chunk) {
+    int prefixLength = Math.min(bodyPrefix.length, header.bodyLength());
     this.prefix =
-        ByteBuffer.allocate(ResponseHeader.BYTES + bodyPrefix.length)
+        ByteBuffer.allocate(ResponseHeader.BYTES + prefixLength)
             .put(header.encodeBytes())
-            .put(bodyPrefix)
+            .put(bodyPrefix, 0, prefixLength)
             .flip();
     this.segments = chunk == null ? List.of() : chunk.plan().segments();
     this.chunk = chunk;
@@ -47,14 +48,18 @@ final class ResponseStream implements AutoCloseable {
   static ResponseStream ofChunk(int requestId, ServedChunk chunk) {
     ChunkPlan plan = chunk.plan();
     return new ResponseStream(
-        new ResponseHeader(requestId, FetchStatus.OK, plan.byteLength()),
+        new ResponseHeader(requestId, FetchStatus.OK, plan.byteLength(), 0),
         plan.headerBytes(),
         chunk);
   }
 
   static ResponseStream ofRefusal(int requestId, FetchStatus status, String message) {
     byte[] body = message.getBytes(UTF_8);
-    return new ResponseStream(new ResponseHeader(requestId, status, body.length), body, null);
+    return ofBytes(new ResponseHeader(requestId, status, body.length, 0), body);
+  }
+
+  static ResponseStream ofBytes(ResponseHeader header, byte[] body) {
+    return new ResponseStream(header, body, null);
   }
 
   boolean hasNextMessage() {

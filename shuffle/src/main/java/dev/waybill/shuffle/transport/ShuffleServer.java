@@ -11,8 +11,10 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -22,6 +24,7 @@ public final class ShuffleServer {
   /** Every worker may connect at the same moment. The kernel lowers this to its own limit. */
   private static final int ACCEPT_BACKLOG = 4096;
 
+  private final CpuMonitor cpuMonitor = new CpuMonitor();
   private final int port;
 
   /**
@@ -56,7 +59,12 @@ public final class ShuffleServer {
                         .addLast(
                             new LengthFieldBasedFrameDecoder(
                                 FetchRequest.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES))
-                        .addLast(new FetchRequestHandler(storeSupplier, listener, fetchTimeout));
+                        .addLast(
+                            new FetchRequestHandler(
+                                storeSupplier,
+                                listener,
+                                fetchTimeout,
+                                createEncoder((SocketChannel) channel)));
                   }
                 })
             .bind(bindAddress)
@@ -74,5 +82,12 @@ public final class ShuffleServer {
 
   public int getPort() {
     return port;
+  }
+
+  private ResponseEncoder createEncoder(SocketChannel channel) {
+    InetAddress peer = channel.remoteAddress().getAddress();
+    boolean isPeerOnOtherHost =
+        !peer.isLoopbackAddress() && !peer.equals(channel.localAddress().getAddress());
+    return new ResponseEncoder(isPeerOnOtherHost, cpuMonitor::hasIdleProcessorTime);
   }
 }

@@ -94,6 +94,30 @@ final class StringColumnBuffer extends ColumnBuffer {
   private BytesVector scatterStrings(
       BytesVector source, int[] positions, int rowCount, boolean @Nullable [] sortedNulls) {
     int[] offsets = source.offsets();
+    if (sortedBytes.length < offsets[rowCount]) {
+      sortedBytes = pool.acquireBytes(offsets[rowCount]);
+    }
+    if (hasEqualLengths(offsets, rowCount)) {
+      int length = offsets[1];
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        copyString(
+            source.data(), rowIndex * length, sortedBytes, positions[rowIndex] * length, length);
+      }
+      return new BytesVector(sortedBytes, offsets, sortedNulls);
+    }
+    int[] sortedOffsets = computeSortedOffsets(offsets, positions, rowCount);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      copyString(
+          source.data(),
+          offsets[rowIndex],
+          sortedBytes,
+          sortedOffsets[positions[rowIndex]],
+          offsets[rowIndex + 1] - offsets[rowIndex]);
+    }
+    return new BytesVector(sortedBytes, sortedOffsets, sortedNulls);
+  }
+
+  private int[] computeSortedOffsets(int[] offsets, int[] positions, int rowCount) {
     // Plain values have no ids, so that array is free.
     int[] sortedOffsets = ids;
     sortedOffsets[0] = 0;
@@ -105,18 +129,17 @@ final class StringColumnBuffer extends ColumnBuffer {
       byteCount += sortedOffsets[position];
       sortedOffsets[position] = byteCount;
     }
-    if (sortedBytes.length < byteCount) {
-      sortedBytes = pool.acquireBytes(byteCount);
+    return sortedOffsets;
+  }
+
+  private static boolean hasEqualLengths(int[] offsets, int rowCount) {
+    int length = offsets[1];
+    for (int rowIndex = 0; rowIndex <= rowCount; rowIndex++) {
+      if (offsets[rowIndex] != rowIndex * length) {
+        return false;
+      }
     }
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      copyString(
-          source.data(),
-          offsets[rowIndex],
-          sortedBytes,
-          sortedOffsets[positions[rowIndex]],
-          offsets[rowIndex + 1] - offsets[rowIndex]);
-    }
-    return new BytesVector(sortedBytes, sortedOffsets, sortedNulls);
+    return true;
   }
 
   /** Copies a string of one to two words as two overlapping words, whatever its exact length. */

@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -71,6 +72,35 @@ class ShuffleWriterTest {
           assertThat(actualRows).isEqualTo(expectedRows.get(partition));
         }
       }
+    }
+  }
+
+  @Test
+  void partitionsStringsOfEqualAndOfDifferentLengths() {
+    List<Type> types = List.of(Type.VARCHAR);
+    for (int[] lengths : new int[][] {{7, 7}, {8, 8}, {12, 12}, {16, 16}, {17, 17}, {0, 20}}) {
+      List<String> values =
+          Stream.generate(() ->
+                  new UUID(random.nextLong(), 0)
+                      .toString()
+                      .substring(0, random.nextInt(lengths[0], lengths[1] + 1)))
+              .limit(2000)
+              .toList();
+      int[] partitions = random.ints(values.size(), 0, 3).toArray();
+      List<Object> actual = new ArrayList<>();
+      try (ShuffleWriter writer =
+          new WriterFactory(pool, 1 << 20).createWriter(types, 3, storage)) {
+        writer.writeBatch(
+            new Batch(values.size(), Values.createVector(Type.VARCHAR, values)), partitions);
+        openReader(writer.finishRuns(), types, 3)
+            .readSlice(1, batch -> Values.getRows(types, batch).forEach(actual::addAll));
+      }
+      assertThat(actual)
+          .isEqualTo(
+              IntStream.range(0, values.size())
+                  .filter(index -> partitions[index] == 1)
+                  .mapToObj(values::get)
+                  .toList());
     }
   }
 
