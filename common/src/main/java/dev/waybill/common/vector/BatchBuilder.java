@@ -56,6 +56,15 @@ public final class BatchBuilder implements BatchSink {
     rowCount = 0;
   }
 
+  /** Returns the total length of the strings in the current rows. */
+  public long getStringBytes() {
+    long bytes = 0;
+    for (VectorBuilder column : columns) {
+      bytes += column instanceof BytesVectorBuilder strings ? strings.getStringBytes() : 0;
+    }
+    return bytes;
+  }
+
   public long getRetainedBytes() {
     long bytes = 0;
     for (VectorBuilder column : columns) {

@@ -20,6 +20,10 @@ public final class BytesVectorBuilder extends VectorBuilder {
     rowCount++;
   }
 
+  public int getStringBytes() {
+    return offsets[rowCount];
+  }
+
   public void appendString(String value) {
     byte[] bytes = value.getBytes(UTF_8);
     appendBytes(bytes, 0, bytes.length);

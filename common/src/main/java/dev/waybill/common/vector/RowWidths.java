@@ -3,6 +3,7 @@ package dev.waybill.common.vector;
 /** Bounds the bytes of a batch for operators that repeat or regroup rows with long strings. */
 public final class RowWidths {
   private static final long MAX_BATCH_BYTES = 4 << 20;
+  private static final int MEAN_WIDTH_MARGIN = 4;
 
   private RowWidths() {}
 
@@ -22,6 +23,11 @@ public final class RowWidths {
   /** Returns how many rows of {@code rowBytes} one batch should hold. */
   public static int computeRowLimit(long rowBytes) {
     return Math.clamp(MAX_BATCH_BYTES / Math.max(1, rowBytes), 1, Batch.MAX_ROW_COUNT);
+  }
+
+  /** Like {@link #computeRowLimit}, with a margin for the rows that are wider than the mean. */
+  public static int computeMeanRowLimit(long stringBytes, long rowCount) {
+    return computeRowLimit(MEAN_WIDTH_MARGIN * stringBytes / Math.max(1, rowCount));
   }
 
   private static int findMaxLength(int[] offsets, int rowCount) {

@@ -2,6 +2,7 @@ package dev.waybill.execution.aggregate;
 
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.execution.ColumnIndexes;
 import dev.waybill.execution.TaskContext;
@@ -100,10 +101,11 @@ final class GroupTable implements AutoCloseable {
     if (groupCount == 0) {
       return;
     }
+    int rowLimit = RowWidths.computeMeanRowLimit(keys.getStringBytes(), groupCount);
     aggregators.finishInput(groupCount);
-    for (int startId = 0; startId < groupCount; startId += Batch.MAX_ROW_COUNT) {
+    for (int startId = 0; startId < groupCount; startId += rowLimit) {
       context.checkCanceled();
-      int count = Math.min(Batch.MAX_ROW_COUNT, groupCount - startId);
+      int count = Math.min(rowLimit, groupCount - startId);
       Vector[] columns =
           keyIndexes.length == 0
               ? new Vector[outputCount]

@@ -26,7 +26,7 @@ public final class DictionaryColumnBuilder {
   }
 
   public int getEntryBytes() {
-    return entries.getStrings().offsets()[getEntryCount()];
+    return entries.getStringBytes();
   }
 
   public long getRetainedBytes() {

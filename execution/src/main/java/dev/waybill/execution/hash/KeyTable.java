@@ -116,6 +116,15 @@ public final class KeyTable {
     }
   }
 
+  /** Returns the length of the distinct strings that are stored outside the packed keys. */
+  public long getStringBytes() {
+    long bytes = 0;
+    for (StringTable strings : stringTables) {
+      bytes += strings == null ? 0 : strings.getStringBytes();
+    }
+    return bytes;
+  }
+
   public Finder createFinder() {
     return new Finder();
   }

@@ -73,7 +73,8 @@ public final class RowHasher {
       long[] values, boolean[] nulls, int rowCount, long replacement, long[] target) {
     for (int row = 0; row < rowCount; row++) {
       long value = values[row];
-      target[row] = nulls[row] ? replacement : value;
+      // A mask replaces the branch, which is unpredictable if NULLs are frequent.
+      target[row] = value ^ ((value ^ replacement) & -(nulls[row] ? 1 : 0));
     }
   }
 

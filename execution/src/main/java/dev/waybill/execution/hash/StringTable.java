@@ -31,7 +31,7 @@ final class StringTable {
     int count = getStringCount();
     if (inlinesShortStrings
         || count <= MAX_CACHED_STRING_COUNT
-        || getStrings().offsets()[count] > (long) StringWords.MAX_SHORT_LENGTH * count) {
+        || getStringBytes() > (long) StringWords.MAX_SHORT_LENGTH * count) {
       return false;
     }
     inlinesShortStrings = true;
@@ -41,6 +41,10 @@ final class StringTable {
   /** Returns the strings by id. */
   BytesVector getStrings() {
     return strings.build();
+  }
+
+  int getStringBytes() {
+    return strings.getStringBytes();
   }
 
   int getStringCount() {

@@ -6,6 +6,7 @@ import dev.waybill.common.vector.BatchBuilder;
 import dev.waybill.common.vector.BatchSelector;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.spill.SpillFile;
 import dev.waybill.function.order.RowOrder;
@@ -38,6 +39,8 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
   private final List<Run> runs = new ArrayList<>();
   private BatchBuilder buffer;
   private RowSorter sorter = new RowSorter();
+  private long inputRowCount;
+  private long inputStringBytes;
   private int mergeWidth = MAX_MERGE_WIDTH;
 
   /** Creates a sorter of which only the first {@code rowLimit} rows will be read. */
@@ -57,7 +60,10 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
 
   /** Adds rows, and also reserves {@code callerBytes} that the caller releases after a spill. */
   public void addBatch(Batch batch, long callerBytes) {
+    long previousBytes = buffer.getStringBytes();
     buffer.addBatch(batch);
+    inputRowCount += batch.rowCount();
+    inputStringBytes += buffer.getStringBytes() - previousBytes;
     // Arrays double before the sort starts, so growth and sorting can share one margin.
     long retainedBytes = buffer.getRetainedBytes() + callerBytes;
     long requiredBytes =
@@ -66,6 +72,11 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
     if ((requiredBytes > MAX_ARRAY_LENGTH && hasFullArray()) || !reserveMemory(requiredBytes)) {
       spillBuffer();
     }
+  }
+
+  /** Returns the number of rows, a power of two, that an output batch should hold. */
+  public int getBatchRowCount() {
+    return Integer.highestOneBit(RowWidths.computeMeanRowLimit(inputStringBytes, inputRowCount));
   }
 
   public boolean hasSpilled() {
@@ -100,6 +111,8 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
   public void reset() {
     deleteRuns(runs);
     buffer.reset();
+    inputRowCount = 0;
+    inputStringBytes = 0;
     if (reservation.getBytes() > MAX_REUSED_BYTES) {
       releaseBuffer();
       reservation.close();
@@ -137,7 +150,7 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
       @Override
       public @Nullable Batch nextBatch() {
         context.checkCanceled();
-        int count = Math.min(Batch.MAX_ROW_COUNT, rows.rowCount() - nextIndex);
+        int count = Math.min(getBatchRowCount(), rows.rowCount() - nextIndex);
         nextIndex += count;
         return count == 0 ? null : selector.selectRows(rows, sortedRows, nextIndex - count, count);
       }
@@ -148,7 +161,7 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
   private void spillBuffer() {
     // Reading a run requires an encoded and a decoded batch.
     long readerBytes =
-        2L * Batch.MAX_ROW_COUNT * (buffer.getRetainedBytes() / buffer.getRowCount() + Long.BYTES);
+        2L * getBatchRowCount() * (buffer.getRetainedBytes() / buffer.getRowCount() + Long.BYTES);
     mergeWidth =
         Math.clamp(
             Math.max(reservation.getBytes(), MIN_BUFFER_BYTES) / readerBytes, 2, MAX_MERGE_WIDTH);
@@ -180,7 +193,8 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
   }
 
   private BatchCursor openMerger(List<Run> inputs) {
-    return new RunMerger(context, order, inputs.stream().map(Run::file).toList());
+    return new RunMerger(
+        context, order, inputs.stream().map(Run::file).toList(), getBatchRowCount());
   }
 
   private static void deleteRuns(List<Run> obsoleteRuns) {

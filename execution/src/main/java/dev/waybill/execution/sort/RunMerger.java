@@ -32,6 +32,7 @@ final class RunMerger implements BatchCursor {
 
   private final TaskContext context;
   private final RowOrder order;
+  private final int batchRowCount;
   private final Run[] heap;
   private final Run[] outputRuns = new Run[Batch.MAX_ROW_COUNT];
   private final int[] stagedRows = new int[Batch.MAX_ROW_COUNT];
@@ -42,7 +43,8 @@ final class RunMerger implements BatchCursor {
   /** The order without the leading keys that are equal in all loaded rows. */
   private RowOrder activeOrder;
 
-  RunMerger(TaskContext context, RowOrder order, List<SpillFile> files) {
+  RunMerger(TaskContext context, RowOrder order, List<SpillFile> files, int batchRowCount) {
+    this.batchRowCount = batchRowCount;
     this.context = context;
     this.order = order;
     activeOrder = order;
@@ -64,7 +66,7 @@ final class RunMerger implements BatchCursor {
   public @Nullable Batch nextBatch() {
     context.checkCanceled();
     staging.reset();
-    while (heapSize > 0 && staging.getRowCount() < Batch.MAX_ROW_COUNT) {
+    while (heapSize > 0 && staging.getRowCount() < batchRowCount) {
       stageRows(selectRuns(staging.getRowCount()));
       Run first = heap[0];
       if (first.row == first.batch.rowCount()) {
@@ -83,7 +85,7 @@ final class RunMerger implements BatchCursor {
   /** Extends {@code outputRuns} until it is full or a batch ends, and returns its new length. */
   private int selectRuns(int startIndex) {
     int outputCount = startIndex;
-    while (outputCount < Batch.MAX_ROW_COUNT) {
+    while (outputCount < batchRowCount) {
       Run first = heap[0];
       outputRuns[outputCount++] = first;
       if (++first.row == first.batch.rowCount()) {

@@ -1,6 +1,6 @@
 package dev.waybill.execution.window;
 
-import static dev.waybill.execution.window.SortedRows.BLOCK_SIZE;
+import static dev.waybill.execution.window.SortedRows.MAX_BLOCK_SIZE;
 
 import dev.waybill.common.vector.Vector;
 import dev.waybill.function.aggregate.Accumulator;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It is a two-level segment tree whose nodes are groups of one accumulator: a tree over the
  * blocks, and a tree over the rows of each of a few cached blocks. Both are built on demand. In
  * each tree of {@code n} leaves, node {@code i} has the children {@code 2i} and {@code 2i + 1}, and
- * the leaves start at {@code n}. The groups below {@code BLOCK_SIZE} hold the caller's results.
+ * the leaves start at {@code n}. The groups below {@code MAX_BLOCK_SIZE} hold the caller's results.
  */
 final class AggregateTree {
   /** Suffices for both ends of the ranges before and after the excluded rows. */
@@ -25,7 +25,7 @@ final class AggregateTree {
   private static final int MAX_LEAF_SCAN_LENGTH = 16;
 
   /** The group that receives the rows that the filter rejects. */
-  private static final int DISCARDED_GROUP = BLOCK_SIZE;
+  private static final int DISCARDED_GROUP = MAX_BLOCK_SIZE;
 
   private static final int BLOCK_TREE_BASE = DISCARDED_GROUP + 1;
 
@@ -36,8 +36,9 @@ final class AggregateTree {
   private final BlockCache cache = new BlockCache(CACHED_BLOCK_COUNT);
   private final int[] remainingScanLengths = new int[CACHED_BLOCK_COUNT];
   private final BitSet builtBlockNodes = new BitSet();
-  private final int[] groupIds = new int[BLOCK_SIZE];
+  private final int[] groupIds = new int[MAX_BLOCK_SIZE];
   private SortedRows rows = new InMemoryRows();
+  private int blockSize;
   private int blockCount;
   private int usedSlotCount;
 
@@ -50,6 +51,7 @@ final class AggregateTree {
 
   void startInput(SortedRows newRows) {
     rows = newRows;
+    blockSize = rows.getBlockSize();
     blockCount = rows.getBlockCount();
     usedSlotCount = 0;
     cache.clear();
@@ -59,7 +61,7 @@ final class AggregateTree {
   }
 
   void clearResults() {
-    accumulator.clearGroups(0, BLOCK_SIZE);
+    accumulator.clearGroups(0, MAX_BLOCK_SIZE);
   }
 
   /** Adds the result {@code sourceId} to the result {@code resultId}. */
@@ -69,8 +71,8 @@ final class AggregateTree {
 
   /** Adds the rows {@code [start, end)} to the result {@code resultId}. */
   void addRange(int resultId, long start, long end) {
-    long alignedStart = Math.min(end, (start + BLOCK_SIZE - 1) & -BLOCK_SIZE);
-    long alignedEnd = Math.max(alignedStart, end & -BLOCK_SIZE);
+    long alignedStart = Math.min(end, (start + blockSize - 1) & -blockSize);
+    long alignedEnd = Math.max(alignedStart, end & -blockSize);
     if (start < alignedStart) {
       addRowsOfBlock(resultId, start, (int) (alignedStart - start));
     }
@@ -78,8 +80,8 @@ final class AggregateTree {
       addNodes(
           resultId,
           BLOCK_TREE_BASE,
-          blockCount + SortedRows.getBlockIndex(alignedStart),
-          blockCount + SortedRows.getBlockIndex(alignedEnd));
+          blockCount + rows.getBlockIndex(alignedStart),
+          blockCount + rows.getBlockIndex(alignedEnd));
     }
     if (alignedEnd < end) {
       addRowsOfBlock(resultId, alignedEnd, (int) (end - alignedEnd));
@@ -92,17 +94,17 @@ final class AggregateTree {
   }
 
   private int getRowTreeBase(int slot) {
-    return BLOCK_TREE_BASE + 2 * blockCount + 2 * BLOCK_SIZE * slot;
+    return BLOCK_TREE_BASE + 2 * blockCount + 2 * blockSize * slot;
   }
 
   private void addRowsOfBlock(int resultId, long start, int length) {
-    int blockIndex = SortedRows.getBlockIndex(start);
+    int blockIndex = rows.getBlockIndex(start);
     int slot = cache.findSlot(blockIndex);
     if (slot == BlockCache.ABSENT) {
       slot = loadLeaves(blockIndex);
     }
     int base = getRowTreeBase(slot);
-    int firstLeaf = BLOCK_SIZE + SortedRows.getOffsetInBlock(start);
+    int firstLeaf = blockSize + rows.getOffsetInBlock(start);
     if (length > MAX_LEAF_SCAN_LENGTH && prepareInnerNodes(slot, length)) {
       addNodes(resultId, base, firstLeaf, firstLeaf + length);
       return;
@@ -120,7 +122,7 @@ final class AggregateTree {
         return false;
       }
       int base = getRowTreeBase(slot);
-      for (int node = 2 * BLOCK_SIZE - 1; node > 1; node--) {
+      for (int node = 2 * blockSize - 1; node > 1; node--) {
         merges.addMerge(base + node / 2, base + node);
       }
     }
@@ -163,8 +165,8 @@ final class AggregateTree {
       merges.applyMerges();
       accumulator.clearGroups(getRowTreeBase(slot), getRowTreeBase(slot + 1));
     }
-    remainingScanLengths[slot] = BLOCK_SIZE;
-    accumulateBlock(blockIndex, getRowTreeBase(slot) + BLOCK_SIZE, 1);
+    remainingScanLengths[slot] = blockSize;
+    accumulateBlock(blockIndex, getRowTreeBase(slot) + blockSize, 1);
     return slot;
   }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * bitmaps.
  */
 final class FilteredRows implements CountedRows {
-  private static final int WORDS_PER_BLOCK = SortedRows.BLOCK_SIZE / Long.SIZE;
+  private static final int WORDS_PER_BLOCK = SortedRows.MAX_BLOCK_SIZE / Long.SIZE;
   private static final int CACHED_BLOCK_COUNT = 8;
 
   private final SortedRows rows;
@@ -32,11 +32,11 @@ final class FilteredRows implements CountedRows {
 
   @Override
   public long countRowsBefore(long rowIndex) {
-    int offset = SortedRows.getOffsetInBlock(rowIndex);
+    int offset = rows.getOffsetInBlock(rowIndex);
     if (offset == 0) {
-      return countsBeforeBlock[SortedRows.getBlockIndex(rowIndex)];
+      return countsBeforeBlock[rows.getBlockIndex(rowIndex)];
     }
-    int slot = getSlot(SortedRows.getBlockIndex(rowIndex));
+    int slot = getSlot(rows.getBlockIndex(rowIndex));
     int wordIndex = offset / Long.SIZE;
     return countsBeforeWord[slot][wordIndex]
         + Long.bitCount(bitmaps[slot][wordIndex] & ((1L << offset) - 1));
@@ -49,7 +49,7 @@ final class FilteredRows implements CountedRows {
     int wordIndex = findLastAtMost(countsBeforeWord[slot], ordinal);
     long bit =
         Long.expand(1L << (ordinal - countsBeforeWord[slot][wordIndex]), bitmaps[slot][wordIndex]);
-    return SortedRows.getBlockStart(blockIndex)
+    return rows.getBlockStart(blockIndex)
         + (long) wordIndex * Long.SIZE
         + Long.numberOfTrailingZeros(bit);
   }

@@ -87,8 +87,10 @@ final class Frames {
 
   void computeFrames(WindowBlock block) {
     for (int range = 0; range < starts.length; range++) {
-      previousStarts[range] = block.getIndex() == 0 ? -1 : starts[range][SortedRows.BLOCK_SIZE - 1];
-      previousEnds[range] = block.getIndex() == 0 ? -1 : ends[range][SortedRows.BLOCK_SIZE - 1];
+      previousStarts[range] =
+          block.getIndex() == 0 ? -1 : starts[range][block.getRows().getBlockSize() - 1];
+      previousEnds[range] =
+          block.getIndex() == 0 ? -1 : ends[range][block.getRows().getBlockSize() - 1];
       starts[range] = block.reserveArray(starts[range]);
       ends[range] = block.reserveArray(ends[range]);
     }

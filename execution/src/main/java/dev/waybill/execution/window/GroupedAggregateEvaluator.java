@@ -1,6 +1,6 @@
 package dev.waybill.execution.window;
 
-import static dev.waybill.execution.window.SortedRows.BLOCK_SIZE;
+import static dev.waybill.execution.window.SortedRows.MAX_BLOCK_SIZE;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -35,9 +35,9 @@ final class GroupedAggregateEvaluator implements WindowEvaluator {
   /** The result of the previous block's last row, then those of the block's new frames. */
   private final VectorBuilder results;
 
-  private final int[] resultIndexes = new int[BLOCK_SIZE];
-  private final int[] pendingGroupIds = new int[BLOCK_SIZE];
-  private final long[] pendingRows = new long[BLOCK_SIZE];
+  private final int[] resultIndexes = new int[MAX_BLOCK_SIZE];
+  private final int[] pendingGroupIds = new int[MAX_BLOCK_SIZE];
+  private final long[] pendingRows = new long[MAX_BLOCK_SIZE];
   private int pendingCount;
   private int groupCount;
 
@@ -112,7 +112,7 @@ final class GroupedAggregateEvaluator implements WindowEvaluator {
       for (long rowIndex = frames.getStarts(range)[row]; rowIndex < end; rowIndex++) {
         pendingRows[pendingCount] = rowIndex;
         pendingGroupIds[pendingCount] = groupId;
-        if (++pendingCount == BLOCK_SIZE) {
+        if (++pendingCount == MAX_BLOCK_SIZE) {
           flushPendingRows(rows);
         }
       }

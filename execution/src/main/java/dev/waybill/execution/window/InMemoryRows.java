@@ -10,6 +10,7 @@ import dev.waybill.function.order.OrderKey;
 /** Buffered rows that are read through their sorting permutation. */
 final class InMemoryRows implements SortedRows {
   private Batch rows = new Batch(0);
+  private int blockSize = MAX_BLOCK_SIZE;
   private int[] sortedRows = new int[0];
   private int[] selectedRows = new int[0];
   private boolean[] isPartitionStart = new boolean[0];
@@ -23,6 +24,7 @@ final class InMemoryRows implements SortedRows {
       WindowOrder order,
       boolean marksPeers) {
     rows = buffer.getBufferedRows();
+    blockSize = buffer.getBatchRowCount();
     RowSorter sorter = buffer.getRowSorter();
     if (partitionCount > 1) {
       sorter.startGroupedSort(rows, partitionIds, partitionCount, order.getPeerKeys());
@@ -53,6 +55,11 @@ final class InMemoryRows implements SortedRows {
   }
 
   @Override
+  public int getBlockSize() {
+    return blockSize;
+  }
+
+  @Override
   public long getRowCount() {
     return rows.rowCount();
   }
@@ -62,7 +69,7 @@ final class InMemoryRows implements SortedRows {
     return selector.selectRows(
         rows.getColumn(columnIndex),
         sortedRows,
-        blockIndex * BLOCK_SIZE,
+        blockIndex * blockSize,
         getBlockRowCount(blockIndex));
   }
 
@@ -80,7 +87,7 @@ final class InMemoryRows implements SortedRows {
   @Override
   public void readSegmentStarts(SegmentKind kind, int blockIndex, boolean[] isStart) {
     boolean[] flags = kind == SegmentKind.PARTITION ? isPartitionStart : isPeerGroupStart;
-    System.arraycopy(flags, blockIndex * BLOCK_SIZE, isStart, 0, getBlockRowCount(blockIndex));
+    System.arraycopy(flags, blockIndex * blockSize, isStart, 0, getBlockRowCount(blockIndex));
   }
 
   @Override

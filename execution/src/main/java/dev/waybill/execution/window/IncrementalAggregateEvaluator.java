@@ -115,8 +115,8 @@ final class IncrementalAggregateEvaluator implements WindowEvaluator {
     if (block.getIndex() > 0 && start >= codes.startRow() && end <= codes.getEndRow()) {
       return;
     }
-    int startBlock = SortedRows.getBlockIndex(start);
-    int endBlock = SortedRows.getBlockIndex(2 * end - start) + MIN_EXTRA_BLOCK_COUNT;
+    int startBlock = block.getRows().getBlockIndex(start);
+    int endBlock = block.getRows().getBlockIndex(2 * end - start) + MIN_EXTRA_BLOCK_COUNT;
     codes =
         encoder.encodeBlocks(
             block.getRows(), startBlock, Math.min(endBlock, block.getRows().getBlockCount()));

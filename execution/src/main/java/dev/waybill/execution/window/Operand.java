@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a column or a literal. A returned vector is valid until the next read. */
 final class Operand {
-  private static final int[] FIRST_ROWS = new int[SortedRows.BLOCK_SIZE];
+  private static final int[] FIRST_ROWS = new int[SortedRows.MAX_BLOCK_SIZE];
 
   private final int columnIndex;
   private final VectorSelector selector;

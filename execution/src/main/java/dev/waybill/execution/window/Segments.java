@@ -88,7 +88,7 @@ final class Segments {
       int rowCount = rows.getBlockRowCount(blockIndex);
       for (int row = 0; row < rowCount; row++) {
         if (isStart[row]) {
-          return SortedRows.getBlockStart(blockIndex) + row;
+          return rows.getBlockStart(blockIndex) + row;
         }
       }
     }

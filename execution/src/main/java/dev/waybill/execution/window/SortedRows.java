@@ -7,7 +7,7 @@ import dev.waybill.function.order.OrderKey;
 
 /** Random access to the rows of whole partitions in window order, in blocks of one batch each. */
 interface SortedRows {
-  int BLOCK_SIZE = Batch.MAX_ROW_COUNT;
+  int MAX_BLOCK_SIZE = Batch.MAX_ROW_COUNT;
 
   /** A kind of run of adjacent rows. */
   enum SegmentKind {
@@ -15,26 +15,29 @@ interface SortedRows {
     PEER_GROUP
   }
 
-  static int getBlockIndex(long rowIndex) {
-    return (int) (rowIndex / BLOCK_SIZE);
+  /** Returns the rows per block: a power of two, which is smaller for rows with long strings. */
+  int getBlockSize();
+
+  default int getBlockIndex(long rowIndex) {
+    return (int) (rowIndex >> Integer.numberOfTrailingZeros(getBlockSize()));
   }
 
-  static long getBlockStart(int blockIndex) {
-    return (long) blockIndex * BLOCK_SIZE;
+  default long getBlockStart(int blockIndex) {
+    return (long) blockIndex * getBlockSize();
   }
 
-  static int getOffsetInBlock(long rowIndex) {
-    return (int) rowIndex & (BLOCK_SIZE - 1);
+  default int getOffsetInBlock(long rowIndex) {
+    return (int) rowIndex & (getBlockSize() - 1);
   }
 
   long getRowCount();
 
   default int getBlockCount() {
-    return getBlockIndex(getRowCount() + BLOCK_SIZE - 1);
+    return getBlockIndex(getRowCount() + getBlockSize() - 1);
   }
 
   default int getBlockRowCount(int blockIndex) {
-    return (int) Math.min(BLOCK_SIZE, getRowCount() - getBlockStart(blockIndex));
+    return (int) Math.min(getBlockSize(), getRowCount() - getBlockStart(blockIndex));
   }
 
   Vector readBlock(int columnIndex, int blockIndex, VectorSelector selector);

@@ -28,6 +28,7 @@ final class SpilledRows implements SortedRows, AutoCloseable {
   private static final int CACHED_BLOCK_COUNT = 6;
 
   private final List<Type> storedTypes;
+  private final int blockSize;
   private final int maskColumnIndex;
   private final WindowOrder order;
   private final SpillFile file;
@@ -37,11 +38,12 @@ final class SpilledRows implements SortedRows, AutoCloseable {
   private final BatchBuilder[] cachedBuilders = new BatchBuilder[CACHED_BLOCK_COUNT];
   private final Batch[] cachedBlocks = new Batch[CACHED_BLOCK_COUNT];
   private final VectorBuilder[] gatheredColumns;
-  private final int[] offsets = new int[BLOCK_SIZE];
+  private final int[] offsets = new int[MAX_BLOCK_SIZE];
   private SpillFile.@Nullable Reader reader;
   private long rowCount;
 
-  SpilledRows(TaskContext context, List<Type> types, WindowOrder order) {
+  SpilledRows(TaskContext context, List<Type> types, WindowOrder order, int blockSize) {
+    this.blockSize = blockSize;
     // The extra column has one bit for each kind of segment that starts at the row.
     storedTypes = Stream.concat(types.stream(), Stream.of(Type.TINYINT)).toList();
     maskColumnIndex = types.size();
@@ -51,29 +53,28 @@ final class SpilledRows implements SortedRows, AutoCloseable {
     Arrays.setAll(cachedBuilders, _ -> new BatchBuilder(storedTypes));
   }
 
-  /** Stores {@code sortedBatches}, all of which except the last must be full. */
   void writeRows(BatchCursor sortedBatches) {
     var lastRow = new BatchBuilder(storedTypes.subList(0, maskColumnIndex));
-    long[] masks = new long[BLOCK_SIZE];
+    long[] masks = new long[MAX_BLOCK_SIZE];
     for (Batch batch = sortedBatches.nextBatch();
         batch != null;
         batch = sortedBatches.nextBatch()) {
       masks[0] = rowCount == 0 ? -1 : computeStartMask(lastRow.build(), 0, batch, 0);
-      long blockMask = masks[0];
+
       for (int row = 1; row < batch.rowCount(); row++) {
         masks[row] = computeStartMask(batch, row - 1, batch, row);
-        blockMask |= masks[row];
       }
       Vector[] columns = Arrays.copyOf(batch.columns(), storedTypes.size());
       columns[maskColumnIndex] = new LongVector(masks, null);
-      blocksWithPartitionStart.set(
-          getBlockCount(), (blockMask & getBit(SegmentKind.PARTITION)) != 0);
-      blockPositions.appendLong(file.flushPage());
-      file.addBatch(new Batch(batch.rowCount(), columns));
-      rowCount += batch.rowCount();
+      appendRows(new Batch(batch.rowCount(), columns), masks);
       lastRow.reset();
       lastRow.appendRange(batch, batch.rowCount() - 1, 1);
     }
+  }
+
+  @Override
+  public int getBlockSize() {
+    return blockSize;
   }
 
   @Override
@@ -94,10 +95,10 @@ final class SpilledRows implements SortedRows, AutoCloseable {
     gathered.reset();
     int index = 0;
     while (index < count) {
-      int blockIndex = SortedRows.getBlockIndex(rowIndexes[index]);
+      int blockIndex = getBlockIndex(rowIndexes[index]);
       int runLength = 0;
-      while (index < count && SortedRows.getBlockIndex(rowIndexes[index]) == blockIndex) {
-        offsets[runLength++] = SortedRows.getOffsetInBlock(rowIndexes[index++]);
+      while (index < count && getBlockIndex(rowIndexes[index]) == blockIndex) {
+        offsets[runLength++] = getOffsetInBlock(rowIndexes[index++]);
       }
       gathered.appendSelected(getBlock(blockIndex).getColumn(columnIndex), offsets, 0, runLength);
     }
@@ -119,13 +120,36 @@ final class SpilledRows implements SortedRows, AutoCloseable {
 
   @Override
   public int compareKey(OrderKey key, long rowIndex, Vector values, int valueIndex) {
-    Vector keys = getBlock(SortedRows.getBlockIndex(rowIndex)).getColumn(key.columnIndex());
-    return key.compareValues(keys, SortedRows.getOffsetInBlock(rowIndex), values, valueIndex);
+    Vector keys = getBlock(getBlockIndex(rowIndex)).getColumn(key.columnIndex());
+    return key.compareValues(keys, getOffsetInBlock(rowIndex), values, valueIndex);
   }
 
   @Override
   public void close() {
     file.close();
+  }
+
+  /** Starts a page at each block boundary. */
+  private void appendRows(Batch batch, long[] masks) {
+    int start = 0;
+    while (start < batch.rowCount()) {
+      int offset = getOffsetInBlock(rowCount);
+      int count = Math.min(batch.rowCount() - start, blockSize - offset);
+      if (offset == 0) {
+        blockPositions.appendLong(file.flushPage());
+      }
+      if (Arrays.stream(masks, start, start + count)
+          .anyMatch(mask -> (mask & getBit(SegmentKind.PARTITION)) != 0)) {
+        blocksWithPartitionStart.set(getBlockIndex(rowCount));
+      }
+      if (start == 0) {
+        file.addBatch(new Batch(count, batch.columns()));
+      } else {
+        file.addRows(batch, Selections.getAllRows(), start, count);
+      }
+      rowCount += count;
+      start += count;
+    }
   }
 
   private static long getBit(SegmentKind kind) {

@@ -16,7 +16,7 @@ final class TreeAggregateEvaluator implements WindowEvaluator {
   private final Frames frames;
   private final AggregateTree tree;
   private final VectorSelector selector;
-  private final int[] resultIds = new int[SortedRows.BLOCK_SIZE];
+  private final int[] resultIds = new int[SortedRows.MAX_BLOCK_SIZE];
 
   TreeAggregateEvaluator(Window node, WindowCall call, AggregateFunction function, Frames frames) {
     List<Column> columns = node.input().outputs();

@@ -44,12 +44,12 @@ record ValueCodes(long startRow, int[] codes, Vector distinctValues, int distinc
     private static final long MIN_RESERVED_BYTES = 4 << 20;
 
     ValueCodes encodeBlocks(SortedRows rows, int startBlock, int endBlock) {
-      long startRow = SortedRows.getBlockStart(startBlock);
-      long rowCount = Math.min(rows.getRowCount(), SortedRows.getBlockStart(endBlock)) - startRow;
+      long startRow = rows.getBlockStart(startBlock);
+      long rowCount = Math.min(rows.getRowCount(), rows.getBlockStart(endBlock)) - startRow;
       var table = new KeyTable(List.of(type));
       reserveMemory(rowCount, table);
       int[] ids = new int[(int) rowCount];
-      int[] blockIds = new int[SortedRows.BLOCK_SIZE];
+      int[] blockIds = new int[SortedRows.MAX_BLOCK_SIZE];
       for (int blockIndex = startBlock; blockIndex < endBlock; blockIndex++) {
         Vector values = argument.readBlock(rows, blockIndex);
         Vector condition = filter == null ? null : filter.readBlock(rows, blockIndex);
@@ -57,7 +57,7 @@ record ValueCodes(long startRow, int[] codes, Vector distinctValues, int distinc
         table.addKeys(new Vector[] {values}, blockRowCount, blockIds);
         for (int row = 0; row < blockRowCount; row++) {
           boolean isIgnored = values.isNull(row) || !Operand.passesFilter(condition, row);
-          ids[(blockIndex - startBlock) * SortedRows.BLOCK_SIZE + row] =
+          ids[(blockIndex - startBlock) * rows.getBlockSize() + row] =
               isIgnored ? IGNORED : blockIds[row];
         }
         reserveMemory(rowCount, table);

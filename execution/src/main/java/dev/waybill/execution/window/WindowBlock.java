@@ -42,7 +42,7 @@ final class WindowBlock {
   }
 
   long getStartRow() {
-    return SortedRows.getBlockStart(index);
+    return rows.getBlockStart(index);
   }
 
   int getRowCount() {

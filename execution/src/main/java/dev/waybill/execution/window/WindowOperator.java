@@ -75,7 +75,7 @@ final class WindowOperator implements Operator {
   @Override
   public void finishSlice(boolean mustFlush) {
     if (sorter.hasSpilled()) {
-      try (var rows = new SpilledRows(context, types, order)) {
+      try (var rows = new SpilledRows(context, types, order, sorter.getBatchRowCount())) {
         rows.writeRows(sorter.finishInput());
         sorter.reset();
         emitResults(rows);
