@@ -279,6 +279,14 @@ class CoordinatorStatementTest {
   }
 
   @Test
+  void dropsStagingTableAgainAfterItsDefinitionChanged() {
+    runPipeline("edited", "CREATE TABLE temporary_rows AS SELECT 1", "DROP TABLE temporary_rows");
+    runPipeline("edited", "CREATE TABLE temporary_rows AS SELECT 2", "DROP TABLE temporary_rows");
+
+    assertThat(queryColumn("SHOW TABLES")).doesNotContain("temporary_rows");
+  }
+
+  @Test
   void repeatsDropAndRebuildOnlyIfInputChanged() {
     writeNumbers("changing.parquet", 2);
     runStatement("CREATE TABLE rebuilt AS SELECT 1");

@@ -101,10 +101,11 @@ public record Catalog(Map<String, CatalogEntry> entries) {
       return !summary.hasCatalogChange() || change.getIsDrop();
     }
     if (change.getIsDrop()) {
-      // A later statement of the run created the name, rather than a rerun restoring what was
-      // dropped.
-      return getRunId(entry.getRunKey()).equals(getRunId(summary.getSubmission().getRunKey()))
-          && !entry.getContentId().equals(change.getDroppedContentId());
+      // A DROP before the run's own CREATE is done; one after it must follow each rerun of the
+      // CREATE.
+      String runId = getRunId(summary.getSubmission().getRunKey());
+      return runId.equals(getRunId(entry.getRunKey()))
+          && !runId.equals(getRunId(change.getDroppedRunKey()));
     }
     String queryId = summary.getSubmission().getQueryId();
     return entry.getQueryId().equals(queryId) || entry.getAncestorQueryIdsList().contains(queryId);
@@ -118,7 +119,7 @@ public record Catalog(Map<String, CatalogEntry> entries) {
         entries.getOrDefault(change.getName(), CatalogEntry.getDefaultInstance());
     return change.toBuilder()
         .setBaseQueryId(readsTarget ? existing.getQueryId() : "")
-        .setDroppedContentId(change.getIsDrop() ? existing.getContentId() : "")
+        .setDroppedRunKey(change.getIsDrop() ? existing.getRunKey() : "")
         .build();
   }
 
