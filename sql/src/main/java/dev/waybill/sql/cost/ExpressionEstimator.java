@@ -207,6 +207,10 @@ public final class ExpressionEstimator {
 
   /** Returns how many values a date field or truncation has, or infinity for other calls. */
   private static double countDateValues(Call call, Estimate input) {
+    if (call.name().equals("strftime") || call.name().equals("to_char")) {
+      // A time that is formatted for grouping rarely keeps more than its date.
+      return countPeriods(call.arguments().getFirst(), 1, input);
+    }
     boolean isTruncation = call.name().equals("date_trunc");
     String unit = call.name();
     if ((isTruncation || unit.equals("date_part"))
@@ -216,12 +220,15 @@ public final class ExpressionEstimator {
     Integer fieldValueCount = isTruncation ? null : VALUES_PER_FIELD.get(unit);
     double valueCount = fieldValueCount == null ? Double.POSITIVE_INFINITY : fieldValueCount;
     Double unitDays = DAYS_PER_UNIT.get(unit);
-    if (unitDays != null) {
-      ColumnEstimate date = estimateExpression(call.arguments().getLast(), input);
-      if (date.hasRange()) {
-        return Math.min(valueCount, (date.maximum() - date.minimum()) / unitDays + 1);
-      }
-    }
-    return valueCount;
+    return unitDays == null
+        ? valueCount
+        : Math.min(valueCount, countPeriods(call.arguments().getLast(), unitDays, input));
+  }
+
+  private static double countPeriods(Expression time, double periodDays, Estimate input) {
+    ColumnEstimate estimate = estimateExpression(time, input);
+    return estimate.hasRange()
+        ? (estimate.maximum() - estimate.minimum()) / periodDays + 1
+        : Double.POSITIVE_INFINITY;
   }
 }

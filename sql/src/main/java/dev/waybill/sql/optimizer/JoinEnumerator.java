@@ -2,13 +2,9 @@ package dev.waybill.sql.optimizer;
 
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.node.Aggregate;
-import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.plan.node.Project;
-import dev.waybill.plan.node.Window;
 import dev.waybill.sql.cost.CostModel;
 import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.cost.FilterEstimator;
@@ -154,26 +150,9 @@ final class JoinEnumerator {
             : PlanNodes.createFilter(relationPlan, graph.getLocalPredicates(mask));
     Estimate estimate = context.estimator().estimateNode(plan);
     Set<Column> partitionColumns =
-        Set.copyOf(Lists.map(findPartitionColumns(plan), graph::getCanonicalColumn));
+        Set.copyOf(Lists.map(PlanNodes.findPartitionColumns(plan), graph::getCanonicalColumn));
     var leaf = new Tree(mask, () -> plan, estimate, estimate.rowCount(), partitionColumns, 0);
     return isDependent ? leaf : applyAggregation(leaf);
-  }
-
-  /** Returns the outputs by which an aggregate or a window will partition {@code node}. */
-  private static List<Column> findPartitionColumns(PlanNode node) {
-    return switch (node) {
-      case Aggregate aggregate -> aggregate.keys();
-      case Window window -> window.partitionBy();
-      case Filter filter -> findPartitionColumns(filter.input());
-      case Project project -> {
-        List<Column> columns = findPartitionColumns(project.input());
-        yield project.expressions().containsAll(columns)
-            ? Lists.map(
-                columns, column -> project.outputs().get(project.expressions().indexOf(column)))
-            : List.of();
-      }
-      default -> List.of();
-    };
   }
 
   private @Nullable JoinStep findJoinStep(Tree left, Tree right, boolean allowsProduct) {

@@ -87,9 +87,34 @@ final class PlanSimplifier {
   }
 
   private PlanNode simplifyJoin(Join join) {
+    if (isUnusedLookup(join)) {
+      return PlanNodes.selectColumns(join.left(), join.outputs());
+    }
     Expression residual = Joins.createResidual(simplifyCondition(join.residual()));
     return new Join(
         join.type(), join.left(), join.right(), join.keys(), residual, join.mark(), join.outputs());
+  }
+
+  /** Returns whether {@code join} outputs each left row once and nothing of its right input. */
+  private static boolean isUnusedLookup(Join join) {
+    return join.type() == JoinType.LEFT
+        && join.left().outputs().containsAll(join.outputs())
+        && isUniqueKey(Lists.map(Joins.findEqualities(join), Joins.Equality::right), join.right());
+  }
+
+  private static boolean isUniqueKey(List<Expression> key, PlanNode node) {
+    return switch (node) {
+      case Aggregate aggregate ->
+          !aggregate.step().producesState() && key.containsAll(aggregate.keys());
+      case Filter filter -> isUniqueKey(key, filter.input());
+      case Project project ->
+          isUniqueKey(
+              Lists.map(
+                  Lists.filter(key, Column.class::isInstance),
+                  PlanNodes.getAssignments(project)::get),
+              project.input());
+      default -> false;
+    };
   }
 
   private static PlanNode simplifyUnion(Union union) {

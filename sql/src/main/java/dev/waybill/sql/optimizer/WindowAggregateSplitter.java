@@ -22,6 +22,7 @@ import dev.waybill.sql.cost.CostModel;
 import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.rewrite.Aggregates;
 import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.sql.rewrite.ColumnPruner;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
@@ -43,11 +44,17 @@ final class WindowAggregateSplitter {
   private WindowAggregateSplitter() {}
 
   static PlanNode splitWindows(PlanNode node, OptimizerContext context) {
-    // Deciding before the input is rewritten keeps stacked windows from doubling the plan each.
-    boolean splitsNode =
-        node instanceof Window window && canSplit(window) && isBeneficial(window, context);
-    PlanNode rewritten = PlanNodes.mapInputs(node, input -> splitWindows(input, context));
-    return splitsNode ? splitWindow((Window) rewritten, context.allocator()) : rewritten;
+    if (node instanceof Window window && canSplit(window)) {
+      // Pruning removes the windows below this one, unless its calls read their results.
+      PlanNode source =
+          ColumnPruner.pruneColumns(
+              window.input(), List.copyOf(PlanNodes.findReferencedColumns(window)));
+      if (isBeneficial(window, source, context)) {
+        return joinTotals(
+            window, splitWindows(window.input(), context), source, context.allocator());
+      }
+    }
+    return PlanNodes.mapInputs(node, input -> splitWindows(input, context));
   }
 
   private static boolean canSplit(Window window) {
@@ -78,13 +85,17 @@ final class WindowAggregateSplitter {
         call.name(), Lists.map(call.arguments(), Column.class::cast), call.filter(), call.output());
   }
 
-  private static boolean isBeneficial(Window window, OptimizerContext context) {
+  private static boolean isBeneficial(Window window, PlanNode source, OptimizerContext context) {
     Estimate input = context.estimator().estimateNode(window.input());
     double partitionCount = input.getGroupCount(window.partitionBy());
-    return input.rowCount()
+    List<Column> inputKeys = PlanNodes.findPartitionColumns(window.input());
+    boolean isAlreadyPartitioned =
+        !inputKeys.isEmpty() && window.partitionBy().containsAll(inputKeys);
+    return !isAlreadyPartitioned
+        && input.rowCount()
             > Math.max(CostModel.SINGLE_TASK_ROW_COUNT, partitionCount * MIN_PARTITION_ROW_COUNT)
         && context.costModel().allowsBroadcast()
-        && isCheapToRepeat(window.input(), partitionCount);
+        && isCheapToRepeat(source, partitionCount);
   }
 
   /** The stages below the last shuffle are shared, so only the operators above it run twice. */
@@ -98,11 +109,12 @@ final class WindowAggregateSplitter {
     };
   }
 
-  private static PlanNode splitWindow(Window window, ColumnAllocator allocator) {
+  private static PlanNode joinTotals(
+      Window window, PlanNode rows, PlanNode source, ColumnAllocator allocator) {
     List<Column> keys = Lists.union(window.partitionBy(), List.of());
     var aggregate =
         new Aggregate(
-            window.input(),
+            source,
             Aggregate.Step.SINGLE,
             keys,
             Lists.map(window.calls(), WindowAggregateSplitter::convertCall));
@@ -116,8 +128,6 @@ final class WindowAggregateSplitter {
                 Expressions.createComparison(
                     "is_not_distinct_from", key, Objects.requireNonNull(copies.remove(key))));
     return PlanNodes.createProject(
-        Joins.createJoin(JoinType.INNER, window.input(), totals, conditions, null),
-        window.outputs(),
-        copies);
+        Joins.createJoin(JoinType.INNER, rows, totals, conditions, null), window.outputs(), copies);
   }
 }

@@ -226,4 +226,21 @@ public final class PlanNodes {
         ? replacement
         : mapInputs(root, input -> replaceNode(input, target, replacement));
   }
+
+  /** Returns the outputs by which an aggregate or a window will partition {@code node}. */
+  public static List<Column> findPartitionColumns(PlanNode node) {
+    return switch (node) {
+      case Aggregate aggregate -> aggregate.keys();
+      case Window window -> window.partitionBy();
+      case Filter filter -> findPartitionColumns(filter.input());
+      case Project project -> {
+        List<Column> columns = findPartitionColumns(project.input());
+        yield project.expressions().containsAll(columns)
+            ? Lists.map(
+                columns, column -> project.outputs().get(project.expressions().indexOf(column)))
+            : List.of();
+      }
+      default -> List.of();
+    };
+  }
 }

@@ -142,6 +142,18 @@ class LogicalOptimizerTest {
         .noneMatch(join -> join.keys().isEmpty());
   }
 
+  @ParameterizedTest
+  @CsvSource({"'order_id', 0", "'order_id, store_id', 1"})
+  void removesUnusedLeftJoinOnlyIfItsKeyIsUnique(String groupKeys, int expectedJoinCount) {
+    QueryPlan plan =
+        planQuery(
+            "SELECT clerk FROM orders LEFT JOIN (SELECT order_id FROM sales GROUP BY "
+                + groupKeys
+                + ") USING (order_id)");
+
+    assertThat(findNodes(plan, Join.class)).hasSize(expectedJoinCount);
+  }
+
   @Test
   void plansProductOfUnconnectedTables() {
     assertThat(findNodes(planQuery("SELECT * FROM stores a, stores b, stores c"), Join.class))
@@ -224,7 +236,8 @@ class LogicalOptimizerTest {
 
   @Test
   void computesGlobalWindowTotalWithoutGatheringRows() {
-    QueryPlan plan = planQuery("SELECT amount / sum(amount) OVER () FROM sales");
+    QueryPlan plan =
+        planQuery("SELECT sum(id) OVER (PARTITION BY store_id) / sum(id) OVER () FROM sales");
 
     assertThat(findNodes(plan, Window.class)).isEmpty();
     assertThat(plan.stages().getLast().findNodes(Scan.class)).hasSize(1);
