@@ -9,10 +9,12 @@ import dev.waybill.cli.process.WorkerCommand;
 import dev.waybill.cli.query.QueryCommand;
 import dev.waybill.cli.query.ResultCommand;
 import dev.waybill.cli.shell.SqlCommand;
+import dev.waybill.cli.support.Converters;
 import dev.waybill.cli.support.Terminals;
 import dev.waybill.cli.support.UsageException;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import org.slf4j.LoggerFactory;
@@ -63,6 +65,7 @@ public final class Main {
             .toList();
     (invoked.isEmpty() ? COMMANDS : invoked).forEach(commandLine::addSubcommand);
     return commandLine
+        .registerConverter(Path.class, new Converters.LocalPath())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setOverwrittenOptionsAllowed(true)
         .setExpandAtFiles(false)

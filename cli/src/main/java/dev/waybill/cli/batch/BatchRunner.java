@@ -142,7 +142,10 @@ final class BatchRunner {
     String createdTable = result.createdTable();
     if (!file.isDefinition()) {
       client.downloadResult(query.queryId(), output.getResultFile(file.name()));
-    } else if (createdTable != null && downloadsTables) {
+      return null;
+    }
+    output.retireObsoleteOutput(file);
+    if (createdTable != null && downloadsTables) {
       output.writeTable(
           createdTable,
           directory ->

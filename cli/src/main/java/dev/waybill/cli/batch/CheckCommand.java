@@ -33,7 +33,7 @@ public final class CheckCommand implements Callable<Integer> {
     List<SqlFile> files = new StatementGraph(SqlFile.loadFiles(sqlPaths)).getOrderedFiles();
     statementOptions.validateSettings();
     int validCount = 0;
-    try (ClusterSession session = connectionOptions.openSession(null)) {
+    try (ClusterSession session = connectionOptions.openPlanningSession()) {
       List<String> definitions = new ArrayList<>();
       for (SqlFile file : files) {
         QueryError error =

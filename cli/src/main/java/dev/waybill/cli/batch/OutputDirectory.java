@@ -16,6 +16,8 @@ import java.util.Collection;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The locked output directory of a run. No reader sees a partial output in it. */
 final class OutputDirectory implements AutoCloseable {
@@ -39,13 +41,25 @@ final class OutputDirectory implements AutoCloseable {
 
   /** Refuses a {@code directory} whose files would become table input or could replace it. */
   static void checkNoOverlap(Path directory, Collection<String> sourceLocations) {
-    for (String source : sourceLocations) {
+    for (String source :
+        sourceLocations.stream().flatMap(OutputDirectory::addLinkedEntries).toList()) {
       if (Locations.contains(source, directory.toString())
           || Locations.contains(directory.toString(), source)) {
         throw new UsageException(
             "The output directory %s overlaps the source location %s".formatted(directory, source));
       }
     }
+  }
+
+  /** Returns {@code location} and its entries that are symbolic links, which may lead elsewhere. */
+  private static Stream<String> addLinkedEntries(String location) {
+    Path path = Path.of(Locations.toAbsolute(location));
+    Stream<Path> entries =
+        path.isAbsolute() && Files.isDirectory(path) && Files.isReadable(path)
+            ? LocalFiles.listEntries(path).stream()
+            : Stream.empty();
+    return Stream.concat(
+        Stream.of(location), entries.filter(Files::isSymbolicLink).map(Path::toString));
   }
 
   Path getResultFile(String queryName) {
@@ -89,9 +103,13 @@ final class OutputDirectory implements AutoCloseable {
    */
   void retireOutput(SqlFile file) {
     moveToPrevious(getResultFile(file.name()));
-    Optional.ofNullable(file.names().createdName())
-        .flatMap(this::findTableDirectory)
-        .ifPresent(this::moveToPrevious);
+    retireTable(file.names().createdName());
+  }
+
+  /** Moves the outputs that the successful CREATE or DROP in {@code file} has made obsolete. */
+  void retireObsoleteOutput(SqlFile file) {
+    moveToPrevious(getResultFile(file.name()));
+    retireTable(file.names().droppedName());
   }
 
   void writeSuccessMarker() {
@@ -101,6 +119,12 @@ final class OutputDirectory implements AutoCloseable {
   @Override
   public void close() {
     lock.close();
+  }
+
+  private void retireTable(@Nullable String tableName) {
+    Optional.ofNullable(tableName)
+        .flatMap(this::findTableDirectory)
+        .ifPresent(this::moveToPrevious);
   }
 
   private Optional<Path> findTableDirectory(String tableName) {

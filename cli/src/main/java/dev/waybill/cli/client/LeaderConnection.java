@@ -10,6 +10,7 @@ import dev.waybill.server.TlsFiles;
 import dev.waybill.server.api.ApiJson;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -21,6 +22,10 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.HttpsURLConnection;
@@ -32,6 +37,10 @@ public final class LeaderConnection {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration PLANNING_TIMEOUT = Duration.ofHours(1);
+  private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofSeconds(2);
+  private static final Request HEALTH_CHECK =
+      new Request("GET", "/health", null, Duration.ofSeconds(6));
   private static final Set<ErrorCode> TRANSIENT_ERRORS =
       EnumSet.of(
           ErrorCode.NOT_LEADER,
@@ -49,6 +58,10 @@ public final class LeaderConnection {
   /** Consumes a response body. It runs again from the start if the request is retried. */
   interface BodyReader<T> {
     T readBody(InputStream body) throws IOException;
+  }
+
+  private interface Exchange<T> {
+    T sendTo(URI url) throws IOException;
   }
 
   /** A request. A coordinator that sends nothing for {@code readTimeout} counts as unavailable. */
@@ -70,12 +83,47 @@ public final class LeaderConnection {
   }
 
   <T> T sendRequest(Request request, BodyReader<T> reader) {
+    return sendToLeader(url -> sendOnce(url, request, reader));
+  }
+
+  /**
+   * Posts a request that lists tables, which can take minutes. It waits for as long as the
+   * coordinator answers health checks.
+   */
+  <T> T sendPlanningRequest(String path, Object requestBody, Class<T> responseClass) {
+    var request = new Request("POST", path, requestBody, PLANNING_TIMEOUT);
+    return sendToLeader(
+        url -> sendWithHealthChecks(url, request, body -> parseJson(body, responseClass)));
+  }
+
+  private <T> T sendWithHealthChecks(URI url, Request request, BodyReader<T> reader)
+      throws IOException {
+    var response = new FutureTask<>(() -> sendOnce(url, request, reader));
+    Thread.ofPlatform().name("planning-request").daemon().start(response);
+    while (true) {
+      try {
+        return response.get(HEALTH_CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException _) {
+        sendOnce(url, HEALTH_CHECK, InputStream::readAllBytes);
+      } catch (ExecutionException e) {
+        if (e.getCause() instanceof IOException failure) {
+          throw failure;
+        }
+        throw WaybillException.from(e);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("The request was interrupted");
+      }
+    }
+  }
+
+  private <T> T sendToLeader(Exchange<T> exchange) {
     long firstFailureNanos = 0;
     for (int attemptCount = 1; ; attemptCount++) {
       int urlIndex = leaderIndex.get();
       WaybillException failure;
       try {
-        return sendOnce(urls.get(urlIndex), request, reader);
+        return exchange.sendTo(urls.get(urlIndex));
       } catch (IOException e) {
         failure =
             e.getCause() instanceof CertificateException

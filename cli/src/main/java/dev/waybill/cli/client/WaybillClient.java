@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class WaybillClient {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration DOWNLOAD_READ_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration PLANNING_READ_TIMEOUT = Duration.ofMinutes(10);
   private static final String WAIT_PARAMETER = "?wait=1s";
   private static final int COPY_BUFFER_BYTES = 256 << 10;
 
@@ -39,7 +38,8 @@ public final class WaybillClient {
   }
 
   public QueryInfo submitQuery(QueryRequest request) {
-    return exchangeJson("POST", "/v1/queries", Submission.of(request, List.of()), QueryInfo.class);
+    return connection.sendPlanningRequest(
+        "/v1/queries", Submission.of(request, List.of()), QueryInfo.class);
   }
 
   /** Runs a query to its terminal state, and passes each observed state to {@code observer}. */
@@ -72,14 +72,9 @@ public final class WaybillClient {
   }
 
   public List<Field> checkQuery(QueryRequest request, List<String> precedingStatements) {
-    var check =
-        new Request(
-            "POST",
-            "/v1/check",
-            Submission.of(request, precedingStatements),
-            PLANNING_READ_TIMEOUT);
-    return connection.sendRequest(
-        check, body -> List.of(LeaderConnection.parseJson(body, Field[].class)));
+    return List.of(
+        connection.sendPlanningRequest(
+            "/v1/check", Submission.of(request, precedingStatements), Field[].class));
   }
 
   public List<TableInfo> listTables() {

@@ -3,12 +3,14 @@ package dev.waybill.cli.session;
 import dev.waybill.cli.cluster.ClusterConfig;
 import dev.waybill.cli.cluster.LocalCluster;
 import dev.waybill.cli.cluster.TemporaryCluster;
+import dev.waybill.cli.cluster.WorkerShape;
 import dev.waybill.cli.cluster.WorkerShapeOptions;
 import dev.waybill.cli.support.Converters;
 import dev.waybill.cli.support.UsageException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,12 +42,21 @@ public final class ConnectionOptions {
 
   /** Connects. A temporary cluster keeps its store in {@code storeDirectory}, if that is given. */
   public ClusterSession openSession(@Nullable Path storeDirectory) {
+    return openSession(storeDirectory, () -> shapeOptions.resolveShape(1));
+  }
+
+  private ClusterSession openSession(@Nullable Path storeDirectory, Supplier<WorkerShape> shape) {
     validateTarget();
     if (!isTemporary()) {
       return new ClusterSession(runningCluster.createClient(), null);
     }
-    var cluster = TemporaryCluster.start(dataRoots, storeDirectory, shapeOptions.resolveShape(1));
+    var cluster = TemporaryCluster.start(dataRoots, storeDirectory, shape.get());
     return new ClusterSession(cluster.createClient(runningCluster.retryTimeout), cluster);
+  }
+
+  /** Connects only to plan statements, so a temporary cluster has no workers. */
+  public ClusterSession openPlanningSession() {
+    return openSession(null, () -> new WorkerShape(0, 0, 0));
   }
 
   private void validateTarget() {

@@ -1,7 +1,7 @@
 package dev.waybill.cli.shell;
 
 import dev.waybill.common.type.Field;
-import java.io.PrintWriter;
+import java.io.PrintStream;
 import java.util.List;
 
 /** How {@code waybill sql} prints rows. */
@@ -14,11 +14,12 @@ enum OutputFormat {
   /** One object per line. */
   JSON;
 
-  RowPrinter createPrinter(List<Field> fields, PrintWriter output) {
+  ResultPrinter createPrinter(List<Field> fields, PrintStream output) {
     return switch (this) {
       case TABLE -> new TablePrinter(fields, output);
-      case CSV, SPREADSHEET -> new CsvPrinter(fields, output, this == SPREADSHEET);
-      case JSON -> new JsonPrinter(fields, output);
+      case CSV, SPREADSHEET ->
+          new ParallelLinePrinter(fields, new CsvFormat(fields, this == SPREADSHEET), output);
+      case JSON -> new ParallelLinePrinter(fields, new JsonFormat(fields), output);
     };
   }
 }

@@ -1,7 +1,5 @@
 package dev.waybill.cli.shell;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.waybill.cli.session.ClusterSession;
 import dev.waybill.cli.session.ConnectionOptions;
 import dev.waybill.cli.session.StatementOptions;
@@ -59,15 +57,13 @@ public final class SqlCommand implements Callable<Integer> {
     return 0;
   }
 
-  private @Nullable String readScript() throws IOException {
+  private @Nullable String readScript() {
     if (command != null && scriptFile != null) {
       throw new UsageException("Specify only one of -c and -f");
     }
     if (scriptFile != null) {
       return LocalFiles.readText(scriptFile);
     }
-    return command != null || Terminals.isInteractive()
-        ? command
-        : new String(System.in.readAllBytes(), UTF_8);
+    return command != null || Terminals.isInteractive() ? command : LocalFiles.readStandardInput();
   }
 }

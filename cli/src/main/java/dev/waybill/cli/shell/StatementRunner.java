@@ -8,20 +8,15 @@ import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.cli.support.Terminals;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
-import dev.waybill.common.type.Field;
-import dev.waybill.common.vector.Batch;
-import dev.waybill.common.vector.Vector;
 import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryResult;
-import dev.waybill.function.cast.ValueFormatter;
 import dev.waybill.sql.frontend.SqlFrontend;
 import dev.waybill.storage.scan.ParquetFiles;
-import java.io.BufferedWriter;
+import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
-import java.io.OutputStreamWriter;
-import java.io.PrintWriter;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -35,15 +30,15 @@ import org.jspecify.annotations.Nullable;
 final class StatementRunner {
   private static final Pattern SET_STATEMENT =
       Pattern.compile("(?is)\\s*SET\\s+([\\w.]+)\\s*(?:=|\\sTO\\s)\\s*'?(.*?)'?\\s*;?\\s*");
-  private static final int OUTPUT_BUFFER_CHARACTERS = 1 << 16;
+  private static final int OUTPUT_BUFFER_BYTES = 1 << 16;
 
   private final WaybillClient client;
   private final StatementOptions options;
-  private final PrintWriter output =
-      new PrintWriter(
-          new BufferedWriter(
-              new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8),
-              OUTPUT_BUFFER_CHARACTERS));
+  private final PrintStream output =
+      new PrintStream(
+          new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES),
+          false,
+          UTF_8);
   private OutputFormat format;
   private volatile @Nullable String runningQueryId;
   private volatile boolean isCanceled;
@@ -61,12 +56,15 @@ final class StatementRunner {
   /** Runs the statements of {@code script}, and throws the error of the first one that fails. */
   void runScript(String script) {
     isCanceled = false;
-    for (String sql : SqlFrontend.splitStatements(script)) {
-      Matcher assignment = SET_STATEMENT.matcher(sql);
-      if (assignment.matches()) {
-        options.setSetting(assignment.group(1).toLowerCase(Locale.ROOT), assignment.group(2));
-      } else {
-        runStatement(sql);
+    List<String> statements = SqlFrontend.splitStatements(script);
+    for (int index = 0; index < statements.size(); index++) {
+      try {
+        runStatement(statements.get(index));
+      } catch (WaybillException e) {
+        // Positions in a message are relative to the statement.
+        String location = statements.size() == 1 ? "" : " in statement " + (index + 1);
+        throw new WaybillException(
+            e.getCode(), e.getCode() + location + ": " + e.getMessage(), e.getCause());
       }
     }
   }
@@ -78,18 +76,33 @@ final class StatementRunner {
   }
 
   private void runStatement(String sql) {
+    Matcher assignment = SET_STATEMENT.matcher(sql);
+    if (assignment.matches()) {
+      options.setSetting(assignment.group(1).toLowerCase(Locale.ROOT), assignment.group(2));
+    } else {
+      runQuery(sql);
+    }
+  }
+
+  private void runQuery(String sql) {
     QueryInfo query;
     try {
       query =
           client.runQuery(
               options.createRequest("sql", sql, ""),
-              observed -> runningQueryId = observed.queryId());
+              observed -> {
+                runningQueryId = observed.queryId();
+                if (isCanceled) {
+                  // The cancellation preceded the response that names the query.
+                  cancelStatement();
+                }
+              });
     } finally {
       runningQueryId = null;
     }
     QueryError error = query.error();
     if (error != null) {
-      throw new WaybillException(error.code(), error.code() + ": " + error.message());
+      throw new WaybillException(error.code(), error.message());
     }
     QueryResult result = Objects.requireNonNull(query.result());
     if (result.createdTable() != null) {
@@ -102,35 +115,27 @@ final class StatementRunner {
   }
 
   private void printResult(String queryId, QueryResult result) {
-    RowPrinter printer = format.createPrinter(result.fields(), output);
+    ResultPrinter printer = format.createPrinter(result.fields(), output);
     Path directory = LocalFiles.createTemporaryDirectory();
     try {
       Path file = directory.resolve("result.parquet");
+      // A signal ends the process without running the finally block.
+      directory.toFile().deleteOnExit();
+      file.toFile().deleteOnExit();
       for (int fileIndex = 0; fileIndex < result.files().size(); fileIndex++) {
         client.downloadResultFile(queryId, fileIndex, file);
         ParquetFiles.readBatches(
-            List.of(file.toString()), batch -> printBatch(result.fields(), batch, printer));
+            List.of(file.toString()),
+            batch -> {
+              printer.printBatch(batch);
+              checkOutput();
+            });
       }
       printer.finishResult();
       checkOutput();
     } finally {
       LocalFiles.deleteRecursively(directory);
     }
-  }
-
-  private void printBatch(List<Field> fields, Batch batch, RowPrinter printer) {
-    @Nullable String[] values = new String[fields.size()];
-    for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-      for (int columnIndex = 0; columnIndex < values.length; columnIndex++) {
-        Vector column = batch.getColumn(columnIndex);
-        values[columnIndex] =
-            column.isNull(rowIndex)
-                ? null
-                : ValueFormatter.formatValue(fields.get(columnIndex).type(), column, rowIndex);
-      }
-      printer.printRow(values);
-    }
-    checkOutput();
   }
 
   /** Flushes the output, and stops if nobody is going to read more of it. */

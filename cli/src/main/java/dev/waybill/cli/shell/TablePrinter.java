@@ -2,7 +2,8 @@ package dev.waybill.cli.shell;
 
 import dev.waybill.cli.support.TextTable;
 import dev.waybill.common.type.Field;
-import java.io.PrintWriter;
+import dev.waybill.common.vector.Batch;
+import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,17 +13,19 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Prints aligned columns, whose widths come from the first rows. */
-final class TablePrinter implements RowPrinter {
+final class TablePrinter implements ResultPrinter {
   private static final int SAMPLE_ROW_COUNT = 1000;
 
+  private final List<Field> fields;
   private final List<String> header;
   private final BitSet numericColumns = new BitSet();
-  private final PrintWriter output;
+  private final PrintStream output;
   private final List<List<String>> bufferedRows = new ArrayList<>();
   private @Nullable TextTable table;
   private long rowCount;
 
-  TablePrinter(List<Field> fields, PrintWriter output) {
+  TablePrinter(List<Field> fields, PrintStream output) {
+    this.fields = fields;
     this.output = output;
     header = fields.stream().map(Field::name).toList();
     IntStream.range(0, fields.size())
@@ -31,12 +34,16 @@ final class TablePrinter implements RowPrinter {
   }
 
   @Override
-  public void printRow(@Nullable String[] values) {
-    rowCount++;
-    bufferedRows.add(
-        Arrays.stream(values).map(value -> Objects.requireNonNullElse(value, "NULL")).toList());
-    if (bufferedRows.size() == SAMPLE_ROW_COUNT) {
-      flushRows();
+  public void printBatch(Batch batch) {
+    rowCount += batch.rowCount();
+    for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+      bufferedRows.add(
+          Arrays.stream(ResultPrinter.formatValues(fields, batch, rowIndex))
+              .map(value -> Objects.requireNonNullElse(value, "NULL"))
+              .toList());
+      if (bufferedRows.size() == SAMPLE_ROW_COUNT) {
+        flushRows();
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.SettingParsers;
 import dev.waybill.server.Locations;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Supplier;
 import picocli.CommandLine.ITypeConverter;
@@ -42,6 +43,17 @@ public final class Converters {
     @Override
     public String convert(String text) {
       return convertValue(() -> Locations.toAbsolute(text));
+    }
+  }
+
+  /** A path that is not a URI, which would otherwise name a local directory such as {@code s3:}. */
+  public static final class LocalPath implements ITypeConverter<Path> {
+    @Override
+    public Path convert(String text) {
+      if (text.matches("\\w+://.*")) {
+        throw new TypeConversionException("expected a local path, but found '" + text + "'");
+      }
+      return Path.of(text);
     }
   }
 

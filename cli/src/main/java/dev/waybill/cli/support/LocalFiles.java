@@ -1,8 +1,11 @@
 package dev.waybill.cli.support;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
@@ -59,10 +62,23 @@ public final class LocalFiles {
   /** Returns the content of a UTF-8 file without its byte order mark. */
   public static String readText(Path file) {
     try {
-      return Files.readString(file).replaceFirst("^\uFEFF", "");
+      return decodeText(Files.readAllBytes(file));
     } catch (IOException e) {
       throw createError("read", file, e);
     }
+  }
+
+  /** Like {@link #readText}, for standard input. */
+  public static String readStandardInput() {
+    try {
+      return decodeText(System.in.readAllBytes());
+    } catch (IOException e) {
+      throw createError("read", Path.of("/dev/stdin"), e);
+    }
+  }
+
+  private static String decodeText(byte[] bytes) throws CharacterCodingException {
+    return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString().replaceFirst("^\uFEFF", "");
   }
 
   /** Creates a directory that only this user can access, in TMPDIR if that is set. */

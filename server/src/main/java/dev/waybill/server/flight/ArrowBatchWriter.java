@@ -1,5 +1,7 @@
 package dev.waybill.server.flight;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
@@ -41,6 +43,18 @@ record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
     root.setRowCount(batch.rowCount());
   }
 
+  private static long convertToNanos(long intervalMicros) {
+    try {
+      return Math.multiplyExact(intervalMicros, TimeUnit.MICROSECONDS.toNanos(1));
+    } catch (ArithmeticException e) {
+      throw new WaybillException(
+          ErrorCode.NUMERIC_OVERFLOW,
+          "An interval of %d microseconds exceeds Arrow's 64-bit nanoseconds"
+              .formatted(intervalMicros),
+          e);
+    }
+  }
+
   private static void copyStrings(
       StringVector source, int rowCount, BaseVariableWidthVector target) {
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -78,11 +92,7 @@ record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
         case INTERVAL -> {
           Interval interval = Interval.fromWords(words.getHigh(rowIndex), value);
           ((IntervalMonthDayNanoVector) target)
-              .set(
-                  rowIndex,
-                  interval.months(),
-                  interval.days(),
-                  TimeUnit.MICROSECONDS.toNanos(interval.micros()));
+              .set(rowIndex, interval.months(), interval.days(), convertToNanos(interval.micros()));
         }
         default -> data.setLong(offset, value);
       }

@@ -7,6 +7,7 @@ import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.QueryResult;
+import dev.waybill.coordinator.query.ResultFile;
 import dev.waybill.storage.scan.ParquetFiles;
 import io.grpc.Context;
 import java.time.Duration;
@@ -22,6 +23,9 @@ final class StatementExecutor {
   private static final Duration BACKPRESSURE_DELAY = Duration.ofNanos(200_000);
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(10);
   private static final int MAX_CONCURRENT_STREAMS = 8;
+
+  /** Results up to this size need little memory, and so do not wait behind large ones. */
+  private static final long SMALL_RESULT_BYTES = 256 << 10;
 
   private final QueryService service;
   private final BufferAllocator allocator;
@@ -62,7 +66,19 @@ final class StatementExecutor {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT, "Query %s has not finished".formatted(queryId));
     }
+    if (result.files().stream().mapToLong(ResultFile::sizeBytes).sum() <= SMALL_RESULT_BYTES) {
+      sendBatches(result, listener);
+      return;
+    }
     streamPermits.acquireUninterruptibly();
+    try {
+      sendBatches(result, listener);
+    } finally {
+      streamPermits.release();
+    }
+  }
+
+  private void sendBatches(QueryResult result, ServerStreamListener listener) {
     try (var root = VectorSchemaRoot.create(ArrowTypes.createSchema(result.fields()), allocator)) {
       var writer = new ArrowBatchWriter(result.fields(), root);
       listener.start(root);
@@ -74,8 +90,6 @@ final class StatementExecutor {
             listener.putNext();
           });
       listener.completed();
-    } finally {
-      streamPermits.release();
     }
   }
 

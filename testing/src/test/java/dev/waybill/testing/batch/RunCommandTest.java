@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -254,6 +255,77 @@ class RunCommandTest {
             "SELECT -0.50 AS n, '=a,\"b\"' AS text, NULL AS missing");
 
     assertThat(result.assertSuccess().output()).isEqualTo(parts[1]);
+  }
+
+  @Test
+  void printsManyBatchesInOrder() {
+    CommandProcess.Result result =
+        CommandProcess.run(
+            "sql",
+            "--cluster",
+            clusterDirectory,
+            "--format=csv",
+            "-c",
+            "SELECT a * 1000 + b AS n FROM range(1000) x(a), range(1000) y(b) ORDER BY n");
+
+    assertThat(
+            result.assertSuccess().output().lines().skip(1).mapToInt(Integer::parseInt).toArray())
+        .isEqualTo(IntStream.range(0, 1_000_000).toArray());
+  }
+
+  @Test
+  void namesTheFailedStatementOfAScript() {
+    CommandProcess.Result result =
+        CommandProcess.run("sql", "--cluster", clusterDirectory, "-c", "SELECT 1; SELECT missing");
+
+    assertThat(result.errorOutput()).contains("INVALID_QUERY in statement 2: line 1, column 8");
+  }
+
+  @Test
+  void refusesAUriAsOutput() {
+    writeQuery("first", "SELECT 1");
+
+    assertUsageError(runBatch("--output", "s3://bucket/output"), "expected a local path");
+  }
+
+  @Test
+  void refusesAnOutputThatATableLinksTo(@TempDir Path data) throws IOException {
+    writeQuery("first", "SELECT 1");
+    Files.createSymbolicLink(data.resolve("linked"), output);
+
+    assertUsageError(
+        CommandProcess.run("run", "--data", data, "--output", output, queries), "overlaps");
+  }
+
+  @Test
+  void retiresDroppedTablesAndTheResultsOfFormerQueries() throws IOException {
+    Files.createFile(output.resolve("a_create.parquet"));
+    writeQuery("a_create", "CREATE TABLE staging AS SELECT 7 AS n");
+    writeQuery("b_read", "SELECT n FROM staging");
+    writeQuery("c_drop", "DROP TABLE staging");
+
+    try (CommandProcess run = startTemporaryRun()) {
+      run.waitForExit().assertSuccess();
+    }
+
+    assertThat(readRows("b_read")).containsExactly(List.of(7L));
+    assertThat(output.resolve("staging")).doesNotExist();
+    assertThat(output.resolve("a_create.parquet")).doesNotExist();
+  }
+
+  @Test
+  void checksAPipelineWithoutWorkers() {
+    writeQuery(
+        "a_create",
+        "CREATE TABLE names AS SELECT name FROM carriers JOIN shipments USING (carrier_id)");
+    writeQuery("b_invalid", "SELECT nmae FROM names");
+
+    CommandProcess.Result result =
+        CommandProcess.run("check", "--data", TestData.NIGHTLY.getDataDirectory(), queries);
+
+    assertThat(result.output())
+        .contains("b_invalid.sql: INVALID_QUERY", "1 of 2 queries are valid");
+    assertThat(result.exitStatus()).isEqualTo(1);
   }
 
   private void writeQuery(String name, String sql) {

@@ -2,42 +2,33 @@ package dev.waybill.cli.shell;
 
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.PhysicalType;
-import java.io.PrintWriter;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Prints a header and comma-separated rows. */
-final class CsvPrinter implements RowPrinter {
+/** A header and comma-separated rows. */
+record CsvFormat(List<Field> fields, boolean escapesFormulas) implements LineFormat {
   private static final String FORMULA_PREFIXES = "=+-@\t\r";
 
-  private final List<Field> fields;
-  private final PrintWriter output;
-  private final boolean escapesFormulas;
-  private final StringBuilder line = new StringBuilder();
-
-  CsvPrinter(List<Field> fields, PrintWriter output, boolean escapesFormulas) {
-    this.fields = fields;
-    this.output = output;
-    this.escapesFormulas = escapesFormulas;
-    output.println(
-        fields.stream().map(field -> formatText(field.name())).collect(Collectors.joining(",")));
+  @Override
+  public String formatHeader() {
+    return fields.stream()
+        .map(field -> formatText(field.name()))
+        .collect(Collectors.joining(",", "", "\n"));
   }
 
   @Override
-  public void printRow(@Nullable String[] values) {
-    line.setLength(0);
+  public void appendRow(@Nullable String[] values, StringBuilder text) {
     for (int index = 0; index < values.length; index++) {
       String value = values[index];
       if (value != null) {
-        line.append(
+        text.append(
             fields.get(index).type().getPhysicalType() == PhysicalType.BYTES
                 ? formatText(value)
                 : value);
       }
-      line.append(index == values.length - 1 ? '\n' : ',');
+      text.append(index == values.length - 1 ? '\n' : ',');
     }
-    output.append(line);
   }
 
   private String formatText(String value) {

@@ -1,0 +1,29 @@
+package dev.waybill.cli.shell;
+
+import dev.waybill.common.type.Field;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.function.cast.ValueFormatter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Prints the batches of one result in bounded memory. */
+interface ResultPrinter {
+  /** Prints a borrowed batch. Its text may stay buffered until {@link #finishResult}. */
+  void printBatch(Batch batch);
+
+  void finishResult();
+
+  /** Returns the text of each value of a row, which is null for NULL. */
+  static @Nullable String[] formatValues(List<Field> fields, Batch batch, int rowIndex) {
+    @Nullable String[] values = new String[fields.size()];
+    for (int columnIndex = 0; columnIndex < values.length; columnIndex++) {
+      Vector column = batch.getColumn(columnIndex);
+      if (!column.isNull(rowIndex)) {
+        values[columnIndex] =
+            ValueFormatter.formatValue(fields.get(columnIndex).type(), column, rowIndex);
+      }
+    }
+    return values;
+  }
+}
