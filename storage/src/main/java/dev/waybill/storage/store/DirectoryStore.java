@@ -398,6 +398,8 @@ final class DirectoryStore implements ObjectStore {
         channel.force(true);
         channel.close();
         boolean isCreated = tryCreateLink();
+        // Deleted after the synchronization, the temporary name would reappear after a power cut.
+        Files.deleteIfExists(temporaryPath);
         // An existing link may come from a try that failed before it synchronized the directory.
         syncAncestors(path);
         return isCreated;
