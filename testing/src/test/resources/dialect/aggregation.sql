@@ -30,3 +30,4 @@ SELECT k, count(*), sum(v), grouping(k) FROM empty_table GROUP BY GROUPING SETS 
 SELECT count(*) FROM t GROUP BY ();
 SELECT count(DISTINCT (k, v)), count(DISTINCT (s, flag, (id - 5) * 0e0)), count((k, v)) FROM t;
 SELECT 1 FROM t GROUP BY ALL;
+SELECT k, array_to_string(array_agg(v ORDER BY id DESC), ', '), array_to_string(list(id ORDER BY id) FILTER (WHERE flag), '') FROM t GROUP BY k;

@@ -19,3 +19,4 @@ SELECT 1::INT2, 1::INT8, 1.5::FLOAT, 1::DOUBLE PRECISION, 1.2345::NUMERIC, 1.5::
 SELECT id, if(flag, 1, 2), nullif(k, 1), ifnull(k, -1), replace(s, 'a', 'b') FROM t;
 SELECT id FROM t WHERE k;
 SELECT (TIMESTAMP_NS '2026-01-31 08:00:00.123456789')::VARCHAR;
+SELECT id, string_split(id || '-a-b', '-')[k], str_split('a b', ' ')[-1]::VARCHAR FROM t;

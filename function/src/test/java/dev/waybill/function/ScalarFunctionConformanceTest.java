@@ -88,6 +88,7 @@ class ScalarFunctionConformanceTest {
   private static final Map<String, String> SYNTAX =
       Map.ofEntries(
           Map.entry("between", "c0 BETWEEN c1 AND c2"),
+          Map.entry("split_element", "string_split(c0, c1)[c2]"),
           Map.entry("negate", "-c0"),
           Map.entry("similar_to", "c0 SIMILAR TO c1"),
           Map.entry("is_distinct_from", "c0 IS DISTINCT FROM c1"),

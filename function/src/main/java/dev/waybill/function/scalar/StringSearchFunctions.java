@@ -21,6 +21,7 @@ import dev.waybill.plan.expression.Literal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,16 @@ final class StringSearchFunctions {
         .markInfallible()
         .addRows(
             Signature.of(VARCHAR, VARCHAR, BIGINT), VARCHAR, StringSearchFunctions::selectField);
+    functions
+        .define(
+            "split_element",
+            "`string_split(text, separator)[n]`: like `split_part`, but NULL if there is no such field. A NULL separator does not split.")
+        .acceptNulls()
+        .markInfallible()
+        .addRows(
+            Signature.of(VARCHAR, VARCHAR, BIGINT),
+            VARCHAR,
+            row -> findField(row).ifPresentOrElse(row::setString, row::setNull));
     functions
         .define(
             "hamming mismatches", "The number of differing bytes in two strings of equal length.")
@@ -173,7 +184,7 @@ final class StringSearchFunctions {
 
   private static void selectField(Row row) {
     if (row.getLong(2) <= 0 || row.getLength(1) == 0) {
-      selectFromAllFields(row);
+      row.setString(findField(row).orElse(""));
       return;
     }
     byte[] data = row.getData(0);
@@ -188,11 +199,16 @@ final class StringSearchFunctions {
     row.setBytes(data, fieldStart, fieldEnd < 0 ? end : fieldEnd);
   }
 
-  private static void selectFromAllFields(Row row) {
+  private static Optional<String> findField(Row row) {
+    if (row.isNull(0) || row.isNull(2)) {
+      return Optional.empty();
+    }
     String text = row.getString(0);
     String separator = row.getString(1);
     List<String> fields = new ArrayList<>();
-    if (separator.isEmpty()) {
+    if (text.isEmpty() || row.isNull(1)) {
+      fields.add(text);
+    } else if (separator.isEmpty()) {
       text.codePoints().forEach(codePoint -> fields.add(Character.toString(codePoint)));
     } else {
       int start = 0;
@@ -203,6 +219,8 @@ final class StringSearchFunctions {
       fields.add(text.substring(start));
     }
     long index = row.getLong(2) < 0 ? fields.size() + row.getLong(2) : row.getLong(2) - 1;
-    row.setString(index >= 0 && index < fields.size() ? fields.get((int) index) : "");
+    return index >= 0 && index < fields.size()
+        ? Optional.of(fields.get((int) index))
+        : Optional.empty();
   }
 }

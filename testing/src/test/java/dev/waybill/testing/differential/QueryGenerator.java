@@ -202,7 +202,7 @@ final class QueryGenerator {
     if (choices.isPicked(20) && !keys.isEmpty()) {
       terms.add(new Term("GROUPING(" + groupBy + ")", TermType.INTEGER, 7));
       String template =
-          isCorrelated
+          isCorrelated || (outer.evaluationCount() > 1 && input.sql().contains("cte"))
               ? "GROUPING SETS ((%s), (%s))"
               : choices.pickText(
                   "ROLLUP (%s)", "CUBE (%s)", "GROUPING SETS ((%s), (%s), (), (%2$s))");

@@ -136,7 +136,7 @@ value
     | (SUBSTRING | OVERLAY) '(' input=expression (PLACING placing=expression)?
       (FROM first=expression (FOR length=expression)? | FOR length=expression) ')' # substring
     | functionName '(' ('*' | (ALL | DISTINCT)? expressions)? orderBy? nullTreatment? ')'
-      withinGroup? filterClause? (nullTreatment? over)?                        # functionCall
+      withinGroup? filterClause? (nullTreatment? over)? subscript?             # functionCall
     | name                                                                     # columnReference
     | value '::' dataType                                                      # postfixCast
     | operator=('-' | '+' | '~' | '@') value                                   # unary
@@ -149,6 +149,7 @@ value
 
 whenClause: WHEN expression THEN expression;
 functionName: identifier | LEFT | RIGHT;
+subscript: '[' expression ']';
 nullTreatment: (IGNORE | RESPECT) NULLS;
 withinGroup: WITHIN GROUP '(' orderBy ')';
 filterClause: FILTER '(' WHERE? expression ')';

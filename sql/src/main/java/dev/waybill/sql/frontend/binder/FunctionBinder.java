@@ -42,21 +42,39 @@ import org.jspecify.annotations.Nullable;
 final class FunctionBinder {
   private static final Set<String> STRING_AGGREGATES =
       Set.of("string_agg", "listagg", "group_concat");
+  private static final Set<String> LIST_AGGREGATES = Set.of("array_agg", "list");
+  private static final Set<String> SPLIT_FUNCTIONS =
+      Set.of("string_split", "str_split", "string_to_array", "split");
   private static final Pattern NESTED_TYPE_FUNCTION =
       Pattern.compile("(\\w+_)?(array|list|struct|map|jsonb?)(_\\w+)?|unnest|explode|string_split");
 
   private final ExpressionBinder binder;
   private final FunctionCallContext call;
   private final String name;
+  private final List<ExpressionContext> writtenArguments;
 
   FunctionBinder(ExpressionBinder binder, FunctionCallContext call) {
+    this(binder, call, Syntax.getLowerCaseIdentifier(call.functionName()), listArguments(call));
+  }
+
+  private FunctionBinder(
+      ExpressionBinder binder,
+      FunctionCallContext call,
+      String name,
+      List<ExpressionContext> writtenArguments) {
     this.binder = binder;
     this.call = call;
-    String writtenName = Syntax.getLowerCaseIdentifier(call.functionName());
-    this.name = writtenName.equals("count_star") ? "count" : writtenName;
+    this.name = name.equals("count_star") ? "count" : name;
+    this.writtenArguments = writtenArguments;
   }
 
   Expression bindCall() {
+    if (call.subscript() != null) {
+      return bindSplitElement();
+    }
+    if (name.equals("array_to_string") && writtenArguments.size() == 2) {
+      return bindJoinedList();
+    }
     boolean isAggregate = AggregateFunctions.isAggregate(name);
     if (!isAggregate && !WindowFunctions.isWindowFunction(name)) {
       return bindScalarCall();
@@ -70,6 +88,45 @@ final class FunctionBinder {
     return bindAggregateCall();
   }
 
+  /** Binds {@code string_split(text, separator)[n]}, which requires no list value. */
+  private Expression bindSplitElement() {
+    if (!SPLIT_FUNCTIONS.contains(name) || hasAggregateClauses()) {
+      throw createUnsupported(call.subscript(), "An array or list (square brackets)");
+    }
+    return resolveCall(
+        "split_element",
+        Lists.map(
+            concatenate(writtenArguments, List.of(call.subscript().expression())),
+            binder::bindExpression));
+  }
+
+  /** Binds {@code array_to_string(array_agg(x), separator)} as {@code string_agg}. */
+  private Expression bindJoinedList() {
+    if (!(Syntax.unwrapExpression(writtenArguments.getFirst())
+            instanceof FunctionCallContext aggregate)
+        || !LIST_AGGREGATES.contains(Syntax.getLowerCaseIdentifier(aggregate.functionName()))
+        || listArguments(aggregate).size() != 1
+        || hasAggregateClauses()) {
+      throw createUnknownFunctionError();
+    }
+    return new FunctionBinder(
+            binder,
+            aggregate,
+            "string_agg",
+            List.of(listArguments(aggregate).getFirst(), writtenArguments.getLast()))
+        .bindCall();
+  }
+
+  private boolean hasAggregateClauses() {
+    return Stream.of(
+            call.DISTINCT(), getOrderBy(), call.filterClause(), call.nullTreatment(0), call.over())
+        .anyMatch(Objects::nonNull);
+  }
+
+  private static List<ExpressionContext> listArguments(FunctionCallContext call) {
+    return call.expressions() == null ? List.of() : call.expressions().expression();
+  }
+
   private Expression bindScalarCall() {
     boolean isGrouping = name.equals("grouping") || name.equals("grouping_id");
     Optional<Expression> currentTime =
@@ -78,9 +135,7 @@ final class FunctionBinder {
     if (!isGrouping && currentTime.isEmpty() && !FunctionRegistry.isFunction(name)) {
       throw createUnknownFunctionError();
     }
-    if (Stream.of(
-            call.DISTINCT(), getOrderBy(), call.filterClause(), call.nullTreatment(0), call.over())
-        .anyMatch(Objects::nonNull)) {
+    if (hasAggregateClauses()) {
       throw createInvalid(
           call, "DISTINCT, ORDER BY, FILTER and OVER do not apply to the scalar function " + name);
     }
@@ -183,10 +238,7 @@ final class FunctionBinder {
   private List<Expression> bindArguments(
       ExpressionBinder argumentBinder, List<SortExpression> orderBy) {
     List<Expression> arguments = new ArrayList<>();
-    for (ExpressionContext argument :
-        call.expressions() == null
-            ? List.<ExpressionContext>of()
-            : call.expressions().expression()) {
+    for (ExpressionContext argument : writtenArguments) {
       List<? extends ParserRuleContext> fields = Syntax.getRowFields(argument);
       if (name.equals("count") && fields.size() > 1) {
         arguments.add(encodeRow(Lists.map(fields, argumentBinder::bindExpression)));
