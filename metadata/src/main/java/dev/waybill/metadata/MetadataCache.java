@@ -36,7 +36,9 @@ public final class MetadataCache {
     return table != null && table.getVersion() >= minimumVersion ? table : null;
   }
 
-  public void removeTable(long shuffleId) {
+  public void removeAllTables() { tables.clear(); }
+
+public void removeTable(long shuffleId) {
     tables.remove(shuffleId);
   }
 

@@ -1,5 +1,7 @@
 package dev.waybill.coordinator.simulation;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,8 +41,12 @@ class SimulationTest {
         .isLessThanOrEqualTo(1 + queryCount / 200);
   }
 
-  @Test
-  void replaysSeedExactly() {
+  /** In these runs, two leaders publish different tables with one version number. */
+@ParameterizedTest
+@ValueSource(longs = {71_547, 76_924, 99_573})
+void discardsUnloggedTableVersionAfterFailover(long seed) { assertThat(runSeed(seed, false).clients).allMatch(client -> client.isCancelRequested || client.outcome.error() == null); }
+
+@Test void replaysSeedExactly() {
     for (long seed = 0; seed < 30; seed++) {
       assertThat(describeRun(runSeed(seed, false))).isEqualTo(describeRun(runSeed(seed, false)));
     }
