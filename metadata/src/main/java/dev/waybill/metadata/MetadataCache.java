@@ -36,9 +36,11 @@ public final class MetadataCache {
     return table != null && table.getVersion() >= minimumVersion ? table : null;
   }
 
-  public void removeAllTables() { tables.clear(); }
+  public void removeAllTables() {
+    tables.clear();
+  }
 
-public void removeTable(long shuffleId) {
+  public void removeTable(long shuffleId) {
     tables.remove(shuffleId);
   }
 

@@ -1,7 +1,5 @@
 package dev.waybill.coordinator.simulation;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +9,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs seeded fault simulations. {@code -Dsimulation.seeds=N} sets their number, and {@code
@@ -42,11 +42,15 @@ class SimulationTest {
   }
 
   /** In these runs, two leaders publish different tables with one version number. */
-@ParameterizedTest
-@ValueSource(longs = {71_547, 76_924, 99_573})
-void discardsUnloggedTableVersionAfterFailover(long seed) { assertThat(runSeed(seed, false).clients).allMatch(client -> client.isCancelRequested || client.outcome.error() == null); }
+  @ParameterizedTest
+  @ValueSource(longs = {71_547, 76_924, 99_573})
+  void discardsUnloggedTableVersionAfterFailover(long seed) {
+    assertThat(runSeed(seed, false).clients)
+        .allMatch(client -> client.isCancelRequested || client.outcome.error() == null);
+  }
 
-@Test void replaysSeedExactly() {
+  @Test
+  void replaysSeedExactly() {
     for (long seed = 0; seed < 30; seed++) {
       assertThat(describeRun(runSeed(seed, false))).isEqualTo(describeRun(runSeed(seed, false)));
     }

@@ -129,7 +129,10 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   }
 
   private ByteBuf fillChunk() {
-    ByteBuf chunk = channel.alloc().ioBuffer((int) Math.min(CHUNK_BYTES, queuedBytes.get() + 1));
+    ByteBuf chunk =
+        channel
+            .alloc()
+            .ioBuffer((int) Math.min(CHUNK_BYTES, queuedBytes.get() + Integer.BYTES + 1));
     // A length prefix is always followed by a byte of its frame, so position 0 means no prefix yet.
     while (chunk.writableBytes() > Integer.BYTES && !queuedFrames.isEmpty()) {
       ByteBuffer frame = queuedFrames.element();

@@ -169,8 +169,8 @@ public final class WorkerSession implements ConnectionListener {
   }
 
   private void disconnectLeader() {
-// The next leader reuses the numbers of the table versions that this one did not log.
-metadata.removeAllTables();
+    // The next leader reuses the numbers of the table versions that this one did not log.
+    metadata.removeAllTables();
     if (taskCommands != null) {
       taskCommands.close();
       taskCommands = null;

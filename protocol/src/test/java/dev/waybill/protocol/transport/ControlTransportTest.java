@@ -99,6 +99,23 @@ class ControlTransportTest {
   }
 
   @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void deliversFramesThatEndNearChunkBoundary() {
+    var channel = createEmbeddedChannel(_ -> {}, serverListener);
+    Connection connection = serverListener.connections.remove();
+
+    for (int frameBytes = 32_756; frameBytes <= 32_776; frameBytes++) {
+      connection.send(new byte[frameBytes]);
+      connection.flush();
+      while (!channel.outboundMessages().isEmpty()) {
+        channel.writeInbound(channel.<Object>readOutbound());
+      }
+
+      assertThat(serverListener.frames.remove()).hasSize(frameBytes);
+    }
+  }
+
+  @Test
   void refusesWrongProofWithoutRevealingItsOwn() throws IOException {
     try (var server =
             new ControlServer(
