@@ -46,6 +46,11 @@ final class FileAssembler {
     position += length;
   }
 
+  /** Advances the position without writing, to compute the size of a file. */
+  void skipBytes(long length) {
+    position += length;
+  }
+
   /** Records a row group whose pages have been written. */
   void addRowGroup(RowGroup rowGroup) {
     rowGroups.add(rowGroup);

@@ -3,6 +3,7 @@ package dev.waybill.storage.writer;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Field;
+import dev.waybill.common.type.Type;
 import dev.waybill.storage.parquet.ParquetFile;
 import dev.waybill.storage.parquet.ParquetFooter;
 import dev.waybill.storage.scan.ParquetFiles;
@@ -11,6 +12,8 @@ import dev.waybill.storage.store.ObjectStore;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -55,11 +58,35 @@ public final class ParquetConcatenator {
       return writer.finishFile();
     }
     var target = new FileAssembler(columns, output);
-    inputs.forEach(input -> copyRowGroups(input.store(), input.key(), target));
+    inputs.forEach(input ->
+        addRowGroups(
+            input.store(),
+            input.key(),
+            target,
+            (source, pages) -> copyRange(source, target, pages)));
     return target.finishFile();
   }
 
-  private void copyRowGroups(ObjectStore store, String key, FileAssembler target) {
+  /**
+   * Returns the size that {@link #finishFile} will write, or empty if it may rewrite rows. Reads
+   * only footers.
+   */
+  public OptionalLong computeSize() {
+    if (fields.stream().anyMatch(field -> field.type().equals(Type.INTERVAL))) {
+      return OptionalLong.empty();
+    }
+    var target = new FileAssembler(columns, OutputStream.nullOutputStream());
+    inputs.forEach(input ->
+        addRowGroups(
+            input.store(), input.key(), target, (_, pages) -> target.skipBytes(pages.length())));
+    return OptionalLong.of(target.finishFile());
+  }
+
+  private void addRowGroups(
+      ObjectStore store,
+      String key,
+      FileAssembler target,
+      BiConsumer<ParquetFile, ByteRange> pageCopier) {
     try (ParquetFile source = ParquetFile.open(store, key)) {
       ParquetFooter footer = source.getFooter();
       List<SchemaElement> schema = footer.metadata().getSchema();
@@ -70,9 +97,8 @@ public final class ParquetConcatenator {
       }
       long shift = target.getPosition() - Integer.BYTES;
       // The pages lie between the leading magic number and the footer with its two trailing words.
-      copyRange(
+      pageCopier.accept(
           source,
-          target,
           new ByteRange(
               Integer.BYTES, footer.fileSize() - footer.serializedSize() - 3 * Integer.BYTES));
       source.verifyUnchanged();
