@@ -20,6 +20,39 @@ public final class JvmOptions {
   /** Workers with a smaller budget trade speed for footprint. */
   private static final long PACKED_LIMIT_BYTES = 1024 * MIB;
 
+  /**
+   * Methods that run once per batch or page. Inlining them saves no time, but makes C2 compile
+   * their loops again in every caller (journal/jvm.md). A stale name costs only warm-up time.
+   */
+  private static final List<String> PER_BATCH_METHODS =
+      List.of(
+          "addBatch",
+          "addKeys",
+          "addRows",
+          "appendRange",
+          "appendRows",
+          "appendSelected",
+          "decodeRows",
+          "encodeKeys",
+          "encodePage",
+          "evaluate",
+          "findKeys",
+          "gatherValues",
+          "loadFirstIds",
+          "loadPage",
+          "nextBatch",
+          "packFields",
+          "packValues",
+          "produceSlice",
+          "readColumn",
+          "readRows",
+          "readSpan",
+          "readValues",
+          "selectPendingRows",
+          "selectRows",
+          "sortByDigit",
+          "unpackValues");
+
   private JvmOptions() {}
 
   public static String getJavaExecutable() {
@@ -69,6 +102,13 @@ public final class JvmOptions {
         options.add("-XX:+UseTransparentHugePages");
       }
     }
+    if (shape.workerCount() > 2 * Runtime.getRuntime().availableProcessors()) {
+      // With a fraction of a core, a process cannot amortize C2 compilation (journal/jvm.md).
+      options.add("-XX:TieredStopAtLevel=1");
+    }
+    options.add("-XX:CompileCommand=quiet");
+    PER_BATCH_METHODS.forEach(
+        name -> options.add("-XX:CompileCommand=dontinline,dev.waybill.*::" + name));
     return completeOptions("worker", options);
   }
 

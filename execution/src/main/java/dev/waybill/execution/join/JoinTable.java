@@ -136,6 +136,10 @@ final class JoinTable implements AutoCloseable {
       markTable.addRows(batch, batchIds);
     }
     appendColumns(layout.ignoresDuplicates() ? selectNewRows(batch) : batch);
+    return reserveGrowth();
+  }
+
+  private boolean reserveGrowth() {
     long retainedBytes = getRetainedBytes();
     long indexBytes =
         isUnique || layout.inequalities.isEmpty()
@@ -180,6 +184,7 @@ final class JoinTable implements AutoCloseable {
     for (BuildColumn column : columns) {
       bytes += column.getRetainedBytes();
     }
+    bytes += inequalityIndex == null ? 0 : inequalityIndex.getRetainedBytes();
     return bytes + Integer.BYTES * ((long) rowKeyIds.length + keyOffsets.length + rowsByKey.length);
   }
 
@@ -188,8 +193,8 @@ final class JoinTable implements AutoCloseable {
     reservation.close();
   }
 
+  /** Returns the first row of each id in {@link #batchIds} that no stored row has. */
   private Batch selectNewRows(Batch batch) {
-
     int newCount = 0;
     for (int row = 0; row < batch.rowCount(); row++) {
       int id = batchIds[row];

@@ -1,0 +1,60 @@
+# JVM options and worker shape
+
+## Problem
+
+The first nightly batch on a new cluster (scale 20, 8 cores, two workers) took 37.5 s and the second 23.9 s, against a target ratio of 1.3. The 83 extra CPU-seconds were about equally compiler threads (22), page faults (31 of system time) and code that was not compiled yet.
+
+The hosts are shared, and one build took between 16.5 and 25 s per warm batch. Sequential comparisons could not resolve less than 10%. So I also ran four one-worker clusters at the same time on one host (two threads each, scale 5), which gives all variants the same noise.
+
+## Compiler
+
+Simultaneous clusters, without the AOT cache. Changes are relative to the default in the same run.
+
+| Option | Runs | C2 time | First batch | Third batch, task CPU |
+|---|---|---|---|---|
+| `InlineSmallCode=300` | 2 | -49% | 0 to +2% | +18 to +23% |
+| `InlineSmallCode=600` | 3 | -30 to -38% | 0 to +6% | +12 to +29% |
+| `InlineSmallCode=1200` | 4 | -1 to -26% | -4 to +4% | -7 to +8% |
+| `InlineSmallCode=5000` | 1 | +26% | 0% | -3% |
+| No inlining of 26 per-batch methods | 2 | -18% | -2% | -3% |
+
+I expected a low `InlineSmallCode` to be free, because operators call each other once per batch. It is not, presumably because it also stops the inlining of per-row helpers. The compilation log showed that the largest compilations were per-batch methods that had inlined many loops, each up to six times, so the launcher names such methods instead.
+
+Lower tier thresholds, less loop unrolling, `UseAVX=2` and compact object headers changed nothing measurable.
+
+Alternating full-size clusters with the AOT cache, in seconds:
+
+| | First batch | Second batch | Ratio |
+|---|---|---|---|
+| Default inlining | 21.6, 22.6, 23.9 | 15.6, 16.4, 17.7 | 1.38, 1.38, 1.36 |
+| Per-batch methods not inlined | 18.4, 21.7 | 15.4, 16.6 | 1.20, 1.31 |
+
+Without the AOT cache the default's ratio was 1.42 to 1.66.
+
+## Memory
+
+Collection takes about 3 CPU-seconds per warm batch, and its pauses about 2.5% of the makespan.
+
+| Option | Result |
+|---|---|
+| Young generation of 192 MiB instead of 1 GiB | Collection took 16 s |
+| Larger survivor spaces; a smaller initial heap | No change |
+| G1 with 1 MiB regions | Collection took 0.2 s, but the batch 21.1 s against 20.1 (one run) |
+| Huge pages for off-heap shuffle blocks, through `GLIBC_TUNABLES` | The pages were huge, but the first batch's system time was 35 to 42 s against 19 to 44 |
+
+The last result suggests that the cost is the hypervisor backing new memory, not the guest's fault count. None of these options was adopted.
+
+## Few large or many small workers
+
+One run each on 8 cores and 16 GiB, with the AOT cache, `InlineSmallCode=800` and the huge-page tunable:
+
+| Workers x threads | First batch, s | Second batch, s | Compiler CPU in the first batch, s |
+|---|---|---|---|
+| 1 x 8 | 34.6 | 17.7 | 9 |
+| 2 x 4 | 28.8 | 22.8 | 17 |
+| 4 x 2 | 35.2 | 23.4 | 46 |
+| 8 x 1 | 41.2 | 24.6 | 86 |
+
+Every process compiles the same code again, and a single worker needs no sockets for the shuffle. The default stays at two workers, the fewest with which a batch survives the loss of one.
+
+With 400 workers on 32 cores, compilation was half of all worker CPU time. Using only C1 took the warm wide query from 49 to 32 s (different commits and hosts). The launcher selects it when there are more than two workers per core.
