@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Compares random plans of random queries with DuckDB. */
 class RandomPlanTest {
   private static final int FIRST_SEED = Integer.getInteger("waybill.planner.seed", 0);
-  private static final int QUERY_COUNT = Integer.getInteger("waybill.planner.queries", 60);
+  private static final int QUERY_COUNT = Integer.getInteger("waybill.planner.queries", 120);
   private static final int PLANS_PER_QUERY = 3;
 
   private static PlannerFixture fixture;

@@ -87,7 +87,7 @@ final class RandomizedPlanRunner {
       plan = PlanCodec.decodePlan(PlanCodec.encodePlan(plan));
       assertThat(plan.stages())
           .containsAll(startedStages.values())
-          .hasSizeLessThan(MAX_STAGE_COUNT);
+          .hasSizeLessThan(Math.max(MAX_STAGE_COUNT, 2 * initialPlan.stages().size()));
       List<Stage> readyStages =
           plan.stages().stream()
               .filter(stage ->

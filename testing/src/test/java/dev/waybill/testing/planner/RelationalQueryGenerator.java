@@ -159,11 +159,11 @@ final class RelationalQueryGenerator {
               + generatePredicate(columns, depth)
               + ")";
       case 7 -> "NOT (" + generatePredicate(columns, depth) + ")";
-      default -> generateSubqueryPredicate(value, columns, depth);
+      default -> generateSubqueryPredicate(value, columns);
     };
   }
 
-  private String generateSubqueryPredicate(String value, List<String> outerColumns, int depth) {
+  private String generateSubqueryPredicate(String value, List<String> outerColumns) {
     List<String> columns = new ArrayList<>();
     // DuckDB cannot decorrelate a subquery over every CTE.
     String source =
