@@ -158,6 +158,7 @@ final class LeaderTerm implements ConnectionListener {
                 fencedLog.getEpoch(),
                 resources.config().buildId(),
                 resources.clusterId(),
+                Runtime.getRuntime().maxMemory() / 2,
                 InstantSource.system(),
                 log,
                 new QueryArchive(resources.store()),

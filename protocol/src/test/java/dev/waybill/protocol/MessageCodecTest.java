@@ -9,7 +9,9 @@ import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.protocol.message.TableDelta;
 import dev.waybill.protocol.message.TableSnapshot;
 import dev.waybill.protocol.message.TaskLaunch;
+import dev.waybill.protocol.worker.PartitionTotals;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -59,6 +61,25 @@ class MessageCodecTest {
       assertThat(describeTable(decoded)).isEqualTo(describeTable(table));
       assertThat(describeTable(decoded.applyDelta(delta))).isEqualTo(describeTable(next));
     }
+  }
+
+  @Test
+  void boundsSealReplyAndKeepsSkewedPartitionExact() {
+    long[] rowCounts = new SplittableRandom(5).longs(100_000, 0, 100_000).toArray();
+    rowCounts[777] = 1L << 33;
+
+    var reply = new PartitionTotals(rowCounts, rowCounts).encodeReply();
+
+    int skewedIndex = reply.getRowCountsList().indexOf(1L << 33);
+    assertThat(reply.getRangeLengthsCount()).isLessThan(2050);
+    assertThat(reply.getRangeLengths(skewedIndex)).isEqualTo(1);
+    assertThat(
+            reply.getRangeLengthsList().subList(0, skewedIndex).stream()
+                .mapToInt(Integer::intValue)
+                .sum())
+        .isEqualTo(777);
+    assertThat(reply.getByteCountsList().stream().mapToLong(Long::longValue).sum())
+        .isEqualTo(Arrays.stream(rowCounts).sum());
   }
 
   private static LocationTable createRandomTable(

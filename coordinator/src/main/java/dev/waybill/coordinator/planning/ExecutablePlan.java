@@ -33,8 +33,11 @@ public record ExecutablePlan(
     Map<String, InputTable> tables,
     QuerySettings settings,
     PlanRecord record) {
-  /** The totals of one partition, and the range, location and logged copy of one task. */
-  private static final long METADATA_BYTES_PER_ENTRY = 56;
+  /** The totals of one partition, and the range, state and location of its task. */
+  private static final long METADATA_BYTES_PER_PARTITION = 60;
+
+  /** The split, state and location of one scan task. */
+  private static final long METADATA_BYTES_PER_SCAN_TASK = 40;
 
   /** Plans the splits of {@code plan} for a cluster with {@code slotCount} slots. */
   public static ExecutablePlan create(
@@ -106,12 +109,12 @@ public record ExecutablePlan(
 
   /** Returns an upper bound on the scheduler's memory for the tasks and partitions of this plan. */
   public long estimateMetadataBytes() {
-    return METADATA_BYTES_PER_ENTRY
-        * stages.stream()
-            .mapToLong(stage ->
-                stage.stage().output().partitionCount()
-                    + (stage.scanLayout() == null ? 0L : stage.scanLayout().getTaskCount()))
-            .sum();
+    return stages.stream()
+        .mapToLong(stage ->
+            METADATA_BYTES_PER_PARTITION * stage.stage().output().partitionCount()
+                + METADATA_BYTES_PER_SCAN_TASK
+                    * (stage.scanLayout() == null ? 0 : stage.scanLayout().getTaskCount()))
+        .sum();
   }
 
   public List<Field> getResultFields() {

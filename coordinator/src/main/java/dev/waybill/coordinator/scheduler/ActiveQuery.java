@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler;
 
+import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.record.QuerySummary;
@@ -15,7 +16,10 @@ final class ActiveQuery {
   final CompletableFuture<Void> submissionDurable = new CompletableFuture<>();
   final CompletableFuture<QueryInfo> completion = new CompletableFuture<>();
 
-  /** Null until the query is planned. */
+  /** A plan that waits until its metadata fits beside that of the running queries. */
+  @Nullable ExecutablePlan pendingPlan;
+
+  /** Null until the query runs. */
   @Nullable QueryExecution execution;
 
   /** The state that clients see. */

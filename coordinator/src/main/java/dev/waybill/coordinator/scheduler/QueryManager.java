@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 final class QueryManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryManager.class);
   private static final long MAX_SUBMISSION_BYTES = 32 << 20;
-  private static final long MAX_METADATA_BYTES = Runtime.getRuntime().maxMemory() / 2;
+
   private static final Duration NO_WORKER_TIMEOUT = Duration.ofMinutes(2);
 
   private final SchedulerContext context;
@@ -140,6 +140,7 @@ final class QueryManager {
 
   /** Advances the running queries, finishes those that are done and admits others. */
   void updateQueries() {
+    startPendingPlans();
     for (ActiveQuery query : List.copyOf(admittedQueries)) {
       if (query.execution != null && query.submissionDurable.isDone()) {
         updateQuery(query, query.execution);
@@ -269,7 +270,7 @@ final class QueryManager {
     context.runInBackground(
         context.environment.plannerPool(),
         () -> context.environment.planner().planQuery(query.submission, catalog, shape),
-        plan -> startExecution(query, plan),
+        plan -> acceptPlan(query, plan),
         error -> handlePlanningFailure(query, error));
   }
 
@@ -284,21 +285,35 @@ final class QueryManager {
     }
   }
 
-  private void startExecution(ActiveQuery query, ExecutablePlan plan) {
-    long metadataBytes =
-        plan.estimateMetadataBytes()
-            + admittedQueries.stream()
-                .mapToLong(other ->
-                    other.execution == null ? 0 : other.execution.getPlan().estimateMetadataBytes())
-                .sum();
-    if (metadataBytes > MAX_METADATA_BYTES) {
-      failQuery(
-          query,
-          new WaybillException(
-              ErrorCode.LIMIT_EXCEEDED,
-              "The running queries would need %d bytes of task and partition metadata; the limit is %d. Lower shuffle.partitions"
-                  .formatted(metadataBytes, MAX_METADATA_BYTES)));
-    } else if (!query.isFinishing) {
+  private void acceptPlan(ActiveQuery query, ExecutablePlan plan) {
+    if (plan.estimateMetadataBytes() <= context.environment.maxMetadataBytes()) {
+      query.pendingPlan = plan;
+      return;
+    }
+    failQuery(
+        query,
+        new WaybillException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "The query needs %d bytes of task and partition metadata; the limit is %d"
+                .formatted(plan.estimateMetadataBytes(), context.environment.maxMetadataBytes())));
+  }
+
+  /** Starts planned queries in submission order while their metadata fits. */
+  private void startPendingPlans() {
+    for (ActiveQuery query : admittedQueries) {
+      ExecutablePlan plan = query.pendingPlan;
+      if (plan == null) {
+        continue;
+      }
+      long usedBytes =
+          admittedQueries.stream()
+              .mapToLong(other ->
+                  other.execution == null ? 0 : other.execution.getPlan().estimateMetadataBytes())
+              .sum();
+      if (usedBytes + plan.estimateMetadataBytes() > context.environment.maxMetadataBytes()) {
+        return;
+      }
+      query.pendingPlan = null;
       query.state = QueryState.RUNNING;
       query.execution = new QueryExecution(query.getId(), plan, context, workers, launcher);
       query.execution.logPlan();

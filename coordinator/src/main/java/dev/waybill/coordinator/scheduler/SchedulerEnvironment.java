@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
  * Everything outside the scheduler, injected so that a simulation can replace it.
  *
  * @param clusterId the id that a worker must have read from its store
+ * @param maxMetadataBytes the memory for the tasks and partitions of all running queries
  * @param clock the wall clock, for stored timestamps and the timeouts that span leaders
  * @param eventLoop runs events on the scheduler's thread
  * @param resignToStandby ends this leadership and returns true if a standby can take over
@@ -18,6 +19,7 @@ public record SchedulerEnvironment(
     long epoch,
     String buildId,
     String clusterId,
+    long maxMetadataBytes,
     InstantSource clock,
     RecordLog log,
     QueryArchive archive,

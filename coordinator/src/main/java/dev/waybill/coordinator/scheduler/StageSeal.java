@@ -20,8 +20,12 @@ import java.util.Map;
  */
 final class StageSeal {
   private static final long TIMEOUT_MILLIS = 60_000;
-  private static final int MAX_OUTSTANDING_BYTES = 32 << 20;
-  private static final int REPLY_BYTES_PER_PARTITION = 4;
+
+  /** A reply has about 2,048 ranges at most, so this bounds outstanding replies to about 10 MB. */
+  private static final int MAX_OUTSTANDING_REQUEST_COUNT = 512;
+
+  /** The fixed-point unit in which a range's total is divided among its partitions. */
+  private static final long FIXED_POINT_SCALE = 1 << 12;
 
   // A shuffle below both limits feeds one task and needs no merge, so it skips the round trip.
   private static final long MIN_SEALED_BYTES = 256 << 10;
@@ -31,7 +35,10 @@ final class StageSeal {
 
   private final long shuffleId;
   private final StageStatistics statistics;
+
+  /** Until completion, each element is its fixed-point difference from the previous one. */
   private final PartitionTotals totals;
+
   private final long deadlineMillis;
   private final Deque<OutputSource> unsentSources = new ArrayDeque<>();
   private final Map<Integer, Request> requestsByWorkerId = new LinkedHashMap<>();
@@ -67,10 +74,9 @@ final class StageSeal {
     requestsByWorkerId
         .values()
         .removeIf(request -> request.channel().isClosed && unsentSources.add(request.source()));
-    int maxRequestCount =
-        Math.max(1, MAX_OUTSTANDING_BYTES / REPLY_BYTES_PER_PARTITION / totals.rowCounts().length);
+
     for (int remaining = unsentSources.size();
-        remaining > 0 && requestsByWorkerId.size() < maxRequestCount;
+        remaining > 0 && requestsByWorkerId.size() < MAX_OUTSTANDING_REQUEST_COUNT;
         remaining--) {
       OutputSource source = unsentSources.removeFirst();
       WorkerState worker = workers.findWorker(source.worker().workerId());
@@ -85,8 +91,8 @@ final class StageSeal {
     if ((unsentSources.isEmpty() && requestsByWorkerId.isEmpty()) || nowMillis >= deadlineMillis) {
       unsentSources.clear();
       requestsByWorkerId.clear();
-      distributeRemainder(totals.rowCounts(), statistics.rowCount());
-      distributeRemainder(totals.byteCounts(), statistics.byteCount());
+      completeCounts(totals.rowCounts(), statistics.rowCount());
+      completeCounts(totals.byteCounts(), statistics.byteCount());
       isComplete = true;
     }
   }
@@ -95,11 +101,12 @@ final class StageSeal {
     if (requestsByWorkerId.remove(workerId) == null) {
       return;
     }
-    int partitionIndex = 0;
-    for (int entryIndex = 0; entryIndex < reply.getPartitionGapsCount(); entryIndex++) {
-      partitionIndex += reply.getPartitionGaps(entryIndex);
-      totals.rowCounts()[partitionIndex] += reply.getRowCounts(entryIndex);
-      totals.byteCounts()[partitionIndex] += reply.getByteCounts(entryIndex);
+    int rangeStart = 0;
+    for (int rangeIndex = 0; rangeIndex < reply.getRangeLengthsCount(); rangeIndex++) {
+      int rangeEnd = rangeStart + reply.getRangeLengths(rangeIndex);
+      addRange(totals.rowCounts(), rangeStart, rangeEnd, reply.getRowCounts(rangeIndex));
+      addRange(totals.byteCounts(), rangeStart, rangeEnd, reply.getByteCounts(rangeIndex));
+      rangeStart = rangeEnd;
     }
   }
 
@@ -127,7 +134,21 @@ final class StageSeal {
     channel.sendMessage(CoordinatorMessage.newBuilder().setSealRequest(request));
   }
 
-  private static void distributeRemainder(long[] counts, long expectedSum) {
+  private static void addRange(long[] differences, int rangeStart, int rangeEnd, long total) {
+    long share = total * FIXED_POINT_SCALE / (rangeEnd - rangeStart);
+    differences[rangeStart] += share;
+    if (rangeEnd < differences.length) {
+      differences[rangeEnd] -= share;
+    }
+  }
+
+  /** Converts differences to counts, and distributes what no worker reported. */
+  private static void completeCounts(long[] counts, long expectedSum) {
+    long scaledCount = 0;
+    for (int index = 0; index < counts.length; index++) {
+      scaledCount += counts[index];
+      counts[index] = Math.ceilDiv(scaledCount, FIXED_POINT_SCALE);
+    }
     long remainder =
         Math.ceilDiv(Math.max(0, expectedSum - Arrays.stream(counts).sum()), counts.length);
     Arrays.setAll(counts, index -> counts[index] + remainder);

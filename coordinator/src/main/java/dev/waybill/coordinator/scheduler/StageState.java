@@ -9,14 +9,11 @@ import dev.waybill.protocol.StoreKeys;
 import dev.waybill.protocol.message.CoordinatorMessage;
 import dev.waybill.protocol.message.StageDefinition;
 import dev.waybill.protocol.message.TaskReport;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +47,9 @@ final class StageState {
 
   private final BitSet pendingTasks = new BitSet();
   private final BitSet deferredTasks = new BitSet();
-  private final Map<Integer, List<Attempt>> runningTasks = new LinkedHashMap<>();
+  private final BitSet runningTasks = new BitSet();
+  private final @Nullable Attempt[] primaryAttempts;
+  private final Map<Integer, Attempt> speculativeAttempts = new HashMap<>();
   private final Map<Integer, FailureHistory> failureHistories = new HashMap<>();
   private final NavigableMap<Integer, SavedResult.File> resultFiles = new TreeMap<>();
   private final byte[] attemptCounts;
@@ -71,6 +70,7 @@ final class StageState {
     this.inputs = inputs;
     this.counters = counters;
     outputs = new StageOutputs(id, layout.getTaskCount(), plan.stage().output().partitionCount());
+    primaryAttempts = new Attempt[layout.getTaskCount()];
     attemptCounts = new byte[layout.getTaskCount()];
     firstAttempt = epochDistance << ATTEMPT_COUNT_BITS;
     pendingTasks.set(0, layout.getTaskCount());
@@ -131,7 +131,12 @@ final class StageState {
     pendingTasks.clear(taskIndex);
     deferredTasks.clear(taskIndex);
     attemptCounts[taskIndex]++;
-    runningTasks.computeIfAbsent(taskIndex, _ -> new ArrayList<>(1)).add(attempt);
+    if (runningTasks.get(taskIndex)) {
+      speculativeAttempts.put(taskIndex, attempt);
+    } else {
+      runningTasks.set(taskIndex);
+      primaryAttempts[taskIndex] = attempt;
+    }
   }
 
   /**
@@ -139,20 +144,27 @@ final class StageState {
    */
   void removeAttempt(Attempt attempt) {
     int taskIndex = attempt.getTaskIndex();
-    List<Attempt> attempts = Objects.requireNonNull(runningTasks.get(taskIndex));
-    attempts.remove(attempt);
-    if (attempts.isEmpty()) {
-      runningTasks.remove(taskIndex);
+    Attempt speculative = speculativeAttempts.remove(taskIndex);
+    if (attempt.equals(primaryAttempts[taskIndex])) {
+      primaryAttempts[taskIndex] = speculative;
+    }
+    if (speculative == null) {
+      runningTasks.clear(taskIndex);
       pendingTasks.set(taskIndex, !outputs.hasOutput(taskIndex));
     }
   }
 
   List<Attempt> getAttempts(int taskIndex) {
-    return List.copyOf(runningTasks.getOrDefault(taskIndex, List.of()));
+    Attempt primary = primaryAttempts[taskIndex];
+    if (primary == null) {
+      return List.of();
+    }
+    Attempt speculative = speculativeAttempts.get(taskIndex);
+    return speculative == null ? List.of(primary) : List.of(primary, speculative);
   }
 
   List<Attempt> getAttempts() {
-    return runningTasks.values().stream().flatMap(List::stream).toList();
+    return runningTasks.stream().mapToObj(this::getAttempts).flatMap(List::stream).toList();
   }
 
   /** Accepts the output of {@code attempt}, which the caller then removes. */
@@ -215,7 +227,7 @@ final class StageState {
   }
 
   StageSummary createSummary(long wallClockMillis) {
-    return counters.createSummary(runningTasks.size(), wallClockMillis);
+    return counters.createSummary(runningTasks.cardinality(), wallClockMillis);
   }
 
   String describeTask(int taskIndex) {

@@ -174,8 +174,12 @@ final class TaskOutcomeHandler {
   /** The tasks that share the failed fetch would each repeat it with the same table. */
   private void withdrawRestOfLaunch(Attempt failedAttempt) {
     StageState stage = failedAttempt.stage();
-    for (int offset = 1; offset < stage.layout.getTasksPerLaunch(); offset++) {
-      stage.getAttempts(failedAttempt.getTaskIndex() + offset).stream()
+    int endIndex =
+        Math.min(
+            stage.layout.getTaskCount(),
+            failedAttempt.getTaskIndex() + stage.layout.getTasksPerLaunch());
+    for (int taskIndex = failedAttempt.getTaskIndex() + 1; taskIndex < endIndex; taskIndex++) {
+      stage.getAttempts(taskIndex).stream()
           .filter(attempt -> attempt.worker() == failedAttempt.worker())
           .forEach(launcher::withdrawAttempt);
     }

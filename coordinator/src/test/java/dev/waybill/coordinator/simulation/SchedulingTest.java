@@ -57,6 +57,22 @@ class SchedulingTest {
   }
 
   @Test
+  void givesSkewedPartitionOfWideShuffleItsOwnTask() {
+    var cluster = SimulatedCluster.start(8, 4);
+    SyntheticQuery query = SyntheticQuery.createChain(2, 2500, Volume.SKEWED);
+    query.settings.clear();
+
+    cluster.awaitSuccess(cluster.submitQuery(query));
+
+    assertThat(cluster.getCompletedTasks(1))
+        .map(task -> task.assignment().input())
+        .filteredOn(input -> input.partitionEnd() < 2500)
+        .hasSizeGreaterThan(50)
+        .allMatch(input ->
+            (input.partitionEnd() - input.partitionStart() == 1) == (input.partitionStart() == 0));
+  }
+
+  @Test
   void givesLaterQueryShareOfSlots() {
     var cluster = SimulatedCluster.start(4, 2);
     cluster.checksSchedulerState = false;
@@ -123,6 +139,24 @@ class SchedulingTest {
         .extracting(ClusterStatus::runningQueryCount, ClusterStatus::queuedQueryCount)
         .containsExactly(2, 3);
     cluster.clients.forEach(cluster::awaitSuccess);
+  }
+
+  @Test
+  void delaysQueryUntilItsMetadataFits() {
+    var cluster = SimulatedCluster.start(1, 1);
+    cluster.checksSchedulerState = false;
+    for (int taskCount : new int[] {30_000, 30_000, 50_000}) {
+      cluster.submitQuery(SyntheticQuery.createChain(2, taskCount, Volume.TINY));
+      cluster.events.runFor(200);
+    }
+    assertThat(cluster.clients)
+        .map(client -> cluster.describeQuery(client).state())
+        .containsExactly(QueryState.RUNNING, QueryState.PLANNING, QueryState.FAILED);
+
+    cluster.clients.getFirst().cancelQuery();
+    cluster.events.runFor(200);
+
+    assertThat(cluster.describeQuery(cluster.clients.get(1)).state()).isEqualTo(QueryState.RUNNING);
   }
 
   @Test

@@ -34,6 +34,7 @@ import java.util.function.ToLongFunction;
  */
 final class SimulatedCluster {
   static final String CLUSTER_ID = "simulated";
+  static final long MAX_METADATA_BYTES = 4 << 20;
 
   private static final long TIMEOUT_MILLIS = 600_000;
   private static final long CLEANUP_TIMEOUT_MILLIS = 60_000;

@@ -150,6 +150,7 @@ final class SimulatedCoordinator implements ConnectionListener {
                 termEpoch,
                 buildId,
                 SimulatedCluster.CLUSTER_ID,
+                SimulatedCluster.MAX_METADATA_BYTES,
                 () -> Instant.ofEpochMilli(events.getNowMillis() + clockSkewMillis),
                 log,
                 new QueryArchive(cluster.store),

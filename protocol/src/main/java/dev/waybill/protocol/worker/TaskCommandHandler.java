@@ -139,7 +139,7 @@ final class TaskCommandHandler implements AutoCloseable {
               }
               if (request.getIsReplyExpected()) {
                 SealReply.Builder reply =
-                    failure == null ? encodeTotals(totals) : SealReply.newBuilder();
+                    failure == null ? totals.encodeReply() : SealReply.newBuilder();
                 runOnControlThread(() ->
                     sender.accept(
                         WorkerMessage.newBuilder().setSealReply(reply.setShuffleId(shuffleId))));
@@ -258,20 +258,5 @@ final class TaskCommandHandler implements AutoCloseable {
     return message.length() <= MAX_ERROR_LENGTH
         ? message
         : message.substring(0, MAX_ERROR_LENGTH) + "...";
-  }
-
-  private static SealReply.Builder encodeTotals(PartitionTotals totals) {
-    var reply = SealReply.newBuilder();
-    int previousIndex = 0;
-    for (int partitionIndex = 0; partitionIndex < totals.rowCounts().length; partitionIndex++) {
-      if (totals.rowCounts()[partitionIndex] > 0) {
-        reply
-            .addPartitionGaps(partitionIndex - previousIndex)
-            .addRowCounts(totals.rowCounts()[partitionIndex])
-            .addByteCounts(totals.byteCounts()[partitionIndex]);
-        previousIndex = partitionIndex;
-      }
-    }
-    return reply;
   }
 }
