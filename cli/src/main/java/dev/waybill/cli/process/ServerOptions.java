@@ -116,10 +116,12 @@ final class ServerOptions {
   private static void exitAtEndOfInput(Path directory) {
     try {
       System.in.transferTo(OutputStream.nullOutputStream());
-      // After the rename, no running task can create files under the old name.
+      // The rename selects one process to delete the files, and detaches them from running tasks.
       Path deletedDirectory = directory.resolveSibling(directory.getFileName() + ".deleted");
       if (directory.toFile().renameTo(deletedDirectory.toFile())) {
         LocalFiles.deleteRecursively(deletedDirectory);
+        // A write to the store may have created the directory again.
+        LocalFiles.deleteRecursively(directory);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

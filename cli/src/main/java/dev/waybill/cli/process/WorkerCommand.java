@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -120,6 +121,8 @@ public final class WorkerCommand implements Callable<Integer> {
 
   private void drainAndClose(WorkerServer worker) {
     if (worker.getRegistration().isDone() && !worker.getRefusal().isDone()) {
+      LoggerFactory.getLogger(WorkerCommand.class)
+          .info("Draining for at most {} s", drainTimeout.toSeconds());
       worker
           .startDraining()
           .completeOnTimeout(null, drainTimeout.toMillis(), TimeUnit.MILLISECONDS)

@@ -7,19 +7,16 @@ import com.sun.net.httpserver.HttpExchange;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.server.api.ApiJson;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
 /** One request whose path matched a route, and its response. */
 record HttpCall(HttpExchange exchange, List<String> pathParameters) {
   static final int MAX_REQUEST_BYTES = 16 << 20;
-  private static final int STREAM_BUFFER_BYTES = 256 << 10;
 
   Optional<String> findQueryParameter(String name) {
     return Pattern.compile("&")
@@ -55,12 +52,14 @@ record HttpCall(HttpExchange exchange, List<String> pathParameters) {
     exchange.getResponseBody().write(body);
   }
 
-  /** Sends a chunked response. If {@code writer} fails, the client sees a truncated body. */
-  void sendStream(String contentType, Consumer<OutputStream> writer) throws IOException {
+  /**
+   * Sends what {@code writer} writes to the response body. If it fails, the client sees a truncated
+   * body. Without {@code sizeBytes} the server sends chunks of 4 KiB, which is several times
+   * slower.
+   */
+  void sendStream(String contentType, OptionalLong sizeBytes, Runnable writer) throws IOException {
     exchange.getResponseHeaders().set("Content-Type", contentType);
-    exchange.sendResponseHeaders(200, 0);
-    var output = new BufferedOutputStream(exchange.getResponseBody(), STREAM_BUFFER_BYTES);
-    writer.accept(output);
-    output.flush();
+    exchange.sendResponseHeaders(200, sizeBytes.orElse(0));
+    writer.run();
   }
 }

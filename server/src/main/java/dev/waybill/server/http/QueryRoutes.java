@@ -10,12 +10,14 @@ import dev.waybill.coordinator.query.QueryResult;
 import dev.waybill.coordinator.query.ResultFile;
 import dev.waybill.server.TableAccessPolicy;
 import dev.waybill.server.api.Submission;
+import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.writer.ParquetConcatenator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 
 /** The endpoints that submit, inspect and download queries. */
@@ -23,6 +25,7 @@ final class QueryRoutes {
   private static final String QUERY_PATH = "/v1/queries/([\\w-]+)";
   private static final Duration MAX_WAIT = Duration.ofMinutes(1);
   private static final int MAX_CONCURRENT_DOWNLOADS = 32;
+  private static final long LARGE_FILE_BYTES = 256 << 10;
 
   private final QueryService service;
   private final TableAccessPolicy tablePolicy;
@@ -93,16 +96,24 @@ final class QueryRoutes {
             .orElse(result.files());
     downloadPermits.acquireUninterruptibly();
     try {
+      var concatenator =
+          new ParquetConcatenator(result.fields(), call.exchange().getResponseBody());
+      files.forEach(file -> concatenator.appendFile(service.getStore(), file.key()));
       call.sendStream(
           "application/vnd.apache.parquet",
-          output -> {
-            var concatenator = new ParquetConcatenator(result.fields(), output);
-            files.forEach(file -> concatenator.appendFile(service.getStore(), file.key()));
-            concatenator.finishFile();
-          });
+          shouldComputeSize(files) ? concatenator.computeSize() : OptionalLong.empty(),
+          concatenator::finishFile);
     } finally {
       downloadPermits.release();
     }
+  }
+
+  /**
+   * The size costs a read of each footer before the first byte, which only large local files repay.
+   */
+  private boolean shouldComputeSize(List<ResultFile> files) {
+    return !ObjectStores.isRemote(service.getStore().getUri())
+        && files.stream().mapToLong(ResultFile::sizeBytes).sum() > files.size() * LARGE_FILE_BYTES;
   }
 
   private QueryRequest authorizeRequest(Submission submission) {

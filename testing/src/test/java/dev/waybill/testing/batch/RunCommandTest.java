@@ -3,6 +3,7 @@ package dev.waybill.testing.batch;
 import static dev.waybill.testing.TestData.ENDLESS_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.benchmark.reference.DuckDbReference;
 import dev.waybill.cli.batch.BatchReport;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.support.DirectoryLock;
@@ -271,6 +272,18 @@ class RunCommandTest {
     assertThat(
             result.assertSuccess().output().lines().skip(1).mapToInt(Integer::parseInt).toArray())
         .isEqualTo(IntStream.range(0, 1_000_000).toArray());
+  }
+
+  @Test
+  void savesAResultOfLargeFiles() {
+    writeQuery("events", "SELECT * FROM shipment_events");
+
+    runBatch().assertSuccess();
+
+    try (var reference = new DuckDbReference(TestData.NIGHTLY.getDataDirectory(), 2)) {
+      reference.assertResult(
+          "SELECT * FROM shipment_events", List.of(output.resolve("events.parquet")));
+    }
   }
 
   @Test

@@ -2,7 +2,9 @@ package dev.waybill.testing.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.waybill.cli.client.LeaderConnection;
 import dev.waybill.cli.client.WaybillClient;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,9 +26,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Distinguishes a coordinator that plans slowly from one that is paused, using stub servers. */
-class SlowSubmissionTest {
+/** Tests the client against stub coordinators that are slow, paused or stop within a response. */
+class WaybillClientTest {
   private static final QueryRequest REQUEST = QueryRequest.of("SELECT 1", QuerySettings.DEFAULTS);
 
   private final ExecutorService executor = Executors.newCachedThreadPool();
@@ -71,20 +75,38 @@ class SlowSubmissionTest {
         .isEqualTo("successor");
   }
 
-  private URI startServer(String queryId, RequestDelay delay) throws IOException {
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
-    byte[] body = ApiJson.GSON.toJson(Map.of("query_id", queryId)).getBytes(UTF_8);
-    server.createContext(
-        "/",
-        exchange -> {
-          try (exchange) {
-            delay.delayRequest(exchange.getRequestURI().getPath());
-            exchange.sendResponseHeaders(200, body.length);
-            exchange.getResponseBody().write(body);
-          } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-          }
+  @Test
+  void savesNoFileIfTheBodyIsShorterThanItsContentLength(@TempDir Path directory)
+      throws IOException {
+    URI crashing =
+        startServer(exchange -> {
+          exchange.sendResponseHeaders(200, 1 << 20);
+          exchange.getResponseBody().write(new byte[1 << 19]);
+          throw new IOException("The coordinator crashed");
         });
+
+    assertThatThrownBy(
+            () -> createClient(crashing).downloadResult("id", directory.resolve("result.parquet")))
+        .hasMessageContaining("No leader answers");
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private URI startServer(String queryId, RequestDelay delay) throws IOException {
+    byte[] body = ApiJson.GSON.toJson(Map.of("query_id", queryId)).getBytes(UTF_8);
+    return startServer(exchange -> {
+      try (exchange) {
+        delay.delayRequest(exchange.getRequestURI().getPath());
+        exchange.sendResponseHeaders(200, body.length);
+        exchange.getResponseBody().write(body);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    });
+  }
+
+  private URI startServer(HttpHandler handler) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext("/", handler);
     server.setExecutor(executor);
     server.start();
     servers.add(server);
