@@ -15,7 +15,7 @@ import dev.waybill.coordinator.scheduler.Scheduler;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryIds;
 import dev.waybill.coordinator.state.QueryRecords;
-import dev.waybill.sql.ClusterShape;
+import dev.waybill.sql.cost.ClusterShape;
 import dev.waybill.sql.frontend.StatementDescription;
 import dev.waybill.storage.store.ObjectStore;
 import java.time.Duration;

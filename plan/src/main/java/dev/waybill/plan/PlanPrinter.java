@@ -58,12 +58,6 @@ public final class PlanPrinter {
     return text.toString();
   }
 
-  public static String formatTree(PlanNode root) {
-    var text = new StringBuilder();
-    appendTree(text, root, 0);
-    return text.toString();
-  }
-
   public static String formatExpression(Expression expression) {
     List<String> arguments =
         expression.arguments().stream().map(PlanPrinter::formatExpression).toList();

@@ -3,6 +3,7 @@ package dev.waybill.sql;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.StageStatistics;
+import dev.waybill.sql.cost.ClusterShape;
 import dev.waybill.sql.cost.CostModel;
 import dev.waybill.sql.frontend.AnalyzedStatement;
 import dev.waybill.sql.optimizer.LogicalOptimizer;

@@ -12,6 +12,7 @@ import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
+import dev.waybill.sql.cost.ClusterShape;
 import dev.waybill.sql.frontend.AnalysisContext;
 import dev.waybill.sql.frontend.AnalyzedStatement;
 import dev.waybill.sql.frontend.SqlFrontend;

@@ -3,7 +3,7 @@ package dev.waybill.coordinator.planning;
 import dev.waybill.coordinator.record.PartitionRanges;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.protocol.worker.PartitionTotals;
-import dev.waybill.sql.ClusterShape;
+import dev.waybill.sql.cost.ClusterShape;
 import java.util.Arrays;
 import java.util.List;
 

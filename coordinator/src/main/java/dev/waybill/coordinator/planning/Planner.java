@@ -3,7 +3,7 @@ package dev.waybill.coordinator.planning;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.plan.stage.StageStatistics;
-import dev.waybill.sql.ClusterShape;
+import dev.waybill.sql.cost.ClusterShape;
 import java.util.Map;
 import java.util.Set;
 

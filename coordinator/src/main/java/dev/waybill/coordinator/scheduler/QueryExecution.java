@@ -19,7 +19,7 @@ import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.StageStatistics;
-import dev.waybill.sql.ClusterShape;
+import dev.waybill.sql.cost.ClusterShape;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;

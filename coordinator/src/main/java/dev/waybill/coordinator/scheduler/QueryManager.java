@@ -16,7 +16,7 @@ import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.DurableState;
 import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.protocol.StoreKeys;
-import dev.waybill.sql.ClusterShape;
+import dev.waybill.sql.cost.ClusterShape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

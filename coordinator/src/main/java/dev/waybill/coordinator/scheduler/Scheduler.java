@@ -10,7 +10,7 @@ import dev.waybill.protocol.message.SealReply;
 import dev.waybill.protocol.message.WorkerMessage;
 import dev.waybill.protocol.transport.Connection;
 import dev.waybill.protocol.transport.ConnectionListener;
-import dev.waybill.sql.ClusterShape;
+import dev.waybill.sql.cost.ClusterShape;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -16,7 +16,7 @@ import dev.waybill.protocol.message.HeartbeatReply;
 import dev.waybill.protocol.message.Registration;
 import dev.waybill.protocol.message.RegistrationReply;
 import dev.waybill.protocol.message.WorkerDescription;
-import dev.waybill.sql.ClusterShape;
+import dev.waybill.sql.cost.ClusterShape;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waybill.plan.node.ShuffleRead.Mode;
 import dev.waybill.protocol.TaskInput;
 import dev.waybill.protocol.worker.PartitionTotals;
-import dev.waybill.sql.ClusterShape;
+import dev.waybill.sql.cost.ClusterShape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

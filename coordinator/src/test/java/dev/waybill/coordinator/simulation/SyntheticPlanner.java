@@ -12,7 +12,7 @@ import dev.waybill.plan.node.Union;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageStatistics;
-import dev.waybill.sql.ClusterShape;
+import dev.waybill.sql.cost.ClusterShape;
 import dev.waybill.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.HashMap;

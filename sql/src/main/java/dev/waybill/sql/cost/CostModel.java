@@ -2,7 +2,6 @@ package dev.waybill.sql.cost;
 
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.plan.node.JoinType;
-import dev.waybill.sql.ClusterShape;
 import dev.waybill.sql.rewrite.Joins;
 
 /** Prices operators in approximate nanoseconds of processor time, summed over the cluster. */

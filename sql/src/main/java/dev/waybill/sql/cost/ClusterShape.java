@@ -1,4 +1,4 @@
-package dev.waybill.sql;
+package dev.waybill.sql.cost;
 
 /**
  * The resources that the planner sizes shuffles and broadcasts for.
