@@ -79,9 +79,12 @@ final class AggregateGenerator {
         Term number = terms.createTerm(choices, choices.pickElement(List.of(INTEGER, DECIMAL)), 1);
         Term addend = number.magnitude() > MAX_SUMMED_MAGNITUDE ? number.limitMagnitude(0) : number;
         // With the largest scale, a common type never rounds the other operand of a 38-digit sum.
-        String rescaling = addend.type() == DECIMAL ? " + 0.0000" : "";
+        String rescaled =
+            addend.type() == DECIMAL
+                ? "CAST(%s AS DECIMAL(%d,4))".formatted(addend, addend.magnitude() < 1e13 ? 18 : 30)
+                : addend.sql();
         yield new Term(
-            "sum(" + quantifier + addend + rescaling + ")",
+            "sum(" + quantifier + rescaled + ")",
             addend.type(),
             addend.magnitude() * input.maxRowCount());
       }
