@@ -12,6 +12,7 @@ import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorBuilder;
+import dev.waybill.execution.task.TaskExecutor;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.ShuffleRead;

@@ -9,7 +9,7 @@ import dev.waybill.common.type.Field;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.TaskContext;
-import dev.waybill.execution.TaskExecutor;
+import dev.waybill.execution.task.TaskExecutor;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.protocol.AttemptId;

@@ -11,7 +11,7 @@ import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.execution.TaskContext;
-import dev.waybill.execution.TaskExecutor;
+import dev.waybill.execution.task.TaskExecutor;
 import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Scan;

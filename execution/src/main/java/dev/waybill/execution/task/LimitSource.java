@@ -1,9 +1,11 @@
-package dev.waybill.execution;
+package dev.waybill.execution.task;
 
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSelector;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.Selections;
+import dev.waybill.execution.InputStop;
+import dev.waybill.execution.RowSource;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.Sort;

@@ -1,4 +1,4 @@
-package dev.waybill.execution;
+package dev.waybill.execution.task;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -6,6 +6,9 @@ import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorBuilder;
+import dev.waybill.execution.Operator;
+import dev.waybill.execution.RowSource;
+import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.aggregate.AggregateOperators;
 import dev.waybill.execution.filter.AdaptiveFilter;
 import dev.waybill.execution.filter.FilterChain;

@@ -1,10 +1,11 @@
-package dev.waybill.execution;
+package dev.waybill.execution.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.LongVector;
+import dev.waybill.execution.InMemoryTaskContext;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Literal;

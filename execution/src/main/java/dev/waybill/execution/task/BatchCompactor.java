@@ -1,9 +1,10 @@
-package dev.waybill.execution;
+package dev.waybill.execution.task;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchBuilder;
 import dev.waybill.common.vector.BatchSink;
+import dev.waybill.execution.Operator;
 import java.util.List;
 
 /** Combines small batches, in order, so that later operators amortize their cost per batch. */

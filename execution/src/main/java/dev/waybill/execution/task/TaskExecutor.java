@@ -1,5 +1,7 @@
-package dev.waybill.execution;
+package dev.waybill.execution.task;
 
+import dev.waybill.execution.RowSource;
+import dev.waybill.execution.TaskContext;
 import dev.waybill.plan.stage.Stage;
 
 /** Evaluates plan fragments. */

@@ -1,9 +1,11 @@
-package dev.waybill.execution;
+package dev.waybill.execution.task;
 
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Vector;
+import dev.waybill.execution.ColumnIndexes;
+import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.hash.RowHasher;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.stage.Stage;
