@@ -104,7 +104,7 @@ final class ForcedQueryCommand implements Callable<Integer> {
     return WideQuery.requireSuccess(query);
   }
 
-  /** Waits until a tenth of the tasks of a forced reduce stage are complete. */
+  /** Waits until 1% of the tasks of the join are complete. */
   private void waitForReduceStage(WaybillClient client, String queryId)
       throws InterruptedException {
     for (QueryInfo query = client.getQuery(queryId);
@@ -112,8 +112,8 @@ final class ForcedQueryCommand implements Callable<Integer> {
         query = client.getQuery(queryId)) {
       for (StageInfo stage : query.stages()) {
         if (stage.taskCount() == partitionCount
-            && stage.shuffleReadBytes() > 0
-            && stage.completedTaskCount() >= partitionCount / 10
+            && stage.inputStageIds().size() > 1
+            && stage.completedTaskCount() >= partitionCount / 100
             && stage.completedTaskCount() < partitionCount) {
           System.out.printf(
               "Killing %d workers in stage %d after %d tasks%n",

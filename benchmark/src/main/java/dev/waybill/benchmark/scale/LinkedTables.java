@@ -9,22 +9,20 @@ import java.util.Map;
 import java.util.UUID;
 
 /**
- * Creates the tables of the wide query from hard links, so that many files need little disk space.
+ * The tables of the wide query as hard links, so that many files need little disk space.
+ *
+ * @param hasRandomNames whether each name contains a UUID, which prefix compression cannot shorten
  */
-public final class LinkedTables {
+record LinkedTables(int eventFileCount, int shipmentFileCount, boolean hasRandomNames) {
   private static final int EVENTS_PER_SCALE = 10_000_000;
 
   /** Below the limit of ext4, which is 65,000. */
   private static final int MAX_LINK_COUNT = 50_000;
 
-  private LinkedTables() {}
-
   /**
    * Writes two tables whose files repeat the same {@code eventsPerFile} events and their shipments.
    */
-  public static void writeTables(
-      Path outputDirectory, int eventFileCount, int shipmentFileCount, int eventsPerFile)
-      throws IOException {
+  void writeTables(Path outputDirectory, int eventsPerFile) throws IOException {
     Map<String, Integer> fileCounts =
         Map.of("shipment_events", eventFileCount, "shipments", shipmentFileCount);
     Workload.WIDE
@@ -35,13 +33,13 @@ public final class LinkedTables {
     }
   }
 
-  private static void addLinks(Path tableDirectory, int fileCount) throws IOException {
+  private void addLinks(Path tableDirectory, int fileCount) throws IOException {
     Path sourceFile = LocalFiles.listEntries(tableDirectory).getFirst();
     for (int fileIndex = 1; fileIndex < fileCount; fileIndex++) {
-      // The random part prevents prefix compression from making the file list unrealistically
-      // small.
       Path file =
-          tableDirectory.resolve("part-%06d-%s.parquet".formatted(fileIndex, UUID.randomUUID()));
+          tableDirectory.resolve(
+              "part-%06d%s.parquet"
+                  .formatted(fileIndex, hasRandomNames ? "-" + UUID.randomUUID() : ""));
       if (fileIndex % MAX_LINK_COUNT == 0) {
         sourceFile = Files.copy(sourceFile, file);
       } else {

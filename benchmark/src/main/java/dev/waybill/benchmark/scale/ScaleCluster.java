@@ -27,6 +27,11 @@ import java.util.regex.Pattern;
  */
 final class ScaleCluster implements AutoCloseable {
   private static final int EVENTS_PER_FILE = 20_000;
+
+  /** The collector leaves some unreachable ranges uncompacted, and lists them as filler objects. */
+  private static final Pattern HISTOGRAM_FILLER =
+      Pattern.compile("(\\d+)\\s+\\S*jdk\\.internal\\.vm\\.Filler");
+
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("(?m)^Total\\s+\\d+\\s+(\\d+)");
@@ -35,11 +40,7 @@ final class ScaleCluster implements AutoCloseable {
    * @param taskOutputBytes the size that each map task reports for its output
    */
   record Config(
-      int workerCount,
-      int eventFileCount,
-      int shipmentFileCount,
-      long taskOutputBytes,
-      int maxRunningQueries) {}
+      int workerCount, LinkedTables tables, long taskOutputBytes, int maxRunningQueries) {}
 
   private final Path directory = LocalFiles.createTemporaryDirectory();
   private final JoinBarrier joinBarrier = new JoinBarrier();
@@ -51,8 +52,7 @@ final class ScaleCluster implements AutoCloseable {
 
   ScaleCluster(Config config) throws IOException, InterruptedException {
     Path dataDirectory = directory.resolve("data");
-    LinkedTables.writeTables(
-        dataDirectory, config.eventFileCount(), config.shipmentFileCount(), EVENTS_PER_FILE);
+    config.tables().writeTables(dataDirectory, EVENTS_PER_FILE);
     Files.writeString(
         directory.resolve("coordinator.properties"),
         "max-running-queries=" + config.maxRunningQueries());
@@ -99,9 +99,7 @@ final class ScaleCluster implements AutoCloseable {
     return workers;
   }
 
-  /**
-   * Waits until the query is in its join stage, which cannot finish before {@link #releaseJoins}.
-   */
+  /** Waits until the join barrier defers a task of the query. */
   void waitForJoin(QueryRequest request) throws InterruptedException {
     String queryId = client.submitQuery(request).queryId();
     waitUntil(
@@ -117,8 +115,8 @@ final class ScaleCluster implements AutoCloseable {
         });
   }
 
-  void releaseJoins() {
-    joinBarrier.releaseQueries();
+  JoinBarrier getJoinBarrier() {
+    return joinBarrier;
   }
 
   /** Submits {@code request} unless it is already submitted, and waits until it succeeds. */
@@ -145,7 +143,12 @@ final class ScaleCluster implements AutoCloseable {
       if (!total.find()) {
         throw new IOException("jcmd printed no class histogram: " + histogram);
       }
-      return Long.parseLong(total.group(1));
+      return Long.parseLong(total.group(1))
+          - HISTOGRAM_FILLER
+              .matcher(histogram)
+              .results()
+              .mapToLong(filler -> Long.parseLong(filler.group(1)))
+              .sum();
     }
   }
 

@@ -67,7 +67,7 @@ final class SimulatedBackend implements WorkerBackend {
     boolean isJoin =
         inputTables.values().stream().filter(table -> table.getPartitionCount() > 1).count() > 1;
     for (TaskAssignment task : tasks) {
-      if (isJoin && task.id().taskIndex() == 0) {
+      if (isJoin && joinBarrier.isDeferred(task.id().taskIndex())) {
         joinBarrier.deferCompletion(stage.queryId(), () -> task.outcomeListener().accept(outcome));
       } else {
         task.outcomeListener().accept(outcome);

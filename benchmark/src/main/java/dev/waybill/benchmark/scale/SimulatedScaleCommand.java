@@ -40,19 +40,25 @@ final class SimulatedScaleCommand {
       name = "slope",
       description =
           "Measures the retained heap per location, from 2,500 x 2,500 to 20,000 x 20,000.")
-  void measureHeapSlope() throws IOException, InterruptedException {
+  void measureHeapSlope(
+      @Option(names = "--random-names", description = "Adds a UUID to each file name")
+          boolean hasRandomNames)
+      throws IOException, InterruptedException {
     int[] widths = {2500, 5000, 10_000, 20_000};
     double[] locationCounts = new double[widths.length];
     double[] retainedBytes = new double[widths.length];
     for (int index = 0; index < widths.length; index++) {
       int width = widths[index];
-      try (ScaleCluster cluster = startCluster(WORKER_COUNT, width, TASK_OUTPUT_BYTES)) {
+      try (ScaleCluster cluster =
+          startCluster(
+              WORKER_COUNT, new LinkedTables(width, width, hasRandomNames), TASK_OUTPUT_BYTES)) {
+        cluster.getJoinBarrier().deferTasks(width);
         QueryRequest request = WideQuery.createForcedRequest(width);
         cluster.waitForJoin(request);
         // Only the two inputs of the join count, although its output also occupies memory.
         locationCounts[index] = 2.0 * width * width;
         retainedBytes[index] = (double) cluster.measureRetainedBytes();
-        cluster.releaseJoins();
+        cluster.getJoinBarrier().releaseQueries();
         System.out.printf(
             "width %d retained_heap_mib %.2f stages %s%n",
             width, retainedBytes[index] / MIB, WideQuery.formatStages(cluster.runQuery(request)));
@@ -80,10 +86,10 @@ final class SimulatedScaleCommand {
               defaultValue = "" + TASK_OUTPUT_BYTES,
               description = "Size of each map output; larger tasks are launched in smaller batches")
           long taskOutputBytes,
-      @Option(names = "--rounds", paramLabel = "N", defaultValue = "5") int roundCount)
+      @Option(names = "--rounds", paramLabel = "N", defaultValue = "8") int roundCount)
       throws IOException, InterruptedException {
-    try (ScaleCluster cluster = startCluster(workerCount, width, taskOutputBytes)) {
-      cluster.releaseJoins();
+    try (ScaleCluster cluster =
+        startCluster(workerCount, new LinkedTables(width, width, true), taskOutputBytes)) {
       for (int round = 1; round <= roundCount; round++) {
         var startMetrics = cluster.getClient().getMetrics();
         QueryInfo query = cluster.runQuery(WideQuery.createForcedRequest(width));
@@ -104,19 +110,14 @@ final class SimulatedScaleCommand {
       name = "concurrent",
       showDefaultValues = true,
       description =
-          "Measures peak RSS while 16 forced queries are in their join stage and others are queued.")
+          "Measures peak RSS while 16 forced queries are in their join stage and others are queued. The simulated workers need a 16 GB heap.")
   void measureConcurrentQueries(
       @Option(names = "--files", paramLabel = "N", defaultValue = "312000") int fileCount,
       @Option(names = "--queued", paramLabel = "N", defaultValue = "300") int queuedQueryCount)
       throws IOException, InterruptedException {
-    try (var cluster =
-        new ScaleCluster(
-            new ScaleCluster.Config(
-                WORKER_COUNT,
-                fileCount,
-                fileCount / EVENTS_PER_SHIPMENT,
-                TASK_OUTPUT_BYTES,
-                RUNNING_QUERY_COUNT))) {
+    var tables = new LinkedTables(fileCount, fileCount / EVENTS_PER_SHIPMENT, true);
+    try (ScaleCluster cluster = startCluster(WORKER_COUNT, tables, TASK_OUTPUT_BYTES)) {
+      cluster.getJoinBarrier().deferTasks(1);
       long startNanos = System.nanoTime();
       List<QueryRequest> runningRequests =
           submitQueries(cluster, RUNNING_QUERY_COUNT + queuedQueryCount, PARTITION_COUNT)
@@ -132,7 +133,7 @@ final class SimulatedScaleCommand {
           metrics.get(Metric.LIVE_SHUFFLES),
           metrics.get(Metric.SHUFFLE_LOCATIONS),
           cluster.measureRetainedBytes() / MIB);
-      cluster.releaseJoins();
+      cluster.getJoinBarrier().releaseQueries();
       runningRequests.forEach(cluster::runQuery);
       System.out.printf(
           "seconds %.1f peak_rss_mib %d%n  %s%n",
@@ -155,8 +156,8 @@ final class SimulatedScaleCommand {
           int roundCount)
       throws IOException, InterruptedException {
     int width = WORKER_COUNT;
-    try (ScaleCluster cluster = startCluster(WORKER_COUNT, width, TASK_OUTPUT_BYTES)) {
-      cluster.releaseJoins();
+    try (ScaleCluster cluster =
+        startCluster(WORKER_COUNT, new LinkedTables(width, width, true), TASK_OUTPUT_BYTES)) {
       for (int round = 1; round <= roundCount; round++) {
         List<QueryRequest> requests = submitQueries(cluster, QUERIES_PER_ROUND, width);
         int startIndex = round * RESTARTS_PER_ROUND % WORKER_COUNT;
@@ -176,12 +177,11 @@ final class SimulatedScaleCommand {
     }
   }
 
-  /** Starts a cluster whose two tables have {@code fileCount} files each. */
-  private static ScaleCluster startCluster(int workerCount, int fileCount, long taskOutputBytes)
+  private static ScaleCluster startCluster(
+      int workerCount, LinkedTables tables, long taskOutputBytes)
       throws IOException, InterruptedException {
     return new ScaleCluster(
-        new ScaleCluster.Config(
-            workerCount, fileCount, fileCount, taskOutputBytes, RUNNING_QUERY_COUNT));
+        new ScaleCluster.Config(workerCount, tables, taskOutputBytes, RUNNING_QUERY_COUNT));
   }
 
   private static List<QueryRequest> submitQueries(
