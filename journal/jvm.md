@@ -28,8 +28,11 @@ Alternating full-size clusters with the AOT cache, in seconds:
 |---|---|---|---|
 | Default inlining | 21.6, 22.6, 23.9 | 15.6, 16.4, 17.7 | 1.38, 1.38, 1.36 |
 | Per-batch methods not inlined | 18.4, 21.7 | 15.4, 16.6 | 1.20, 1.31 |
+| The same, four later runs, not alternated | 23.0, 22.2, 23.6, 21.1 | 16.1, 18.9, 15.8, 16.6 | 1.43, 1.17, 1.50, 1.27 |
 
-Without the AOT cache the default's ratio was 1.42 to 1.66.
+The target holds in three of these six runs. The two worst had the most system time in their first batch (20 and 24 s against 12 to 14). Without the AOT cache the default's ratio was 1.42 to 1.66.
+
+On TPC-H at scale factor 10, two alternated pairs showed no change in the first makespan (14.2 s against 14.4) or the warm one (9.0 s), and 3% more warm task CPU.
 
 ## Memory
 
