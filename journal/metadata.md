@@ -37,11 +37,12 @@ shuffles, 400 workers, one worker restarted during the first reduce stage.
 | Table serializations | 4 |
 | Tables and deltas sent | 40.6 MB |
 | All coordinator egress | 43.9 MB |
-| All coordinator ingress, mostly seal replies | 50.4 MB |
+| All coordinator ingress | 6.6 MB |
 | Metadata per location, from array sizes (not from a heap dump) | 0.0019 B |
 
-Ingress exceeds egress, which we had not expected: seal replies are W × R. They are sparse and skipped
-for shuffles with one partition or under 256 KB.
+With one entry per non-empty partition, seal replies made ingress 50.4 MB. We had not expected it to
+exceed egress, but those replies are W × R. A reply now combines adjacent small partitions into about
+2,048 ranges and keeps a large partition exact, which is all that coalescing and skew splitting need.
 
 ## One recovery path for message faults
 
@@ -55,3 +56,5 @@ would have abandoned the tasks of all other queries at each retry. It now fails 
 
 Netty copies a whole buffer to direct memory on write, so 2,000 slow readers of a 260 KB table would hold
 520 MB. The connection copies 32 KiB at a time from one shared array, only while the socket is writable.
+The first version looped forever when 1 to 3 bytes remained after a chunk. The transport test missed it,
+because it always had further frames queued; the scale benchmark found it.

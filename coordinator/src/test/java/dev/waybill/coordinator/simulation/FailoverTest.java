@@ -59,6 +59,27 @@ class FailoverTest {
   }
 
   @Test
+  void replacesTableVersionThatFormerLeaderDidNotLog() {
+    cluster.reportedTaskMillis = 10_000;
+    SimulatedClient client = submitAndReachLastStage();
+    cluster.store.operationListener =
+        (operation, key) -> {
+          if (isLogAppend(operation, key)) {
+            throw new WaybillException(ErrorCode.STORE_UNAVAILABLE, "");
+          }
+        };
+    cluster.getWorker("worker-3").process.crash();
+    cluster.runUntil(() -> cluster.getMetric(Metric.TABLE_SERIALIZATIONS) == 4);
+    cluster.events.runFor(50);
+
+    cluster.findLeader().process.crash();
+    cluster.getWorker("worker-2").process.crash();
+    cluster.store.operationListener = (_, _) -> {};
+
+    cluster.awaitSuccess(client);
+  }
+
+  @Test
   void restartsQueryAfterChangeOfBuild() {
     SimulatedClient client = submitAndReachLastStage();
     SimulatedWorker oldWorker = cluster.getWorkers().getFirst();

@@ -69,11 +69,6 @@ public final class TransportSecurity {
     }
   }
 
-  /** Returns whether channels are encrypted, in which case they cannot send a FileRegion. */
-  public boolean isTlsEnabled() {
-    return serverContext != null;
-  }
-
   public void secureServerChannel(Channel channel) {
     secureChannel(channel, serverContext, true);
   }
