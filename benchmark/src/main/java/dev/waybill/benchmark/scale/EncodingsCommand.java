@@ -72,9 +72,11 @@ final class EncodingsCommand implements Callable<Integer> {
             .toList();
     Object locations =
         encoding.encodeLocations(width, mapIndex -> workers.get(mapIndex % WORKER_COUNT));
-    long retainedBytes = measureLiveHeap() - startBytes;
-    Reference.reachabilityFence(locations);
-    return retainedBytes;
+    try {
+      return measureLiveHeap() - startBytes;
+    } finally {
+      Reference.reachabilityFence(locations);
+    }
   }
 
   private static long measureLiveHeap() {

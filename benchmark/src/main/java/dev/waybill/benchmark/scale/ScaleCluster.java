@@ -160,8 +160,7 @@ final class ScaleCluster implements AutoCloseable {
     LocalFiles.deleteRecursively(directory);
   }
 
-  private static void waitUntil(String description, BooleanSupplier condition)
-      throws InterruptedException {
+  static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
