@@ -10,9 +10,10 @@ import dev.waybill.common.vector.Int128Vector;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.StringVector;
 import dev.waybill.common.vector.Vector;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseVariableWidthVector;
 import org.apache.arrow.vector.BitVector;
@@ -21,26 +22,51 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 
 /** Copies batches into the reused Arrow vectors of {@code root}, which has {@code fields}. */
 record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
+  /** Keeps a message below the default limits of gRPC clients, unless one row is larger. */
+  private static final int MAX_MESSAGE_BYTES = 2 << 20;
+
+  private static final int MAX_FIXED_VALUE_BYTES = 16;
+
   ArrowBatchWriter {
     root.getFieldVectors().forEach(vector -> vector.setInitialCapacity(Batch.MAX_ROW_COUNT));
     root.allocateNew();
   }
 
-  void writeBatch(Batch batch) {
+  /**
+   * Replaces the rows of {@code root} with as many rows from {@code startRow} as fit in a message.
+   */
+  void writeRows(Batch batch, int startRow) {
+    int rowCount = batch.rowCount() - startRow;
+    while (rowCount > 1 && estimateBytes(batch, startRow, rowCount) > MAX_MESSAGE_BYTES) {
+      rowCount /= 2;
+    }
     for (int columnIndex = 0; columnIndex < fields.size(); columnIndex++) {
       root.getVector(columnIndex).reset();
       if (batch.getColumn(columnIndex) instanceof StringVector strings) {
         copyStrings(
-            strings, batch.rowCount(), (BaseVariableWidthVector) root.getVector(columnIndex));
+            strings, startRow, rowCount, (BaseVariableWidthVector) root.getVector(columnIndex));
       } else {
         copyFixedWidthValues(
             fields.get(columnIndex).type(),
             batch.getColumn(columnIndex),
-            batch.rowCount(),
+            startRow,
+            rowCount,
             (BaseFixedWidthVector) root.getVector(columnIndex));
       }
     }
-    root.setRowCount(batch.rowCount());
+    root.setRowCount(rowCount);
+  }
+
+  private static long estimateBytes(Batch batch, int startRow, int rowCount) {
+    long byteCount = (long) MAX_FIXED_VALUE_BYTES * rowCount * batch.columns().length;
+    for (Vector column : batch.columns()) {
+      if (column instanceof StringVector strings) {
+        for (int rowIndex = startRow; rowIndex < startRow + rowCount; rowIndex++) {
+          byteCount += strings.isNull(rowIndex) ? 0 : strings.getLength(rowIndex);
+        }
+      }
+    }
+    return byteCount;
   }
 
   private static long convertToNanos(long intervalMicros) {
@@ -56,46 +82,55 @@ record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
   }
 
   private static void copyStrings(
-      StringVector source, int rowCount, BaseVariableWidthVector target) {
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      StringVector source, int startRow, int rowCount, BaseVariableWidthVector target) {
+    for (int rowIndex = startRow; rowIndex < startRow + rowCount; rowIndex++) {
       if (!source.isNull(rowIndex)) {
         target.setSafe(
-            rowIndex, source.data(), source.getStart(rowIndex), source.getLength(rowIndex));
+            rowIndex - startRow,
+            source.data(),
+            source.getStart(rowIndex),
+            source.getLength(rowIndex));
       }
     }
   }
 
   private static void copyFixedWidthValues(
-      Type type, Vector source, int rowCount, BaseFixedWidthVector target) {
+      Type type, Vector source, int startRow, int rowCount, BaseFixedWidthVector target) {
     Int128Vector words =
         source instanceof LongVector longs
             ? new Int128Vector(null, longs.values(), longs.nulls())
             : (Int128Vector) source;
-    ArrowBuf data = target.getDataBuffer();
+    ByteBuffer data =
+        target
+            .getDataBuffer()
+            .nioBuffer(0, rowCount * target.getTypeWidth())
+            .order(ByteOrder.LITTLE_ENDIAN);
+    byte[] validityBits = new byte[Math.ceilDiv(rowCount, Byte.SIZE)];
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      if (words.isNull(rowIndex)) {
+      if (words.isNull(startRow + rowIndex)) {
         continue;
       }
-      long value = words.low()[rowIndex];
-      long offset = (long) rowIndex * target.getTypeWidth();
-      target.setIndexDefined(rowIndex);
+      long value = words.low()[startRow + rowIndex];
+      int offset = rowIndex * target.getTypeWidth();
+      validityBits[rowIndex >> 3] |= (byte) (1 << (rowIndex & 7));
       switch (type.kind()) {
         case BOOLEAN -> ((BitVector) target).set(rowIndex, (int) value);
-        case TINYINT -> data.setByte(offset, (byte) value);
-        case SMALLINT -> data.setShort(offset, (short) value);
-        case INTEGER, DATE -> data.setInt(offset, (int) value);
-        case REAL -> data.setFloat(offset, (float) Double.longBitsToDouble(value));
+        case TINYINT -> data.put(offset, (byte) value);
+        case SMALLINT -> data.putShort(offset, (short) value);
+        case INTEGER, DATE -> data.putInt(offset, (int) value);
+        case REAL -> data.putFloat(offset, (float) Double.longBitsToDouble(value));
         case DECIMAL -> {
-          data.setLong(offset, value);
-          data.setLong(offset + Long.BYTES, words.getHigh(rowIndex));
+          data.putLong(offset, value);
+          data.putLong(offset + Long.BYTES, words.getHigh(startRow + rowIndex));
         }
         case INTERVAL -> {
-          Interval interval = Interval.fromWords(words.getHigh(rowIndex), value);
+          Interval interval = Interval.fromWords(words.getHigh(startRow + rowIndex), value);
           ((IntervalMonthDayNanoVector) target)
               .set(rowIndex, interval.months(), interval.days(), convertToNanos(interval.micros()));
         }
-        default -> data.setLong(offset, value);
+        default -> data.putLong(offset, value);
       }
     }
+    target.getValidityBuffer().setBytes(0, validityBits);
   }
 }

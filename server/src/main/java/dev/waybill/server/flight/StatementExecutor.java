@@ -8,10 +8,9 @@ import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.QueryResult;
 import dev.waybill.coordinator.query.ResultFile;
-import dev.waybill.storage.scan.ParquetFiles;
+import dev.waybill.server.SavedResults;
 import io.grpc.Context;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.arrow.flight.FlightProducer.ServerStreamListener;
 import org.apache.arrow.memory.BufferAllocator;
@@ -22,14 +21,11 @@ final class StatementExecutor {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration BACKPRESSURE_DELAY = Duration.ofNanos(200_000);
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(10);
-  private static final int MAX_CONCURRENT_STREAMS = 8;
-
-  /** Results up to this size need little memory, and so do not wait behind large ones. */
-  private static final long SMALL_RESULT_BYTES = 256 << 10;
 
   private final QueryService service;
   private final BufferAllocator allocator;
-  private final Semaphore streamPermits = new Semaphore(MAX_CONCURRENT_STREAMS, true);
+  private final StreamMemoryLimiter memoryLimiter =
+      new StreamMemoryLimiter(Runtime.getRuntime().maxMemory() / 3);
 
   StatementExecutor(QueryService service, BufferAllocator allocator) {
     this.service = service;
@@ -61,34 +57,29 @@ final class StatementExecutor {
   }
 
   void streamResult(String queryId, ServerStreamListener listener) {
-    QueryResult result = pollQuery(queryId).result();
+    QueryInfo query = pollQuery(queryId);
+    QueryResult result = query.result();
     if (result == null) {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT, "Query %s has not finished".formatted(queryId));
     }
-    if (result.files().stream().mapToLong(ResultFile::sizeBytes).sum() <= SMALL_RESULT_BYTES) {
-      sendBatches(result, listener);
-      return;
-    }
-    streamPermits.acquireUninterruptibly();
-    try {
-      sendBatches(result, listener);
-    } finally {
-      streamPermits.release();
-    }
-  }
 
-  private void sendBatches(QueryResult result, ServerStreamListener listener) {
+    SavedResults.checkFilesExist(service.getStore(), query, result.files());
     try (var root = VectorSchemaRoot.create(ArrowTypes.createSchema(result.fields()), allocator)) {
       var writer = new ArrowBatchWriter(result.fields(), root);
       listener.start(root);
-      ParquetFiles.readBatches(
-          result.files().stream().map(file -> service.getStore().resolveUri(file.key())).toList(),
-          batch -> {
-            writer.writeBatch(batch);
-            waitUntilWritable(listener);
-            listener.putNext();
-          });
+      for (ResultFile file : result.files()) {
+        memoryLimiter.readBatches(
+            service.getStore(),
+            file.key(),
+            batch -> {
+              for (int startRow = 0; startRow < batch.rowCount(); startRow += root.getRowCount()) {
+                writer.writeRows(batch, startRow);
+                waitUntilWritable(listener);
+                listener.putNext();
+              }
+            });
+      }
       listener.completed();
     }
   }

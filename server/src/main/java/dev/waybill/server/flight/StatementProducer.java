@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.Field;
@@ -239,6 +240,11 @@ final class StatementProducer extends CatalogProducer {
   }
 
   private static Optional<PreparedStatement> findStatement(FlightDescriptor descriptor) {
+    if (!descriptor.isCommand()) {
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected a command descriptor, but found the path " + descriptor.getPath());
+    }
     String text = new String(descriptor.getCommand(), UTF_8);
     if (!text.startsWith(COMMAND_TYPE_PREFIX, COMMAND_TYPE_OFFSET)) {
       // Plain Flight clients, such as pyarrow, send the SQL text as the command.

@@ -8,6 +8,7 @@ import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.QueryResult;
 import dev.waybill.coordinator.query.ResultFile;
+import dev.waybill.server.SavedResults;
 import dev.waybill.server.TableAccessPolicy;
 import dev.waybill.server.api.Submission;
 import dev.waybill.storage.store.ObjectStores;
@@ -94,6 +95,7 @@ final class QueryRoutes {
                         .files()
                         .get(SettingParsers.parseInteger(text, 0, result.files().size() - 1))))
             .orElse(result.files());
+    SavedResults.checkFilesExist(service.getStore(), query, files);
     downloadPermits.acquireUninterruptibly();
     try {
       var concatenator =

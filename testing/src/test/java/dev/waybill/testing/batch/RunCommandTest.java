@@ -275,6 +275,25 @@ class RunCommandTest {
   }
 
   @Test
+  void namesTheMissingFileOfASavedResult() {
+    writeQuery("saved", "SELECT 42");
+    runBatch().assertSuccess();
+    String queryId = readReport().queries().getFirst().queryId();
+    LocalFiles.deleteRecursively(clusterDirectory.resolve("store", "results", queryId));
+
+    CommandProcess.Result result =
+        CommandProcess.run(
+            "result",
+            queryId,
+            "--output",
+            output.resolve("copy.parquet"),
+            "--cluster",
+            clusterDirectory);
+
+    assertThat(result.errorOutput()).contains(".parquet of query " + queryId + " is missing");
+  }
+
+  @Test
   void savesAResultOfLargeFiles() {
     writeQuery("events", "SELECT * FROM shipment_events");
 

@@ -81,6 +81,24 @@ class FlightSqlTest {
   }
 
   @Test
+  void splitsABatchOfLongStringsIntoMessages() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      ResultSet rows =
+          statement.executeQuery(
+              "SELECT nullif(n % 3, 0), -n::DECIMAL(30, 0), repeat('x', 50000) || n FROM range(500) t(n) ORDER BY n");
+
+      for (long number = 0; number < 500; number++) {
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getObject(1)).isEqualTo(number % 3 == 0 ? null : number % 3);
+        assertThat(rows.getLong(2)).isEqualTo(-number);
+        assertThat(rows.getString(3)).isEqualTo("x".repeat(50_000) + number);
+      }
+      assertThat(rows.next()).isFalse();
+    }
+  }
+
+  @Test
   void bindsTypedParametersRepeatedly() throws SQLException {
     try (Connection connection = openConnection();
         PreparedStatement statement =
