@@ -59,13 +59,18 @@ public final class JvmOptions {
     return Path.of(System.getProperty("java.home"), "bin", "java").toString();
   }
 
-  /** The serial collector grows the heap only as far as the live data requires. */
+  /**
+   * With GCTimeRatio=1, G1 collects instead of growing the heap. The serial collector grows it to
+   * the maximum first (journal/scale-benchmark.md).
+   */
   public static List<String> forCoordinator(long budgetBytes) {
     long heapBytes = Math.max(MIN_COORDINATOR_HEAP_BYTES, budgetBytes - COORDINATOR_NON_HEAP_BYTES);
     return completeOptions(
         "coordinator",
         List.of(
-            "-XX:+UseSerialGC",
+            "-XX:+UseG1GC",
+            "-XX:ParallelGCThreads=4",
+            "-XX:GCTimeRatio=1",
             "-Xms" + Math.min(heapBytes, 128 * MIB),
             "-Xmx" + heapBytes,
             "-Xmn" + Math.min(heapBytes / 4, 64 * MIB),
