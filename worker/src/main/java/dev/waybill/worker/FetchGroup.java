@@ -7,30 +7,41 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Tasks that were launched together and cover the adjacent partitions {@code [partitionStart,
- * partitionEnd)}. They share one fetch of each input of which a single task reads little.
+ * Tasks that were launched together and cover adjacent partitions. They share one fetch of each
+ * input of which a task would receive less than {@code smallResponseBytes} per source.
  */
-record FetchGroup(List<TaskAssignment> tasks, int partitionStart, int partitionEnd) {
+record FetchGroup(List<TaskAssignment> tasks, long smallResponseBytes) {
   /** Below this response size, a request costs more than copying its rows into a shared input. */
   private static final long SMALL_RESPONSE_BYTES = 16 * 1024;
 
-  private static final int MIN_SHARING_TASK_COUNT = 4;
-  private static final int MAX_TASK_COUNT = 1024;
+  /** The limit for many tasks per thread, each of which would otherwise wait for a round trip. */
+  private static final long QUEUED_SMALL_RESPONSE_BYTES = 128 * 1024;
 
-  /** Divides {@code tasks} into groups, and keeps their order. */
-  static List<FetchGroup> groupTasks(List<TaskAssignment> tasks) {
+  private static final long TARGET_RESPONSE_BYTES = 768 * 1024;
+  private static final int MIN_SHARING_TASK_COUNT = 4;
+
+  /**
+   * Divides {@code tasks} into groups, and keeps their order. {@code bytesPerPartition} is the
+   * largest {@link #estimateSourceBytesPerPartition} of their inputs.
+   */
+  static List<FetchGroup> groupTasks(
+      List<TaskAssignment> tasks, double bytesPerPartition, int threadCount) {
+    long smallResponseBytes =
+        tasks.size() >= MIN_SHARING_TASK_COUNT * threadCount
+            ? QUEUED_SMALL_RESPONSE_BYTES
+            : SMALL_RESPONSE_BYTES;
     List<FetchGroup> groups = new ArrayList<>();
     int groupStart = 0;
     for (int index = 1; index <= tasks.size(); index++) {
-      TaskInput previous = tasks.get(index - 1).input();
-      if (index == tasks.size()
-          || index - groupStart == MAX_TASK_COUNT
-          || !isAdjacent(previous, tasks.get(index).input())) {
-        groups.add(
-            new FetchGroup(
-                tasks.subList(groupStart, index),
-                tasks.get(groupStart).input().partitionStart(),
-                previous.partitionEnd()));
+      TaskInput last = tasks.get(index - 1).input();
+      double responseBytes =
+          bytesPerPartition
+              * (last.partitionEnd() - tasks.get(groupStart).input().partitionStart());
+      boolean isFull =
+          responseBytes >= TARGET_RESPONSE_BYTES
+              && Math.min(index - groupStart, tasks.size() - index) >= MIN_SHARING_TASK_COUNT;
+      if (index == tasks.size() || isFull || !isAdjacent(last, tasks.get(index).input())) {
+        groups.add(new FetchGroup(tasks.subList(groupStart, index), smallResponseBytes));
         groupStart = index;
       }
     }
@@ -38,13 +49,31 @@ record FetchGroup(List<TaskAssignment> tasks, int partitionStart, int partitionE
   }
 
   /**
-   * Returns whether the tasks share the fetch of {@code table}, a shuffle of {@code shuffleBytes}.
+   * Returns the mean bytes that one source holds of one partition of a shuffle of {@code
+   * shuffleBytes}.
    */
-  boolean isFetchShared(LocationTable table, long shuffleBytes) {
-    double groupBytes =
-        (double) shuffleBytes * (partitionEnd - partitionStart) / table.getPartitionCount();
+  static double estimateSourceBytesPerPartition(LocationTable table, long shuffleBytes) {
+    return (double) shuffleBytes
+        / table.getPartitionCount()
+        / Math.max(1, table.getWorkers().size());
+  }
+
+  int getPartitionStart() {
+    return tasks.getFirst().input().partitionStart();
+  }
+
+  int getPartitionEnd() {
+    return tasks.getLast().input().partitionEnd();
+  }
+
+  /**
+   * Returns whether the tasks share the fetch of an input with {@code bytesPerPartition} per
+   * source.
+   */
+  boolean isFetchShared(double bytesPerPartition) {
+    double responseBytes = bytesPerPartition * (getPartitionEnd() - getPartitionStart());
     return tasks.size() >= MIN_SHARING_TASK_COUNT
-        && groupBytes / tasks.size() < SMALL_RESPONSE_BYTES * table.getWorkers().size();
+        && responseBytes / tasks.size() < smallResponseBytes;
   }
 
   private static boolean isAdjacent(TaskInput previous, TaskInput next) {

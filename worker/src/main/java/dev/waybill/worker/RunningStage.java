@@ -54,8 +54,20 @@ final class RunningStage {
     return Objects.requireNonNull(outputs);
   }
 
-  List<ShuffleRead> getPartitionedReads() {
-    return partitionedReads;
+  long getShuffleBytes(ShuffleRead read) {
+    return context.inputBytes().getOrDefault(read.stageId(), Long.MAX_VALUE);
+  }
+
+  /** Returns the mean bytes per source and partition of the largest partitioned input. */
+  double estimateSourceBytesPerPartition(Map<Integer, LocationTable> tables) {
+    double maxBytes = 0;
+    for (ShuffleRead read : partitionedReads) {
+      LocationTable table = Objects.requireNonNull(tables.get(read.stageId()));
+      maxBytes =
+          Math.max(
+              maxBytes, FetchGroup.estimateSourceBytesPerPartition(table, getShuffleBytes(read)));
+    }
+    return maxBytes;
   }
 
   SharedValues<Integer> getSharedValues() {

@@ -91,16 +91,16 @@ final class TaskInputReader implements AutoCloseable {
         isSplit
             ? shuffle.createInput(table, task.mapStart(), task.mapEnd())
             : stage.getInput(table);
-    if (!isSplit
-        && group.isFetchShared(
-            table, stage.getContext().inputBytes().getOrDefault(read.stageId(), Long.MAX_VALUE))) {
+    double bytesPerPartition =
+        FetchGroup.estimateSourceBytesPerPartition(table, stage.getShuffleBytes(read));
+    if (!isSplit && group.isFetchShared(bytesPerPartition)) {
       Supplier<StagedInput> factory =
           () ->
               shuffle.stageInput(
                   input,
                   projection,
-                  group.partitionStart(),
-                  group.partitionEnd(),
+                  group.getPartitionStart(),
+                  group.getPartitionEnd(),
                   cancellationCheck);
       return groupInputs
           .getValue(read, StagedInput.class, factory, cancellationCheck)

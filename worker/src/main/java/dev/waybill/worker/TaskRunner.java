@@ -15,6 +15,9 @@ import dev.waybill.protocol.worker.TaskOutcome;
 import dev.waybill.protocol.worker.WorkerBackend;
 import dev.waybill.shuffle.ShuffleService;
 import dev.waybill.shuffle.output.OutputSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -26,7 +29,10 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the attempts that the leader assigns, in arrival order and one per thread. */
+/**
+ * Runs the attempts that the leader assigns, one per thread, in arrival order unless they share a
+ * fetch.
+ */
 final class TaskRunner implements WorkerBackend, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
@@ -36,6 +42,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
 
   private final TaskEnvironment environment;
   private final ShuffleService shuffle;
+  private final int threadCount;
   private final ExecutorService threads;
   private final Map<Long, RunningStage> stages = new ConcurrentHashMap<>();
 
@@ -44,6 +51,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
 
   TaskRunner(TaskEnvironment environment, int threadCount) {
     this.environment = environment;
+    this.threadCount = threadCount;
     this.shuffle = environment.shuffle();
     this.threads =
         Executors.newFixedThreadPool(
@@ -75,15 +83,20 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
       StageContext context, Map<Integer, LocationTable> inputTables, List<TaskAssignment> tasks) {
     RunningStage stage =
         stages.computeIfAbsent(context.stageId(), _ -> new RunningStage(context, shuffle));
-    for (FetchGroup group : FetchGroup.groupTasks(tasks)) {
-      var groupInputs = new SharedValues<ShuffleRead>();
-      for (TaskAssignment task : group.tasks()) {
-        var inputs =
-            new TaskInputReader(shuffle, stage, inputTables, task.input(), group, groupInputs);
-        queueAttempt(task, new TaskAttempt(environment, stage, task, inputs));
+    double bytesPerPartition = stage.estimateSourceBytesPerPartition(inputTables);
+    // The first task of a group fetches for all. It starts early, so that fetching and computing
+    // overlap.
+    Deque<List<Runnable>> deferredGroups = new ArrayDeque<>();
+    for (FetchGroup group : FetchGroup.groupTasks(tasks, bytesPerPartition, threadCount)) {
+      List<Runnable> groupAttempts = createAttempts(stage, inputTables, group);
+      threads.execute(groupAttempts.removeFirst());
+      deferredGroups.addLast(groupAttempts);
+      int maxDeferredCount = group.isFetchShared(bytesPerPartition) ? threadCount / 2 : 0;
+      while (deferredGroups.size() > maxDeferredCount) {
+        deferredGroups.removeFirst().forEach(threads::execute);
       }
-      groupInputs.release();
     }
+    deferredGroups.forEach(groupAttempts -> groupAttempts.forEach(threads::execute));
   }
 
   @Override
@@ -145,12 +158,24 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
     }
   }
 
-  private void queueAttempt(TaskAssignment task, TaskAttempt attempt) {
-    attempts.put(task.id(), attempt);
-    threads.execute(() -> {
-      TaskOutcome outcome = attempt.runToCompletion();
-      attempts.remove(task.id());
-      task.outcomeListener().accept(outcome);
-    });
+  private List<Runnable> createAttempts(
+      RunningStage stage, Map<Integer, LocationTable> inputTables, FetchGroup group) {
+    var groupInputs = new SharedValues<ShuffleRead>();
+    List<Runnable> groupAttempts = new ArrayList<>();
+    for (TaskAssignment task : group.tasks()) {
+      var inputs =
+          new TaskInputReader(shuffle, stage, inputTables, task.input(), group, groupInputs);
+      var attempt = new TaskAttempt(environment, stage, task, inputs);
+      attempts.put(task.id(), attempt);
+      groupAttempts.add(() -> runAttempt(task, attempt));
+    }
+    groupInputs.release();
+    return groupAttempts;
+  }
+
+  private void runAttempt(TaskAssignment task, TaskAttempt attempt) {
+    TaskOutcome outcome = attempt.runToCompletion();
+    attempts.remove(task.id());
+    task.outcomeListener().accept(outcome);
   }
 }

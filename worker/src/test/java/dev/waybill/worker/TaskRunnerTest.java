@@ -97,6 +97,14 @@ class TaskRunnerTest {
   }
 
   @Test
+  void limitsBytesOfSharedFetch() throws IOException {
+    runResultStage(runMapStage(100), PARTITION_COUNT * 100L * 1024);
+
+    assertThat(readResultKeys()).isEqualTo(LongStream.range(0, 100).toArray());
+    assertThat(Files.readAllLines(root.resolve("fetches.log"))).hasSize(3);
+  }
+
+  @Test
   void fetchesLargeInputsPerTask() throws IOException {
     runResultStage(runMapStage(100), 1L << 30);
 
