@@ -1,0 +1,51 @@
+# Differential testing
+
+## Problem
+
+Handwritten tests cover the combinations that their author thought of. Wrong answers hide in the others: an outer join under a correlated aggregate, with one optimizer rule off, while an operator spills.
+
+## Design
+
+`DifferentialTest` generates a typed query from a seed and runs it on a coordinator and workers inside one JVM, with random settings. Every 250 seeds get new tables, 1 to 3 workers and an operator memory limit from 128 KiB to 64 MiB.
+
+- **One right answer.** Each term carries a bound on its magnitude, so nothing overflows. `LIMIT` and row-based windows have a total order, and inexact aggregates appear only in the outermost select list. Error behavior is therefore not tested here.
+- **Bit identity.** A result without floating-point values must equal DuckDB's exactly. Any other result is also compared bit for bit with a one-partition run on the same cluster.
+- **Minimization.** Each node of a query has its own seed, so one subtree can be reduced to its simplest form while the rest stays the same.
+
+CI runs 300 seeds. A query costs about 60 to 80 ms of one core.
+
+    ./mvnw -pl testing -am test -Dtest=DifferentialTest -Dwaybill.differential.seed=0 -Dwaybill.differential.queries=5000
+
+## Findings
+
+About 360,000 seeds found five defects in Waybill, all fixed. None was a wrong answer.
+
+- Replanning lost the table estimates.
+- Greedy join ordering joined a relation with itself and never ended.
+- Replanning never ended for one aggregate below a join. This appeared only in a run with a table of 100,000 rows (`waybill.differential.rows`).
+- `IGNORE NULLS` attached to an inner call.
+- Constant folding in `ILIKE` hid a `GROUP BY` key. Flattening of `AND` had the same effect.
+
+With a 200,000-row table and a small memory limit, one 4 MB `string_agg` failed with OUT_OF_MEMORY, as designed.
+
+Every difference in rows came from the reference or the generator. I decided each from SQL semantics, not with a third engine:
+
+- DuckDB loses the row of an ungrouped aggregate or an empty grouping set in several correlated forms.
+- It confuses `PARTITION BY a, a` with `PARTITION BY a, b`.
+- It rounds decimals that meet a 38-digit type of a smaller scale, also after a constant NULL has erased the scale.
+- The generator applied `DISTINCT` to inexact variances.
+
+The generator now avoids these forms, and `MinimizedMismatchTest` has the standard results.
+
+## Last run
+
+Commit `631d394` ran 108,500 seeds without a mismatch: 19,250 from each of 500,000,000 and 600,000,000, and 35,000 from each of 5,900,000,000 and 6,000,000,000. It was the second run of these seeds. The first had two cases of DuckDB's decimal rounding, which the generator was then changed to avoid. New seeds may still find a defect of the reference about once in 50,000 queries.
+
+| Outcome | Queries |
+|---|---|
+| Equal, with rows | 67,123 |
+| Equal, without rows | 41,254 |
+| Equal only with DuckDB's optimizer off | 5 |
+| Skipped, because DuckDB failed | 118 |
+
+The weak points are that 38% of the results are empty, and that only 1,843 queries spilled.
