@@ -159,9 +159,13 @@ public final class ClientRequests {
   }
 
   private boolean isReusable(QuerySummary summary, Submission submission) {
-    return submission.getRunKey().isEmpty()
+    if (submission.getRunKey().isEmpty()
         || summary.getSubmission().getRequestId().equals(submission.getRequestId())
-        || (summary.hasResult() && getCatalog().reflectsQuery(summary));
+        || (summary.hasResult() && getCatalog().reflectsQuery(summary))) {
+      return true;
+    }
+    getCatalog().verifyRepeatable(summary);
+    return false;
   }
 
   private CompletableFuture<QueryInfo> describeWhenDurable(ActiveQuery query) {

@@ -123,6 +123,20 @@ public record Catalog(Map<String, CatalogEntry> entries) {
         .build();
   }
 
+  /**
+   * Throws if repeating the catalog change of {@code summary} would destroy another run's entry.
+   */
+  public void verifyRepeatable(QuerySummary summary) {
+    CatalogEntry entry = entries.get(summary.getCatalogChange().getName());
+    if (entry != null
+        && !getRunId(entry.getRunKey()).equals(getRunId(summary.getSubmission().getRunKey()))) {
+      throw new WaybillException(
+          ErrorCode.TABLE_ALREADY_EXISTS,
+          "This run already committed the statement, and the %s %s was since created outside the run. Drop it to repeat the statement"
+              .formatted(describeKind(entry.hasViewText()), entry.getName()));
+    }
+  }
+
   private CatalogEntry createEntry(QuerySummary summary) {
     CatalogChange change = summary.getCatalogChange();
     Submission submission = summary.getSubmission();

@@ -111,6 +111,25 @@ class PipelineResumeTest {
     assertThat(countRows("SELECT * FROM history")).isEqualTo(2 * SHIPMENT_COUNT);
   }
 
+  @Test
+  void keepsATableThatWasCreatedAfterTheRun() throws IOException {
+    writeQuery("a_drop", "DROP TABLE IF EXISTS staging");
+    writeQuery("d_replace", "CREATE OR REPLACE TABLE latest AS SELECT 1 AS night");
+    assertThat(countRows("CREATE TABLE staging AS SELECT 1 AS from_previous_run")).isEqualTo(1);
+    CommandProcess.run(createRunArguments()).assertSuccess();
+    List<String> names = List.of("staging", "latest");
+    names.forEach(
+        name -> countRows("CREATE OR REPLACE TABLE " + name + " AS SELECT * FROM carriers"));
+
+    CommandProcess.Result rerun = CommandProcess.run(createRunArguments());
+
+    assertThat(rerun.exitStatus()).isEqualTo(1);
+    for (String name : names) {
+      assertThat(rerun.errorOutput()).contains(name + " was since created outside the run");
+      assertThat(countRows("SELECT * FROM " + name)).isEqualTo(CARRIER_COUNT);
+    }
+  }
+
   private void writeQuery(String name, String sql) throws IOException {
     Files.writeString(
         Files.createDirectories(directory.resolve("queries")).resolve(name + ".sql"), sql);
