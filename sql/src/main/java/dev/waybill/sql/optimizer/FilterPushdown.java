@@ -1,5 +1,6 @@
 package dev.waybill.sql.optimizer;
 
+import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
@@ -82,7 +83,7 @@ final class FilterPushdown {
     List<Expression> retained = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
       if (Joins.readsOnly(conjunct, assignments.keySet())
-          && (retained.isEmpty() || !ExpressionProperties.canRejectInput(conjunct))
+          && (retained.isEmpty() || !FunctionRegistry.canFail(conjunct))
           && ExpressionInliner.canInline(conjunct, assignments)) {
         pushed.addAll(translateConjunct(conjunct, assignments));
       } else {

@@ -60,9 +60,7 @@ final class JoinGraph {
    */
   static boolean isReorderable(Join join) {
     return Joins.isProbeDriven(join.type())
-        && Lists.union(
-                Joins.getConditions(join), Expressions.splitConjuncts(Joins.getMarkCondition(join)))
-            .stream()
+        && Joins.getAllConditions(join).stream()
             .filter(ExpressionProperties::canRejectInput)
             .allMatch(condition ->
                 JoinFilterPushdown.canEnterJoins(condition, join) && containsProduct(join));

@@ -53,6 +53,8 @@ public final class LogicalOptimizer {
   }
 
   private void normalizePlan() {
+    plan = AggregateTieBreaker.breakTies(plan, allocator);
+    plan = IntervalKeyRestorer.restoreKeys(plan, allocator);
     plan = TieBreaker.breakTies(OrderNormalizer.normalizeOrder(plan), allocator);
     simplifyAndPrune();
     pushFilters();

@@ -76,11 +76,14 @@ final class TieBreaker {
   }
 
   private BitSet getObservedIndexes(PlanNode node) {
+    // The bounds of copies differ if one of them was merged with a limit above it.
+    PlanNode unbounded =
+        node instanceof Limit limit ? new Limit(limit.input(), 0, Limit.UNLIMITED) : node;
     return indexesByNode.computeIfAbsent(
         node,
         _ ->
             indexesByCanonicalNode.computeIfAbsent(
-                ColumnRenamer.canonicalizePlan(node), _ -> new BitSet()));
+                ColumnRenamer.canonicalizePlan(unbounded), _ -> new BitSet()));
   }
 
   private List<Column> getObservedColumns(PlanNode node) {

@@ -75,6 +75,11 @@ public final class Joins {
     return join.mark() == null ? null : join.mark().condition();
   }
 
+  /** Returns the conditions of {@code join}, followed by the conjuncts of its mark condition. */
+  public static List<Expression> getAllConditions(Join join) {
+    return Lists.union(getConditions(join), Expressions.splitConjuncts(getMarkCondition(join)));
+  }
+
   public static List<Equality> findEqualities(Join join) {
     return findEqualities(getConditions(join), join.left().outputs(), join.right().outputs());
   }

@@ -106,10 +106,7 @@ public final class PlanNodes {
       case Scan _, ConstantRows _, ShuffleRead _, Limit _, Union _ -> {}
       case Filter filter -> references.add(filter.condition());
       case Project project -> references.addAll(project.expressions());
-      case Join join -> {
-        references.addAll(Joins.getConditions(join));
-        references.add(Joins.getMarkCondition(join));
-      }
+      case Join join -> references.addAll(Joins.getAllConditions(join));
       case RuntimeFilter filter -> references.add(filter.key());
       case Aggregate aggregate -> {
         references.addAll(aggregate.keys());
@@ -144,6 +141,11 @@ public final class PlanNodes {
   /** Returns the order in which a tie-breaker is compared. */
   public static SortKey createAscendingKey(Column column) {
     return new SortKey(column, /* isDescending= */ false, /* isNullsFirst= */ false);
+  }
+
+  /** Returns {@code keys}, followed by the ascending order of each of {@code tieBreakers}. */
+  public static List<SortKey> appendTieBreakers(List<SortKey> keys, List<Column> tieBreakers) {
+    return Lists.union(keys, Lists.map(tieBreakers, PlanNodes::createAscendingKey));
   }
 
   /** Returns whether {@code node} is a scan under only filters and projections. */

@@ -116,12 +116,18 @@ final class KeyTracer {
       case Window window -> window.partitionBy().contains(column);
       case GroupTopN topN -> topN.partitionBy().contains(column);
       case Join join ->
-          join.type() == JoinType.INNER
-              || (join.type() != JoinType.FULL
-                  && Joins.orientLeft(join).left().outputs().contains(column));
+          isPreservedColumn(join, column)
+              && toleratesPartialGroups(join, Joins.getAllConditions(join));
       case ShuffleRead _, Aggregate _, Expand _, Union _ -> true;
       case Scan _, ConstantRows _, Sort _, Limit _, RangeIndex _, RuntimeFilter _ -> false;
     };
+  }
+
+  /** Returns whether {@code join} never replaces {@code column} with NULL. */
+  private static boolean isPreservedColumn(Join join, Column column) {
+    return join.type() == JoinType.INNER
+        || (join.type() != JoinType.FULL
+            && Joins.orientLeft(join).left().outputs().contains(column));
   }
 
   /**

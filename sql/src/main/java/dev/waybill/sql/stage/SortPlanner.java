@@ -87,12 +87,8 @@ final class SortPlanner {
                 .allMatch(branch -> PlanNodes.isScanPipeline(branch.root()));
     Fragment source = isCheapToRepeat ? input : exchanges.spread(input, input.getOutputs());
     List<SortKey> keys =
-        Lists.union(
-            sort.keys(),
-            sort.tieBreakers().stream()
-                .limit(RANGE_TIE_BREAKER_COUNT)
-                .map(PlanNodes::createAscendingKey)
-                .toList());
+        PlanNodes.appendTieBreakers(
+            sort.keys(), sort.tieBreakers().stream().limit(RANGE_TIE_BREAKER_COUNT).toList());
     PlanNode sample = sampleKeys(source, keys, estimator.estimateRowCount(sort.input()));
     Column rangeIndex = allocator.createColumn(Type.BIGINT);
     int rangeCount = exchanges.getPartitionCount();

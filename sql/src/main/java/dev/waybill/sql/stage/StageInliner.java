@@ -109,7 +109,7 @@ final class StageInliner {
 
   private static List<SortKey> getOrder(Limit limit) {
     return limit.input() instanceof Sort sort
-        ? Lists.union(sort.keys(), Lists.map(sort.tieBreakers(), PlanNodes::createAscendingKey))
+        ? PlanNodes.appendTieBreakers(sort.keys(), sort.tieBreakers())
         : List.of();
   }
 }

@@ -79,6 +79,8 @@ class PlanSemanticsTest {
         "SELECT id, sum(id) OVER (PARTITION BY k ORDER BY tie ROWS 2 PRECEDING) FROM events",
         "SELECT zero, row_number() OVER (PARTITION BY zero) FROM events",
         "SELECT id, zero FROM events ORDER BY tie",
+        "SELECT k, first(id), last(zero), any_value(tie), string_agg(id::VARCHAR), string_agg(zero::VARCHAR) FROM events GROUP BY k",
+        "SELECT span::VARCHAR FROM (SELECT DISTINCT to_months(tie) + to_days(30 - 30 * tie) span FROM events)",
         "SELECT id FROM (SELECT id FROM events UNION ALL SELECT k FROM a) LIMIT 30"
       })
   void choosesSameRowsInEveryAttemptAndPlan(String sql) {
@@ -135,6 +137,11 @@ class PlanSemanticsTest {
         """
         WITH numbered AS (SELECT row_number() OVER () n, id, reversed_id FROM events)
         SELECT count(*) FROM numbered x JOIN numbered y USING (n) WHERE x.id + y.reversed_id <> 199\
+        """,
+        """
+        WITH chosen AS (SELECT DISTINCT reversed_id, id FROM events LIMIT 10)
+        SELECT count(*) FROM (SELECT id FROM chosen LIMIT 5)
+        WHERE id NOT IN (SELECT id FROM chosen WHERE reversed_id >= 0)\
         """,
         """
         WITH chosen AS (SELECT id, reversed_id FROM events ORDER BY tie LIMIT 10)
@@ -194,6 +201,54 @@ class PlanSemanticsTest {
       })
   void neverEvaluatesCastBeforeItsGuard(String sql) {
     assertThat(fixture.assertPlansAgree(sql, PLAN_COUNT)).hasSize(5);
+  }
+
+  @Test
+  void neverEvaluatesArithmeticBeforeGuardOnAggregate() {
+    String sql = "SELECT k FROM a GROUP BY k HAVING sum(k) < 3 AND k * 4000000000000000000 > 0";
+
+    assertThat(fixture.assertPlansAgree(sql, PLAN_COUNT)).hasSize(2);
+  }
+
+  /** Every row of the first left join has a match, unless a runtime filter removes it. */
+  @Test
+  void neverFailsJoinConditionBecauseOfRuntimeFilter() throws IOException {
+    fixture.assertPlansEqualReference(
+        """
+        SELECT count(*) FROM (
+          SELECT a.k FROM a LEFT JOIN events e ON e.id = a.k
+          LEFT JOIN a other ON other.k = a.k AND ln(coalesce(e.id, 0) * other.k) >= 0)
+        JOIN b USING (k)\
+        """,
+        4 * PLAN_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "first(id) + first(reversed_id)",
+        "last(id) + last(reversed_id)",
+        "any_value(id) + any_value(reversed_id::VARCHAR)::BIGINT",
+        "first(id) FILTER (id > 50) + any_value(reversed_id) FILTER (id > 50)",
+        "first(id ORDER BY tie) + first(reversed_id ORDER BY tie)",
+        "last(id ORDER BY tie DESC) + last(reversed_id ORDER BY tie DESC)",
+        "split_part(string_agg(id::VARCHAR), ',', 3)::INT + split_part(string_agg(reversed_id::VARCHAR), ',', 3)::INT"
+      })
+  void selectsSameRowInEveryOrderSensitiveCall(String sumOfOneRow) throws IOException {
+    fixture.assertPlansEqualReference(
+        "SELECT k, %s FROM events GROUP BY k".formatted(sumOfOneRow), PLAN_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT to_months(k) span FROM events",
+        "SELECT to_hours(20 * k) span FROM events GROUP BY ROLLUP (1) HAVING count(DISTINCT id) > 1",
+        "SELECT to_years(k) span FROM events INTERSECT SELECT to_years(k) FROM b"
+      })
+  void keepsUnitsOfIntervalKeys(String subquery) throws IOException {
+    fixture.assertPlansEqualReference(
+        "SELECT span::VARCHAR, DATE '2026-02-01' + span FROM (%s)".formatted(subquery), PLAN_COUNT);
   }
 
   @ParameterizedTest
