@@ -37,7 +37,7 @@ final class BuildMatches {
    */
   int skipMatchedRows(JoinTable table, int start, int end) {
     if (runLengths == null) {
-      runLengths = new int[table.getRowCount()];
+      runLengths = new int[table.getRowsByKey().length];
     }
     int[] rowsByKey = table.getRowsByKey();
     int result = start;

@@ -9,7 +9,6 @@ import dev.waybill.common.vector.Vector;
 import dev.waybill.function.Evaluator;
 import dev.waybill.function.order.ValueOrder;
 import dev.waybill.plan.expression.Call;
-import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Join;
@@ -73,9 +72,7 @@ record Inequality(Expression buildValue, Expression probeValue, boolean isRevers
   }
 
   private static boolean isOperand(Expression value, PlanNode input) {
-    Set<Column> columns = Expressions.findColumns(value);
     return (value.type().getPhysicalType() == PhysicalType.LONG || value.type().isDecimal())
-        && !columns.isEmpty()
-        && input.outputs().containsAll(columns);
+        && JoinLayout.readsOnlyInput(value, input);
   }
 }

@@ -3,8 +3,11 @@ package dev.waybill.execution.join;
 import dev.waybill.execution.ColumnIndexes;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.PlanNode;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +28,12 @@ final class JoinLayout {
   final @Nullable Expression pairMarkCondition;
 
   final List<Inequality> inequalities;
+  final List<Equality> disjunction;
 
   JoinLayout(Join join) {
     this.join = join;
     inequalities = Inequality.findInequalities(join);
+    disjunction = Equality.findDisjunction(join);
     probeColumns = join.left().outputs();
     buildColumns = join.right().outputs();
     probeKeyIndexes = new int[join.keys().size()];
@@ -45,6 +50,12 @@ final class JoinLayout {
     Expression condition = join.mark() == null ? null : join.mark().condition();
     markOperands = MarkOperands.findOperands(join);
     pairMarkCondition = markOperands != null && markOperands.operandCount() == 1 ? null : condition;
+  }
+
+  /** Returns whether {@code value} reads at least one column, and only those of {@code input}. */
+  static boolean readsOnlyInput(Expression value, PlanNode input) {
+    Set<Column> columns = Expressions.findColumns(value);
+    return !columns.isEmpty() && input.outputs().containsAll(columns);
   }
 
   /** Returns whether each matching pair is an output row. */

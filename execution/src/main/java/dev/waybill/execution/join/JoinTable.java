@@ -49,6 +49,7 @@ final class JoinTable implements AutoCloseable {
   private int[] keyOffsets = new int[0];
   private int[] rowsByKey = new int[0];
   private @Nullable InequalityIndex inequalityIndex;
+  private @Nullable DisjunctionIndex disjunctionIndex;
   private long maxRowBytes;
 
   JoinTable(JoinLayout layout, MemoryPool pool) {
@@ -71,6 +72,10 @@ final class JoinTable implements AutoCloseable {
 
   @Nullable InequalityIndex getInequalityIndex() {
     return inequalityIndex;
+  }
+
+  @Nullable DisjunctionIndex getDisjunctionIndex() {
+    return disjunctionIndex;
   }
 
   /** Returns whether a key's id is its row, and a batch can hold one row per probe row. */
@@ -141,10 +146,7 @@ final class JoinTable implements AutoCloseable {
 
   private boolean reserveGrowth() {
     long retainedBytes = getRetainedBytes();
-    long indexBytes =
-        isUnique || layout.inequalities.isEmpty()
-            ? 0
-            : (long) InequalityIndex.BUILD_BYTES_PER_ROW * rowCount;
+    long indexBytes = isUnique ? 0 : estimateIndexBytes(retainedBytes);
     if (retainedBytes < MAX_RETAINED_BYTES
         && reservation.tryResize(GROWTH_FACTOR * retainedBytes + indexBytes)) {
       return true;
@@ -153,12 +155,25 @@ final class JoinTable implements AutoCloseable {
     return retainedBytes < MIN_SPILLED_BYTES;
   }
 
+  private long estimateIndexBytes(long retainedBytes) {
+    long inequalityBytes =
+        layout.inequalities.isEmpty() ? 0 : (long) InequalityIndex.BUILD_BYTES_PER_ROW * rowCount;
+    // The key tables of a disjunction copy the strings of its operands.
+    long stringBytes = layout.disjunction.isEmpty() ? 0 : retainedBytes;
+    return inequalityBytes
+        + stringBytes
+        + (long) DisjunctionIndex.BUILD_BYTES_PER_ROW * rowCount * layout.disjunction.size();
+  }
+
   void finishBuild() {
     rows = buildRows();
     if (!isUnique) {
       groupRowsByKey();
       if (!layout.inequalities.isEmpty() && hasFrequentKey()) {
         inequalityIndex = InequalityIndex.tryBuild(layout, this, rowKeyIds);
+      }
+      if (!layout.disjunction.isEmpty() && hasFrequentKey()) {
+        disjunctionIndex = DisjunctionIndex.tryBuild(layout, this);
       }
     }
     reservation.forceResize(getRetainedBytes());
@@ -177,6 +192,7 @@ final class JoinTable implements AutoCloseable {
     isUnique = true;
     maxRowBytes = 0;
     inequalityIndex = null;
+    disjunctionIndex = null;
   }
 
   long getRetainedBytes() {
@@ -185,6 +201,7 @@ final class JoinTable implements AutoCloseable {
       bytes += column.getRetainedBytes();
     }
     bytes += inequalityIndex == null ? 0 : inequalityIndex.getRetainedBytes();
+    bytes += disjunctionIndex == null ? 0 : disjunctionIndex.getRetainedBytes();
     return bytes + Integer.BYTES * ((long) rowKeyIds.length + keyOffsets.length + rowsByKey.length);
   }
 
@@ -240,7 +257,7 @@ final class JoinTable implements AutoCloseable {
     if (keyOffsets.length <= keyCount) {
       keyOffsets = new int[VectorBuilder.growLength(keyOffsets.length, keyCount + 1L)];
     }
-    int paddedCount = rowCount + RowPairs.GROUP_SIZE;
+    long paddedCount = rowCount * (1L + layout.disjunction.size()) + RowPairs.GROUP_SIZE;
     if (rowsByKey.length < paddedCount) {
       rowsByKey = new int[VectorBuilder.growLength(rowsByKey.length, paddedCount)];
     }

@@ -25,6 +25,10 @@ final class PairEnumerator {
   private int count;
   private int pairLimit;
   private InequalityIndex.@Nullable OperandWords probeWords;
+  private DisjunctionIndex.@Nullable Finder disjunctionFinder;
+
+  /** The equality of the disjunction whose candidates are being processed, or 0. */
+  private int equalityIndex;
 
   PairEnumerator(JoinLayout layout, JoinTable table, RowPairs pairs, Consumer<Batch> pairConsumer) {
     this.layout = layout;
@@ -33,15 +37,32 @@ final class PairEnumerator {
     this.pairConsumer = pairConsumer;
   }
 
+  void enumeratePairs(
+      Batch probe, int[] keyIds, MatchStates probeMatches, BuildMatches buildMatches) {
+    pairLimit =
+        RowWidths.computeRowLimit(table.getMaxRowBytes() + RowWidths.measureMaxRowBytes(probe));
+    equalityIndex = 0;
+    setCandidates(keyIds, table.getKeyOffsets(), probe.rowCount());
+    narrowCandidates(probe);
+    DisjunctionIndex index = table.getDisjunctionIndex();
+    DisjunctionIndex.Finder finder = index == null ? null : index.getFinder(disjunctionFinder);
+    disjunctionFinder = finder;
+    if (finder == null || finder.findKeys(probe, keyIds) >= countCandidates()) {
+      processCandidates(probe, probeMatches, buildMatches);
+      return;
+    }
+    for (; equalityIndex < layout.disjunction.size(); equalityIndex++) {
+      setCandidates(
+          finder.getKeyIds(equalityIndex), finder.getKeyOffsets(equalityIndex), probe.rowCount());
+      processCandidates(probe, probeMatches, buildMatches);
+    }
+  }
+
   /**
    * If one match decides a probe row, its candidates are tried in rounds of doubling size, until
    * {@code probeMatches} records a match.
    */
-  void enumeratePairs(
-      Batch probe, int[] keyIds, MatchStates probeMatches, BuildMatches buildMatches) {
-    findCandidates(probe, keyIds);
-    pairLimit =
-        RowWidths.computeRowLimit(table.getMaxRowBytes() + RowWidths.measureMaxRowBytes(probe));
+  private void processCandidates(Batch probe, MatchStates probeMatches, BuildMatches buildMatches) {
     if (layout.emitsPairs()) {
       runRound(probe, table.getRowCount());
     } else if (layout.tracksBuildMatches()) {
@@ -50,6 +71,7 @@ final class PairEnumerator {
       // The rows that a mark table leaves undecided have a NULL operand, so they cannot become
       // TRUE.
       byte finalState = layout.markOperands == null ? MatchStates.TRUE : MatchStates.UNKNOWN;
+      count = probeMatches.retainUndecidedRows(rows, count, finalState);
       for (int roundSize = 1; count > 0; roundSize *= 2) {
         runRound(probe, roundSize);
         count = probeMatches.retainUndecidedRows(rows, count, finalState);
@@ -76,14 +98,24 @@ final class PairEnumerator {
     runRound(probe, MIN_SEARCHED_ROW_COUNT);
   }
 
-  private void findCandidates(Batch probe, int[] keyIds) {
-    int[] keyOffsets = table.getKeyOffsets();
-    count = RowPairs.selectPresentKeys(keyIds, probe.rowCount(), rows);
+  private void setCandidates(int[] keyIds, int[] keyOffsets, int rowCount) {
+    count = RowPairs.selectPresentKeys(keyIds, rowCount, rows);
     for (int index = 0; index < count; index++) {
       int row = rows[index];
       starts[row] = keyOffsets[keyIds[row]];
       ends[row] = keyOffsets[keyIds[row] + 1];
     }
+  }
+
+  private long countCandidates() {
+    long pairCount = 0;
+    for (int index = 0; index < count; index++) {
+      pairCount += ends[rows[index]] - starts[rows[index]];
+    }
+    return pairCount;
+  }
+
+  private void narrowCandidates(Batch probe) {
     InequalityIndex inequalityIndex = table.getInequalityIndex();
     if (inequalityIndex != null) {
       if (probeWords == null) {
@@ -99,7 +131,6 @@ final class PairEnumerator {
    * Processes up to {@code roundSize} candidates of each row, and keeps the rows that have more.
    */
   private void runRound(Batch probe, int roundSize) {
-
     int remainingCount = 0;
     for (int index = 0; index < count; index++) {
       int row = rows[index];
@@ -110,7 +141,7 @@ final class PairEnumerator {
       remainingCount += (end - ends[row]) >>> 31;
       addPairs(probe, row, start, end);
     }
-    pairConsumer.accept(probe);
+    flushPairs(probe);
     count = remainingCount;
   }
 
@@ -121,8 +152,15 @@ final class PairEnumerator {
       pairs.addPairs(row, table.getRowsByKey(), position, addedCount);
       position += addedCount;
       if (pairs.count == pairLimit) {
-        pairConsumer.accept(probe);
+        flushPairs(probe);
       }
     }
+  }
+
+  private void flushPairs(Batch probe) {
+    if (disjunctionFinder != null) {
+      disjunctionFinder.removeRepeatedPairs(equalityIndex, pairs);
+    }
+    pairConsumer.accept(probe);
   }
 }

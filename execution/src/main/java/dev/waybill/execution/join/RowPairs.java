@@ -65,6 +65,19 @@ final class RowPairs {
     }
   }
 
+  /** Keeps the pairs whose rows differ in {@code probeIds} and {@code buildIds}. */
+  void retainUnequalPairs(int[] probeIds, int[] buildIds) {
+    int retainedCount = 0;
+    for (int index = 0; index < count; index++) {
+      int probeRow = probeRows[index];
+      int buildRow = buildRows[index];
+      setPair(retainedCount, probeRow, buildRow);
+      retainedCount += probeIds[probeRow] == buildIds[buildRow] ? 0 : 1;
+    }
+    count = retainedCount;
+    isProbeAligned = false;
+  }
+
   static int selectPresentKeys(int[] keyIds, int rowCount, int[] rows) {
     int selectedCount = 0;
     for (int row = 0; row < rowCount; row++) {

@@ -125,6 +125,37 @@ class HashJoinTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void matchesReferenceWithDisjunction(JoinType type) {
+    var random = new Random(5);
+    for (int iteration = 0; iteration < 24; iteration++) {
+      Join base = createJoin(type, Type.BOOLEAN, iteration % 2, random);
+      Expression inequality = compareColumns("<", base.left(), base.right(), SECOND_KEY);
+      Expression first = compareColumns("=", base.left(), base.right(), OPERAND);
+      Expression second = compareColumns("=", base.right(), base.left(), SECOND_KEY);
+      Expression disjunction = Expressions.createOr(List.of(first, second));
+      Expression residual =
+          switch (iteration % 3) {
+            case 0 -> disjunction;
+            case 1 -> Expressions.createAnd(List.of(disjunction, inequality));
+            default ->
+                Expressions.createOr(
+                    List.of(Expressions.createAnd(List.of(first, inequality)), second));
+          };
+      var join =
+          new Join(
+              type, base.left(), base.right(), base.keys(), residual, base.mark(), base.outputs());
+      int distinctCount = 2 << random.nextInt(9);
+      Supplier<List<List<@Nullable Object>>> rows =
+          () ->
+              RandomRows.createRows(
+                  Column.getTypes(join.left().outputs()), random, 150, distinctCount, 0.1);
+
+      assertThat(assertJoin(join, rows, rows, AMPLE_MEMORY, random)).isZero();
+    }
+  }
+
   @Test
   @Timeout(60)
   void avoidsQuadraticWorkForExistenceOfFrequentKey() {

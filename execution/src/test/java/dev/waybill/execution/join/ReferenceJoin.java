@@ -91,13 +91,14 @@ final class ReferenceJoin {
   }
 
   private @Nullable Boolean evaluateCondition(@Nullable Expression condition) {
-    if (condition instanceof SpecialForm conjunction) {
+    if (condition instanceof SpecialForm connective) {
       List<@Nullable Boolean> results = new ArrayList<>();
-      conjunction.arguments().forEach(conjunct -> results.add(evaluateCondition(conjunct)));
-      if (results.contains(false)) {
-        return false;
+      connective.arguments().forEach(operand -> results.add(evaluateCondition(operand)));
+      boolean decisiveValue = connective.form() == SpecialForm.Form.OR;
+      if (results.contains(decisiveValue)) {
+        return decisiveValue;
       }
-      return results.contains(null) ? null : true;
+      return results.contains(null) ? null : !decisiveValue;
     }
     if (!(condition instanceof Call call)) {
       return true;
