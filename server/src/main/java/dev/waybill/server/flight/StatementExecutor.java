@@ -11,6 +11,7 @@ import dev.waybill.coordinator.query.ResultFile;
 import dev.waybill.server.SavedResults;
 import io.grpc.Context;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.arrow.flight.FlightProducer.ServerStreamListener;
 import org.apache.arrow.memory.BufferAllocator;
@@ -32,9 +33,12 @@ final class StatementExecutor {
     this.allocator = allocator;
   }
 
-  /** Returns the succeeded query. If the client abandons the call, the query is canceled. */
   QueryInfo runQuery(QueryRequest request) {
-    String queryId = service.submitQuery(request).queryId();
+    return awaitQuery(service.submitQuery(request).queryId());
+  }
+
+  /** Returns the succeeded query. If the client abandons the call, the query is canceled. */
+  QueryInfo awaitQuery(String queryId) {
     while (true) {
       QueryInfo query = pollQuery(queryId);
       if (query.state().isTerminal()) {
@@ -57,12 +61,8 @@ final class StatementExecutor {
   }
 
   void streamResult(String queryId, ServerStreamListener listener) {
-    QueryInfo query = pollQuery(queryId);
-    QueryResult result = query.result();
-    if (result == null) {
-      throw new WaybillException(
-          ErrorCode.INVALID_ARGUMENT, "Query %s has not finished".formatted(queryId));
-    }
+    QueryInfo query = awaitQuery(queryId);
+    QueryResult result = Objects.requireNonNull(query.result());
 
     SavedResults.checkFilesExist(service.getStore(), query, result.files());
     try (var root = VectorSchemaRoot.create(ArrowTypes.createSchema(result.fields()), allocator)) {

@@ -91,8 +91,7 @@ final class StatementProducer extends CatalogProducer {
   public FlightInfo getFlightInfo(CallContext context, FlightDescriptor descriptor) {
     return FlightErrors.translateFailure(() ->
         findStatement(descriptor)
-            .map(statement ->
-                describeQuery(executor.runQuery(statement.createRequest()), descriptor))
+            .map(statement -> startQuery(statement.createRequest(), descriptor))
             .orElseGet(() -> super.getFlightInfo(context, descriptor)));
   }
 
@@ -239,18 +238,25 @@ final class StatementProducer extends CatalogProducer {
     return respondToPut(listener, () -> runUpdate(new PreparedStatement(command.getQuery())));
   }
 
-  private static Optional<PreparedStatement> findStatement(FlightDescriptor descriptor) {
+  /** Returns the Flight SQL command, or empty if the command is plain text. */
+  private static Optional<Any> parseCommand(FlightDescriptor descriptor) {
     if (!descriptor.isCommand()) {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT,
           "Expected a command descriptor, but found the path " + descriptor.getPath());
     }
     String text = new String(descriptor.getCommand(), UTF_8);
-    if (!text.startsWith(COMMAND_TYPE_PREFIX, COMMAND_TYPE_OFFSET)) {
+    return text.startsWith(COMMAND_TYPE_PREFIX, COMMAND_TYPE_OFFSET)
+        ? Optional.of(FlightSqlUtils.parseOrThrow(descriptor.getCommand()))
+        : Optional.empty();
+  }
+
+  private static Optional<PreparedStatement> findStatement(FlightDescriptor descriptor) {
+    Any command = parseCommand(descriptor).orElse(null);
+    if (command == null) {
       // Plain Flight clients, such as pyarrow, send the SQL text as the command.
-      return Optional.of(new PreparedStatement(text));
+      return Optional.of(new PreparedStatement(new String(descriptor.getCommand(), UTF_8)));
     }
-    Any command = FlightSqlUtils.parseOrThrow(descriptor.getCommand());
     if (command.is(FlightSql.CommandStatementQuery.class)) {
       return Optional.of(
           new PreparedStatement(
@@ -274,10 +280,32 @@ final class StatementProducer extends CatalogProducer {
         .build();
   }
 
-  /** The application metadata is the query id. An unfinished query has no endpoint. */
+  /**
+   * Waits for the result, except that a prepared query that is still running after a poll is
+   * awaited in DoGet: the JDBC driver can cancel only that call.
+   */
+  private FlightInfo startQuery(QueryRequest request, FlightDescriptor descriptor) {
+    QueryInfo query = executor.pollQuery(service.submitQuery(request).queryId());
+    if (!query.state().isTerminal()
+        && parseCommand(descriptor)
+            .filter(command -> command.is(FlightSql.CommandPreparedStatementQuery.class))
+            .isPresent()
+        && !service.describeStatement(request).resultFields().isEmpty()) {
+      return describeQuery(query, service.checkQuery(request), descriptor);
+    }
+    return describeQuery(executor.awaitQuery(query.queryId()), descriptor);
+  }
+
   private FlightInfo describeQuery(QueryInfo query, FlightDescriptor descriptor) {
     QueryResult result = query.result();
-    Schema schema = ArrowTypes.createSchema(result == null ? List.of() : result.fields());
+    return describeQuery(query, result == null ? List.of() : result.fields(), descriptor);
+  }
+
+  /** The application metadata is the query id. Without {@code fields} there is no endpoint. */
+  private FlightInfo describeQuery(
+      QueryInfo query, List<Field> fields, FlightDescriptor descriptor) {
+    QueryResult result = query.result();
+    Schema schema = ArrowTypes.createSchema(fields);
     var ticket =
         FlightSql.TicketStatementQuery.newBuilder()
             .setStatementHandle(ByteString.copyFromUtf8(query.queryId()))
@@ -285,7 +313,7 @@ final class StatementProducer extends CatalogProducer {
     return FlightInfo.builder(
             schema,
             descriptor,
-            result == null ? List.of() : determineEndpoints(ticket, descriptor, schema))
+            fields.isEmpty() ? List.of() : determineEndpoints(ticket, descriptor, schema))
         .setRecords(result == null ? -1 : result.rowCount())
         .setOrdered(true)
         .setAppMetadata(query.queryId().getBytes(UTF_8))

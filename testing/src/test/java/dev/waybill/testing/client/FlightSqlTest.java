@@ -2,8 +2,10 @@ package dev.waybill.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.Any;
+import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.testing.CommandProcess;
@@ -21,9 +23,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -95,6 +99,34 @@ class FlightSqlTest {
         assertThat(rows.getString(3)).isEqualTo("x".repeat(50_000) + number);
       }
       assertThat(rows.next()).isFalse();
+    }
+  }
+
+  @Test
+  void cancelsAQueryThroughJdbc() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      CompletableFuture<Throwable> failure = startEndlessQuery(statement);
+      String queryId = waitForRunningQuery();
+
+      statement.cancel();
+
+      assertThat(failure.join()).isInstanceOf(SQLException.class);
+      Polling.waitUntil(
+          "the query is canceled",
+          () -> cluster.createClient().getQuery(queryId).state() == QueryState.CANCELED);
+    }
+  }
+
+  @Test
+  void reportsAnErrorThatOccursWhileJdbcWaitsForTheStream() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      CompletableFuture<Throwable> failure = startEndlessQuery(statement);
+
+      cluster.createClient().cancelQuery(waitForRunningQuery());
+
+      assertThat(failure.join()).hasStackTraceContaining("The query was canceled");
     }
   }
 
@@ -214,6 +246,24 @@ class FlightSqlTest {
     try (var python = new CommandProcess(builder)) {
       python.waitForExit().assertSuccess();
     }
+  }
+
+  private static CompletableFuture<Throwable> startEndlessQuery(Statement statement) {
+    return CompletableFuture.supplyAsync(
+        () -> catchThrowable(() -> statement.executeQuery(TestData.ENDLESS_QUERY).next()));
+  }
+
+  /** Returns the id of the newest query once it has run for longer than GetFlightInfo waits. */
+  private static String waitForRunningQuery() {
+    WaybillClient client = cluster.createClient();
+    Polling.waitUntil(
+        "a query has run for 3 s",
+        () ->
+            client.listQueries().stream()
+                .anyMatch(query ->
+                    query.state() == QueryState.RUNNING
+                        && query.submissionTime().plusSeconds(3).isBefore(Instant.now())));
+    return client.listQueries().getFirst().queryId();
   }
 
   private static FlightDescriptor createEndlessQuery() {
