@@ -2,7 +2,6 @@ package dev.waybill.sql.frontend;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.type.Field;
-import dev.waybill.sql.frontend.binder.StatementBinder;
 import dev.waybill.sql.frontend.binder.StatementParameters;
 import dev.waybill.sql.frontend.parser.ScriptScanner;
 import dev.waybill.sql.frontend.parser.SqlException;

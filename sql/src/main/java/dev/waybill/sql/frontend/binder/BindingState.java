@@ -1,10 +1,11 @@
 package dev.waybill.sql.frontend.binder;
 
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.sql.frontend.AnalysisContext;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.parser.SqlLimits;
+import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -13,23 +14,36 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state that the binders of one statement share. */
 final class BindingState {
-  private final AnalysisContext context;
+  private final TableCatalog tables;
+  private final Map<String, String> views;
+  private final Instant submissionTime;
   private final ColumnFactory columnFactory = new ColumnFactory();
   private final Map<String, TableSnapshot> scannedTables = new LinkedHashMap<>();
   private final Map<String, Optional<TableSnapshot>> tablesByName = new HashMap<>();
   private final StatementParameters parameters;
   private final IdentityHashMap<PlanNode, Integer> depthByNode = new IdentityHashMap<>();
 
-  BindingState(AnalysisContext context, StatementParameters parameters) {
-    this.context = context;
+  BindingState(
+      TableCatalog tables,
+      Map<String, String> views,
+      Instant submissionTime,
+      StatementParameters parameters) {
+    this.tables = tables;
+    this.views = views;
+    this.submissionTime = submissionTime;
     this.parameters = parameters;
   }
 
-  AnalysisContext getContext() {
-    return context;
+  Instant getSubmissionTime() {
+    return submissionTime;
+  }
+
+  @Nullable String findViewText(String name) {
+    return views.get(name);
   }
 
   ColumnFactory getColumnFactory() {
@@ -39,7 +53,7 @@ final class BindingState {
   /** Returns the same snapshot for every reference to a table. */
   Optional<TableSnapshot> findTable(String name) {
     return tablesByName
-        .computeIfAbsent(name, context.tables()::findTable)
+        .computeIfAbsent(name, tables::findTable)
         .map(table -> scannedTables.computeIfAbsent(table.name(), _ -> table));
   }
 
@@ -49,8 +63,7 @@ final class BindingState {
 
   /** Returns the sorted names of all tables and views. */
   List<String> listObjectNames() {
-    return Stream.concat(
-            context.tables().listTableNames().stream(), context.views().keySet().stream())
+    return Stream.concat(tables.listTableNames().stream(), views.keySet().stream())
         .distinct()
         .sorted()
         .toList();

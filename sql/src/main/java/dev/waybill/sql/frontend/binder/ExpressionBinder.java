@@ -219,7 +219,7 @@ final class ExpressionBinder {
 
   private Optional<Expression> findTimeKeyword(String name) {
     return name.startsWith("current_") || name.startsWith("local")
-        ? Constants.findCurrentTime(name, getState().getContext().submissionTime())
+        ? Constants.findCurrentTime(name, getState().getSubmissionTime())
         : Optional.empty();
   }
 

@@ -70,7 +70,7 @@ final class FromBinder {
   }
 
   private Optional<Relation> findCatalogObject(String name, NameContext reference) {
-    String viewText = state.getContext().views().get(name);
+    String viewText = state.findViewText(name);
     return viewText != null
         ? Optional.of(queries.bindView(viewText, reference))
         : state.findTable(name).map(this::createScan);

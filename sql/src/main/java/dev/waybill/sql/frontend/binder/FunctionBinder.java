@@ -130,7 +130,7 @@ final class FunctionBinder {
   private Expression bindScalarCall() {
     boolean isGrouping = name.equals("grouping") || name.equals("grouping_id");
     Optional<Expression> currentTime =
-        Constants.findCurrentTime(name, binder.getState().getContext().submissionTime())
+        Constants.findCurrentTime(name, binder.getState().getSubmissionTime())
             .filter(_ -> call.expressions() == null);
     if (!isGrouping && currentTime.isEmpty() && !FunctionRegistry.isFunction(name)) {
       throw createUnknownFunctionError();

@@ -1,0 +1,82 @@
+package dev.waybill.sql.frontend;
+
+import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
+import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
+
+import dev.waybill.sql.frontend.AnalyzedStatement.CreateMode;
+import dev.waybill.sql.frontend.AnalyzedStatement.Query;
+import dev.waybill.sql.frontend.binder.RootQueryBinder;
+import dev.waybill.sql.frontend.binder.StatementParameters;
+import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
+import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
+import dev.waybill.sql.frontend.parser.SqlParser.DropContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ExplainContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ParameterContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ShowTablesContext;
+import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.List;
+
+/** Resolves the names and types of one parsed statement. */
+final class StatementBinder {
+  private final StatementContext statement;
+  private final RootQueryBinder queries;
+
+  StatementBinder(
+      StatementContext statement, AnalysisContext context, StatementParameters parameters) {
+    this.statement = statement;
+    queries =
+        new RootQueryBinder(
+            context.tables(), context.views(), context.submissionTime(), parameters);
+  }
+
+  AnalyzedStatement bindStatement() {
+    return switch (statement) {
+      case QueryStatementContext query -> createQuery(queries.bindQuery(query.query()));
+      case ExplainContext explain ->
+          new AnalyzedStatement.Explain(
+              createQuery(queries.bindQuery(explain.query())), explain.ANALYZE() != null);
+      case CreateContext create -> bindCreate(create);
+      case DropContext drop ->
+          new AnalyzedStatement.Drop(
+              Syntax.getObjectName(drop.name()), drop.VIEW() != null, drop.EXISTS() != null);
+      case ShowTablesContext _ ->
+          new AnalyzedStatement.ShowTables(createQuery(queries.bindShowTables()));
+      case DescribeContext describe ->
+          new AnalyzedStatement.Describe(createQuery(queries.bindDescribe(describe)));
+      default ->
+          throw new IllegalArgumentException("Unexpected statement: " + statement.getClass());
+    };
+  }
+
+  private AnalyzedStatement bindCreate(CreateContext syntax) {
+    String name = Syntax.getObjectName(syntax.name());
+    if (syntax.REPLACE() != null && syntax.EXISTS() != null) {
+      throw createInvalid(syntax, "OR REPLACE and IF NOT EXISTS exclude each other");
+    }
+    List<ParameterContext> parameters = Syntax.findNodes(syntax, ParameterContext.class);
+    if (syntax.VIEW() != null && !parameters.isEmpty()) {
+      throw createUnsupported(parameters.getFirst(), "A parameter in a view");
+    }
+    CreateMode mode = syntax.REPLACE() != null ? CreateMode.REPLACE : CreateMode.FAIL_IF_EXISTS;
+    if (syntax.EXISTS() != null) {
+      mode = CreateMode.SKIP_IF_EXISTS;
+    }
+    Query query =
+        createQuery(
+            queries.bindQuery(syntax.query(), name, Syntax.getColumnNames(syntax.columnNames())));
+    if (syntax.TABLE() != null) {
+      return new AnalyzedStatement.CreateTable(name, mode, query);
+    }
+    String queryText = Syntax.getSourceText(syntax.query());
+    if (syntax.columnNames() != null) {
+      queryText = "SELECT * FROM (%s) AS v%s".formatted(queryText, syntax.columnNames().getText());
+    }
+    return new AnalyzedStatement.CreateView(name, mode, queryText, query.fields());
+  }
+
+  private static Query createQuery(RootQueryBinder.BoundQuery query) {
+    return new Query(query.root(), query.fields(), query.tables());
+  }
+}

@@ -1,0 +1,84 @@
+package dev.waybill.sql.frontend.binder;
+
+import dev.waybill.common.type.Field;
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
+import dev.waybill.storage.table.TableCatalog;
+import dev.waybill.storage.table.TableSnapshot;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Binds the outermost query of one statement. */
+public final class RootQueryBinder {
+  private final BindingState state;
+  private final QueryBinder queries;
+
+  /** A logical plan, the names and types of its outputs, and the tables that it scans. */
+  public record BoundQuery(PlanNode root, List<Field> fields, Map<String, TableSnapshot> tables) {}
+
+  public RootQueryBinder(
+      TableCatalog tables,
+      Map<String, String> views,
+      Instant submissionTime,
+      StatementParameters parameters) {
+    state = new BindingState(tables, views, submissionTime, parameters);
+    queries = new QueryBinder(state);
+  }
+
+  /** Binds {@code query} as the table {@code name}, whose first columns get {@code columnNames}. */
+  public BoundQuery bindQuery(QueryContext query, String name, List<String> columnNames) {
+    return createQuery(bindRoot(query).withNames(name, columnNames));
+  }
+
+  public BoundQuery bindQuery(QueryContext query) {
+    return createQuery(bindRoot(query));
+  }
+
+  public BoundQuery bindShowTables() {
+    return createTextQuery(List.of("name"), state.listObjectNames().stream().map(List::of));
+  }
+
+  public BoundQuery bindDescribe(DescribeContext syntax) {
+    Relation relation =
+        syntax.name() != null
+            ? new FromBinder(queries).bindTableName(syntax.name())
+            : bindRoot(syntax.query());
+    Stream<List<String>> rows =
+        relation.columns().stream()
+            .map(column ->
+                List.of(
+                    column.name(),
+                    column.isReadable() ? column.getValue().type().toString() : "UNSUPPORTED"));
+    return createTextQuery(List.of("column_name", "column_type"), rows);
+  }
+
+  private Relation bindRoot(QueryContext query) {
+    return queries.bindQuery(query, Scope.createEmpty(null)).withNames("", List.of());
+  }
+
+  private BoundQuery createQuery(Relation relation) {
+    PlanNode root =
+        relation.withPlan(relation.createSortedPlan()).projectValues(state.getColumnFactory());
+    List<Field> fields =
+        relation.columns().stream()
+            .map(column -> new Field(column.name(), column.getValue().type()))
+            .toList();
+    return new BoundQuery(state.checkDepth(root), fields, state.getScannedTables());
+  }
+
+  private BoundQuery createTextQuery(List<String> names, Stream<List<String>> rows) {
+    var root =
+        new ConstantRows(
+            rows.map(row -> row.stream().map(text -> Literal.of(Type.VARCHAR, text)).toList())
+                .toList(),
+            names.stream().map(_ -> state.getColumnFactory().createColumn(Type.VARCHAR)).toList());
+    return new BoundQuery(
+        root, names.stream().map(name -> new Field(name, Type.VARCHAR)).toList(), Map.of());
+  }
+}
