@@ -64,17 +64,25 @@ public final class ExpressionProperties {
     if (expression.arguments().stream().anyMatch(ExpressionProperties::canRejectInput)) {
       return true;
     }
-    if (expression instanceof Call call && isTotal(call)) {
+    if ((expression instanceof Call call && isTotal(call)) || isCastToWidestDecimal(expression)) {
       return false;
-    }
-    if (Expressions.isForm(expression, Form.CAST) && expression.type().isDecimal()) {
-      Type sourceType = expression.arguments().getFirst().type();
-      return !sourceType.isDecimal() && !sourceType.isInteger();
     }
     return FunctionRegistry.canFail(
         Expressions.mapArguments(
             expression,
             argument -> argument instanceof Literal ? argument : new Column(0, argument.type())));
+  }
+
+  /** Comparisons insert such casts implicitly, although they may lose integer digits. */
+  private static boolean isCastToWidestDecimal(Expression expression) {
+    Type type = expression.type();
+    if (!Expressions.isForm(expression, Form.CAST)
+        || !type.isDecimal()
+        || type.precision() < Type.MAX_DECIMAL_PRECISION) {
+      return false;
+    }
+    Type sourceType = expression.arguments().getFirst().type();
+    return sourceType.isDecimal() || sourceType.isInteger();
   }
 
   private static boolean isTotal(Call call) {

@@ -197,6 +197,7 @@ class PlanSemanticsTest {
         "SELECT payload FROM attributes GROUP BY payload HAVING count(*) = 1 AND payload::INT > 30",
         "SELECT k FROM attributes WHERE (k IN (1, 2) AND payload::INT > 30) OR (k IN (3, 4, 5) AND payload::INT > 30)",
         "SELECT id FROM attributes JOIN b USING (k) JOIN events ON id = payload::INT - 30",
+        "SELECT k FROM a JOIN b USING (k) WHERE k::DECIMAL(2, 1) > 0",
         "SELECT k, sum(payload::INT) FROM attributes JOIN b USING (k) GROUP BY k"
       })
   void neverEvaluatesCastBeforeItsGuard(String sql) {
