@@ -67,3 +67,16 @@ One shuffle puts a whole group in one task, so its worst case is unbounded, and 
 - Column pruning put a projection between a limit and its sort, which lost the order. `RandomPlanTest` found it at seed 65.
 - The sort sample was always empty, because I assumed that `hash` is signed. Results were right, so only a benchmark showed it.
 - Two endless loops: the greedy join search paired a tree with itself, and replanning wrote one build side again each time. Planning now has a step budget, and replanning a stage limit.
+
+## Independent review
+
+About 200 handwritten queries, each under 9 plans, covered what the integer-only generator does not. They found:
+
+- `GROUP BY` returned the normalized key, so 1 month became 30 days, and adding it to February 1 gave March 3. The aggregate now outputs the minimum of the group. `avg(DISTINCT interval)` still normalizes.
+- `first(a), first(b)` took each minimum separately and produced a row that did not exist. Ordering each call by all arguments needs quadratic state and prevents partial aggregation, so the calls order by one hash. I did not time this.
+- A `LIMIT` over a CTE with a `LIMIT` merged with it, and then broke ties differently from the other references.
+- A runtime filter removed the matches of a left join, and a later join condition failed on the NULL values. Overflowing `HAVING` conjuncts and narrowing decimal casts ran before their guards.
+
+Overflowing arithmetic still runs before a join. DuckDB does the same, but often succeeds because its join filter removes the row first; with the key `k % 100` it fails too. A filter above the join would also block aggregation pushdown for ordinary conditions such as `quantity * price > 100`.
+
+**The stage count was a weak guard against replanning loops.** Seed 12936 has 65 scans and starts with 178 stages, so the bound of 140 was wrong. But any such bound lets a small plan repeat a stage dozens of times. A check for consecutive reshuffles failed on 10 of 120 seeds: each replanning copied the written branches of a union again, usually into the same partitions. They are now read as they are, and the runner rejects two consecutive stages that neither complete an operator nor change the partitioning. Changes of partitioning are not bounded, because the runner's false sizes can reverse a decision any number of times.

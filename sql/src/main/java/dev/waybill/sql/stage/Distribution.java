@@ -20,10 +20,11 @@ sealed interface Distribution {
   }
 
   /** Hash partitioning. The columns in one element of {@code keys} are equal in every row. */
-  record Hash(List<Set<Column>> keys) implements Distribution {
-    static Hash of(List<Column> columns) {
-      return new Hash(Lists.map(columns, Set::of));
-    }
+  record Hash(List<Set<Column>> keys) implements Distribution {}
+
+  /** Returns the distribution after a shuffle by {@code keys}. */
+  static Distribution ofKeys(List<Column> keys) {
+    return keys.isEmpty() ? Basic.SINGLE : new Hash(Lists.map(keys, Set::of));
   }
 
   /**

@@ -76,11 +76,10 @@ final class Exchanges {
   /** Returns the fragment that consists of {@code read}, a partitioned read. */
   Fragment readStage(ShuffleRead read) {
     Stage stage = graph.getStage(read.stageId());
-    Distribution distribution = Distribution.Basic.RANGE;
-    if (stage.output() instanceof StageOutput.Hash hash) {
-      distribution =
-          hash.keys().isEmpty() ? Distribution.Basic.SINGLE : Distribution.Hash.of(hash.keys());
-    }
+    Distribution distribution =
+        stage.output() instanceof StageOutput.Hash hash
+            ? Distribution.ofKeys(hash.keys())
+            : Distribution.Basic.RANGE;
     return Fragment.of(
         read,
         distribution.project(
@@ -108,8 +107,17 @@ final class Exchanges {
     }
     List<AggregateCall> calls =
         Lists.map(partial.calls(), call -> Aggregates.createMergeCall(call, call.outputs()));
-    return shuffle(input, keys)
+    return shuffle(new Fragment(Lists.map(input.branches(), Exchanges::removeMerge)), keys)
         .append(new Aggregate(partial, Aggregate.Step.INTERMEDIATE, partial.keys(), calls));
+  }
+
+  /** Removes the merge that {@link #shuffleAndMerge} added to an earlier plan. */
+  private static Pipeline removeMerge(Pipeline branch) {
+    return branch.root() instanceof Aggregate merge
+            && merge.step() == Aggregate.Step.INTERMEDIATE
+            && merge.outputs().equals(merge.input().outputs())
+        ? new Pipeline(merge.input(), branch.distribution())
+        : branch;
   }
 
   /** Moves all rows to a single task of a stage without a scan, unless they are there already. */
@@ -154,12 +162,24 @@ final class Exchanges {
   Fragment writeStages(Fragment input, StageOutput output, List<Column> columns) {
     List<Pipeline> reads = new ArrayList<>();
     for (Pipeline branch : input.branches()) {
+      // When a union is planned again, some of its branches may have been written already.
+      if (output instanceof StageOutput.Hash hash && isWrittenBy(branch, hash.keys())) {
+        reads.add(new Pipeline(branch.root(), Distribution.ofKeys(hash.keys())));
+        continue;
+      }
+
       ShuffleRead read =
           reuseStage(branch, output, columns)
               .orElseGet(() -> createRead(graph.addStage(branch, output), columns, columns));
       reads.addAll(readStage(read).branches());
     }
     return Fragment.of(new Fragment(reads).getRoot(), reads.getFirst().distribution());
+  }
+
+  /** Returns whether {@code branch} only reads shuffles that are partitioned by {@code keys}. */
+  private static boolean isWrittenBy(Pipeline branch, List<Column> keys) {
+    return ShuffleReads.isMaterialized(branch.root())
+        && branch.distribution().equals(Distribution.ofKeys(keys));
   }
 
   /**

@@ -220,15 +220,29 @@ final class FragmentPlanner {
             .append(PlanNodes.createProject(variables, root.outputs(), constants));
       }
     }
+    return exchanges.shuffle(input, chooseShuffleKeys(input, keys, preferredKeys));
+  }
+
+  /** Returns the subset of {@code keys} to partition by, which is empty for a single task. */
+  private List<Column> chooseShuffleKeys(
+      Fragment input, List<Column> keys, List<Column> preferredKeys) {
+    // The branches of a union follow one that an earlier plan has written.
+    for (Pipeline branch : input.branches()) {
+      List<Integer> keyIndexes = branch.distribution().findKeyIndexes(keys);
+      if (!keyIndexes.isEmpty() && ShuffleReads.isMaterialized(branch.root())) {
+        return Lists.map(keyIndexes, keys::get);
+      }
+    }
+
+    PlanNode root = input.getRoot();
     if (isTiny(root) && !input.isSingleTask()) {
-      return exchanges.gather(input);
+      return List.of();
     }
     List<Column> sharedKeys = Lists.filter(Lists.union(preferredKeys, List.of()), keys::contains);
     double sharedGroupCount = estimator.estimateNode(root).getGroupCount(sharedKeys);
     boolean isSpreadEvenly =
         sharedGroupCount >= (double) MIN_KEY_VALUES_PER_PARTITION * exchanges.getPartitionCount();
-    return exchanges.shuffle(
-        input, isSpreadEvenly || sharedKeys.size() == keys.size() ? sharedKeys : keys);
+    return isSpreadEvenly || sharedKeys.size() == keys.size() ? sharedKeys : keys;
   }
 
   private Fragment planUnion(Union union) {

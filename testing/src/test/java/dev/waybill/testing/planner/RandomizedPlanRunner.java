@@ -14,8 +14,14 @@ import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.task.TaskExecutor;
 import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.Limit;
+import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.node.Window;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageStatistics;
@@ -43,8 +49,11 @@ import java.util.stream.Stream;
 final class RandomizedPlanRunner {
   private static final int ATTEMPT_COUNT = 2;
 
-  /** Below the count at which the planner stops replanning, so that a replanning loop fails. */
+  /** Replanning may grow a plan up to this count, or to twice its initial count if that is more. */
   private static final int MAX_STAGE_COUNT = 140;
+
+  /** A replanning loop shuffles the same rows again and again, whatever the size of the plan. */
+  private static final int MAX_RESHUFFLE_COUNT = 1;
 
   private final AnalyzedStatement.Query query;
   private final QuerySettings settings;
@@ -122,6 +131,9 @@ final class RandomizedPlanRunner {
   }
 
   private void runStage(Stage stage) {
+    assertThat(countReshuffles(stage))
+        .as("consecutive reshuffles up to %s", stage)
+        .isLessThanOrEqualTo(MAX_RESHUFFLE_COUNT);
     startedStages.put(stage.id(), stage);
     attemptsByStage.put(
         stage.id(),
@@ -129,6 +141,32 @@ final class RandomizedPlanRunner {
             .map(
                 input -> Stream.generate(() -> runTask(stage, input)).limit(ATTEMPT_COUNT).toList())
             .toList());
+  }
+
+  /**
+   * Returns the length of the longest chain of stages up to {@code stage} that neither complete an
+   * operator nor change the partitioning. False sizes may change it any number of times.
+   */
+  private int countReshuffles(Stage stage) {
+    if (stage.findNodes(PlanNode.class).stream()
+        .anyMatch(RandomizedPlanRunner::completesOperator)) {
+      return 0;
+    }
+    return stage.findNodes(ShuffleRead.class).stream()
+        .filter(read -> read.mode() != ShuffleRead.Mode.BROADCAST)
+        .map(read -> startedStages.get(read.stageId()))
+        .filter(source -> source.output().equals(stage.output()))
+        .mapToInt(source -> 1 + countReshuffles(source))
+        .max()
+        .orElse(0);
+  }
+
+  private static boolean completesOperator(PlanNode node) {
+    return switch (node) {
+      case Scan _, ConstantRows _, Join _, Window _, Limit _ -> true;
+      case Aggregate aggregate -> !aggregate.step().producesState();
+      default -> false;
+    };
   }
 
   private Task runTask(Stage stage, TaskInput input) {
