@@ -7,14 +7,12 @@ import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.function.scalar.StringFunctions.THREE_STRINGS;
 import static dev.waybill.function.scalar.StringFunctions.TWO_STRINGS;
 
-import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.kernel.Row;
 import dev.waybill.plan.expression.Literal;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 
 /** Regular expressions in RE2 syntax, which match in time linear in the input. */
@@ -32,11 +30,13 @@ final class RegexFunctions {
             "`regexp_full_match(text, pattern[, options])`: whether the whole text matches.");
     for (Signature signature : List.of(TWO_STRINGS, THREE_STRINGS)) {
       search.addKernel(
-          signature, BOOLEAN, createFactory(2, (row, matcher) -> row.setBoolean(matcher.find())));
+          signature,
+          BOOLEAN,
+          createFactory(2, (row, matcher) -> row.setBoolean(matcher.findMatch(0))));
       fullMatch.addKernel(
           signature,
           BOOLEAN,
-          createFactory(2, (row, matcher) -> row.setBoolean(matcher.matches())));
+          createFactory(2, (row, matcher) -> row.setBoolean(matcher.matchesEntireText())));
     }
     defineOperators(functions, fullMatch);
     functions
@@ -67,8 +67,8 @@ final class RegexFunctions {
             createFactory(
                 2,
                 (row, matcher) -> {
-                  if (matcher.find()) {
-                    row.setString(matcher.group());
+                  if (matcher.findMatch(0)) {
+                    row.setString(matcher.getGroup(0));
                   } else {
                     row.setNull();
                   }
@@ -110,10 +110,14 @@ final class RegexFunctions {
 
   /** Argument 0 is the text, 1 the pattern, and {@code optionsIndex} the optional options. */
   private static ScalarFunction.KernelFactory createFactory(
-      int optionsIndex, BiConsumer<Row, Matcher> function) {
+      int optionsIndex, BiConsumer<Row, RegexMatcher> function) {
     return ArgumentCache.createFactory(
-        row -> compilePattern(row.getString(1), row.getOptionalString(optionsIndex)),
-        (row, pattern) -> function.accept(row, pattern.matcher(row.getString(0))),
+        row ->
+            new RegexMatcher(compilePattern(row.getString(1), row.getOptionalString(optionsIndex))),
+        (row, matcher) -> {
+          matcher.setText(row.getString(0));
+          function.accept(row, matcher);
+        },
         1,
         optionsIndex);
   }
@@ -140,36 +144,40 @@ final class RegexFunctions {
     }
   }
 
-  private static void extractGroup(Row row, Matcher matcher) {
+  private static void extractGroup(Row row, RegexMatcher matcher) {
     long group = row.getArgumentCount() > 2 ? row.getLong(2) : 0;
     if (group < 0) {
       throw new IllegalArgumentException("the group index is negative");
     }
     row.setString(
-        group <= matcher.groupCount() && matcher.find() ? getGroup(matcher, (int) group) : "");
+        group <= matcher.getGroupCount() && matcher.findMatch(0)
+            ? matcher.getGroup((int) group)
+            : "");
   }
 
-  private static void countMatches(Row row, Matcher matcher) {
+  private static void countMatches(Row row, RegexMatcher matcher) {
     long count = 0;
-    while (matcher.find()) {
+    int searchStart = 0;
+    while (searchStart <= matcher.getText().length() && matcher.findMatch(searchStart)) {
       count++;
+      searchStart = Math.max(matcher.getMatchEnd(), matcher.getMatchStart() + 1);
     }
     row.setLong(count);
   }
 
-  private static void replaceMatches(Row row, Matcher matcher) {
-    String text = row.getString(0);
+  private static void replaceMatches(Row row, RegexMatcher matcher) {
+    String text = matcher.getText();
     String replacement = row.getString(2);
     boolean replacesAll = row.getOptionalString(3).contains("g");
     var result = new StringBuilder();
     int previousEnd = -1;
     int searchStart = 0;
-    while ((replacesAll || previousEnd < 0) && matcher.find(searchStart)) {
-      if (matcher.end() != previousEnd) {
-        result.append(text, Math.max(previousEnd, 0), matcher.start());
+    while ((replacesAll || previousEnd < 0) && matcher.findMatch(searchStart)) {
+      if (matcher.getMatchEnd() != previousEnd) {
+        result.append(text, Math.max(previousEnd, 0), matcher.getMatchStart());
         appendReplacement(result, replacement, matcher);
         row.checkResultLength(result.length());
-        previousEnd = matcher.end();
+        previousEnd = matcher.getMatchEnd();
         searchStart = previousEnd;
       } else if (searchStart < text.length()) {
         // An empty match directly after another match is skipped.
@@ -181,25 +189,22 @@ final class RegexFunctions {
     row.setString(result.append(text, Math.max(previousEnd, 0), text.length()).toString());
   }
 
-  private static void appendReplacement(StringBuilder result, String replacement, Matcher matcher) {
+  private static void appendReplacement(
+      StringBuilder result, String replacement, RegexMatcher matcher) {
     boolean isEscaped = false;
     for (int index = 0; index < replacement.length(); index++) {
       char character = replacement.charAt(index);
       if (isEscaped && character != '\\') {
         int group = character - '0';
-        if (group < 0 || group > Math.min(9, matcher.groupCount())) {
+        if (group < 0 || group > Math.min(9, matcher.getGroupCount())) {
           throw new IllegalArgumentException(
               "\\" + character + " in the replacement is not a group of the pattern");
         }
-        result.append(getGroup(matcher, group));
+        result.append(matcher.getGroup(group));
       } else if (isEscaped || character != '\\') {
         result.append(character);
       }
       isEscaped = !isEscaped && character == '\\';
     }
-  }
-
-  private static String getGroup(Matcher matcher, int group) {
-    return Objects.requireNonNullElse(matcher.group(group), "");
   }
 }
