@@ -36,6 +36,11 @@ final class RangeList {
     totalLength += increment * (end - start);
   }
 
+  void removeLastRange() {
+    rangeCount--;
+    totalLength -= getEnd(rangeCount) - getStart(rangeCount);
+  }
+
   void clear() {
     rangeCount = 0;
     totalLength = 0;

@@ -16,7 +16,7 @@ import java.util.List;
  */
 public final class RowSorter {
   /** An upper estimate of the memory that sorting requires, including the lists of ties. */
-  static final int BYTES_PER_ROW = RadixSorter.BYTES_PER_ROW + 3 * Integer.BYTES;
+  static final int BYTES_PER_ROW = RadixSorter.BYTES_PER_ROW + 4 * Integer.BYTES;
 
   private final RadixSorter radixSorter = new RadixSorter();
   private final RowGrouper grouper = new RowGrouper();
@@ -25,6 +25,9 @@ public final class RowSorter {
   private RangeList nextPending = new RangeList();
 
   private int rowCount;
+
+  /** For each pending range, the index of the word by which it is sorted next. */
+  private int[] wordIndexes = new int[0];
 
   /** Returns the indexes of the rows of {@code batch} in order, valid until the next call. */
   public int[] sortRows(Batch batch, RowOrder order) {
@@ -83,10 +86,8 @@ public final class RowSorter {
       if (nulls != null) {
         separateNulls(nulls, key.isNullsFirst());
       }
-      for (int wordIndex = 0; pending.getRangeCount() > 0; wordIndex++) {
-        extractWords(key, vector, wordIndex);
-        sortByWord(key, vector, wordIndex);
-      }
+      sortByFirstWord(key, vector);
+      sortByLaterWords(key, vector);
     }
   }
 
@@ -128,43 +129,70 @@ public final class RowSorter {
     advancePending();
   }
 
-  private void extractWords(OrderKey key, Vector vector, int wordIndex) {
+  private void sortByFirstWord(OrderKey key, Vector vector) {
     // One loop over all rows is faster than a loop for each of many short ranges.
     if (pending.getTotalLength() > rowCount / 2) {
-      NormalizedKeys.extractWords(
-          key, vector, wordIndex, getSortedRows(), 0, rowCount, radixSorter.getWords());
-      return;
+      extractWords(key, vector, 0, 0, rowCount);
+    } else {
+      for (int range = 0; range < pending.getRangeCount(); range++) {
+        extractWords(key, vector, 0, pending.getStart(range), pending.getEnd(range));
+      }
     }
     for (int range = 0; range < pending.getRangeCount(); range++) {
-      NormalizedKeys.extractWords(
-          key,
-          vector,
-          wordIndex,
-          getSortedRows(),
-          pending.getStart(range),
-          pending.getEnd(range),
-          radixSorter.getWords());
+      sortRange(key, vector, 0, pending.getStart(range), pending.getEnd(range), nextPending);
+    }
+    advancePending();
+  }
+
+  /**
+   * Sorts depth first, so that the strings of a short range stay in the cache for all its words.
+   */
+  private void sortByLaterWords(OrderKey key, Vector vector) {
+    setWordIndexes(0, 1);
+    while (pending.getRangeCount() > 0) {
+      int range = pending.getRangeCount() - 1;
+      int start = pending.getStart(range);
+      int end = pending.getEnd(range);
+      int wordIndex = wordIndexes[range];
+      pending.removeLastRange();
+      extractWords(key, vector, wordIndex, start, end);
+      sortRange(key, vector, wordIndex, start, end, pending);
+      setWordIndexes(range, wordIndex + 1);
     }
   }
 
-  private void sortByWord(OrderKey key, Vector vector, int wordIndex) {
+  /** Assigns {@code wordIndex} to the pending ranges from {@code firstRange} on. */
+  private void setWordIndexes(int firstRange, int wordIndex) {
+    int rangeCount = pending.getRangeCount();
+    if (wordIndexes.length < rangeCount) {
+      wordIndexes = Arrays.copyOf(wordIndexes, 2 * rangeCount);
+    }
+    Arrays.fill(wordIndexes, firstRange, rangeCount, wordIndex);
+  }
+
+  private void extractWords(OrderKey key, Vector vector, int wordIndex, int start, int end) {
+    NormalizedKeys.extractWords(
+        key, vector, wordIndex, getSortedRows(), start, end, radixSorter.getWords());
+  }
+
+  /**
+   * Sorts by the extracted words, and adds the ties that have further words to {@code unresolved}.
+   */
+  private void sortRange(
+      OrderKey key, Vector vector, int wordIndex, int start, int end, RangeList unresolved) {
     long[] words = radixSorter.getWords();
-    for (int range = 0; range < pending.getRangeCount(); range++) {
-      int end = pending.getEnd(range);
-      radixSorter.sortRange(pending.getStart(range), end);
-      for (int index = pending.getStart(range) + 1; index < end; index++) {
-        long word = words[index];
-        if (word == words[index - 1]) {
-          int tieStart = index - 1;
-          do {
-            index++;
-          } while (index < end && words[index] == word);
-          (NormalizedKeys.hasNextWord(key, vector, wordIndex, word) ? nextPending : ties)
-              .addRange(tieStart, index);
-        }
+    radixSorter.sortRange(start, end);
+    for (int index = start + 1; index < end; index++) {
+      long word = words[index];
+      if (word == words[index - 1]) {
+        int tieStart = index - 1;
+        do {
+          index++;
+        } while (index < end && words[index] == word);
+        (NormalizedKeys.hasNextWord(key, vector, wordIndex, word) ? unresolved : ties)
+            .addRange(tieStart, index);
       }
     }
-    advancePending();
   }
 
   private void advancePending() {
