@@ -17,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 
 /** Converts values to text, as the cast to VARCHAR does. */
 public final class ValueFormatter {
@@ -25,6 +26,11 @@ public final class ValueFormatter {
   // Floating-point values with a decimal exponent outside this range use scientific notation.
   private static final int MIN_PLAIN_EXPONENT = -4;
   private static final int MAX_PLAIN_EXPONENT = 15;
+
+  private static final String[] TWO_DIGIT_TEXTS =
+      IntStream.range(100, 200)
+          .mapToObj(value -> Integer.toString(value).substring(1))
+          .toArray(String[]::new);
 
   private ValueFormatter() {}
 
@@ -64,6 +70,9 @@ public final class ValueFormatter {
 
   /** Returns a value that is not negative with leading zeros up to {@code width} digits. */
   public static String padWithZeros(long value, int width) {
+    if (width == 2 && value < TWO_DIGIT_TEXTS.length) {
+      return TWO_DIGIT_TEXTS[(int) value];
+    }
     String digits = Long.toString(value);
     return digits.length() >= width ? digits : "0".repeat(width - digits.length()) + digits;
   }
@@ -88,7 +97,11 @@ public final class ValueFormatter {
   }
 
   private static String formatDecimal(long high, long low, Type type) {
-    String text = new BigDecimal(Values.toBigInteger(high, low), type.scale()).toPlainString();
+    BigDecimal value =
+        high == low >> 63
+            ? BigDecimal.valueOf(low, type.scale())
+            : new BigDecimal(Values.toBigInteger(high, low), type.scale());
+    String text = value.toPlainString();
     return type.precision() == type.scale() ? text.replace("0.", ".") : text;
   }
 
