@@ -43,4 +43,4 @@ One run each, on a busy machine, in ns per row. Strings have about 45 bytes.
 
 Two guesses were wrong: that the JDK's `indexOf` intrinsic would beat scalar code, and that the JIT would vectorize the byte loop of `upper`.
 
-Regular expressions use RE2/J, at 130 to 310 ns per row. It has DuckDB's syntax and linear time; `java.util.regex` can backtrack exponentially.
+Regular expressions first used only RE2/J, at 130 to 310 ns per row. It has DuckDB's syntax and linear time; `java.util.regex` can backtrack exponentially. Long texts and groups were far slower, which led to a bounded use of both ([analyst-workload.md](analyst-workload.md)).

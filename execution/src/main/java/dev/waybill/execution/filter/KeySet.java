@@ -1,7 +1,7 @@
 package dev.waybill.execution.filter;
 
+import dev.waybill.common.math.Hashes;
 import dev.waybill.common.vector.Selections;
-import dev.waybill.execution.hash.Hashes;
 import java.util.stream.LongStream;
 
 /** A superset of a set of 64-bit values. Lookups are thread-safe. */

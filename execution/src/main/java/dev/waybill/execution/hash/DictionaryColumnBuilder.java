@@ -53,10 +53,7 @@ public final class DictionaryColumnBuilder {
   public DictionaryVector build() {
     int entryCount = getEntryCount();
     if (dictionary.offsets().length != entryCount + 1) {
-      BytesVector strings = entries.getStrings();
-      dictionary =
-          new BytesVector(
-              strings.data().clone(), Arrays.copyOf(strings.offsets(), entryCount + 1), null);
+      dictionary = entries.copyStrings();
     }
     return new DictionaryVector(dictionary, entryCount, ids, nulls);
   }

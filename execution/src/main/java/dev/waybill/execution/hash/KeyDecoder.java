@@ -4,6 +4,7 @@ import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.DictionaryVector;
 import dev.waybill.common.vector.Int128Vector;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Selections;
@@ -15,23 +16,37 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts stored keys back to fields and to vectors. */
 final class KeyDecoder {
+  /** A column is returned with a dictionary if its strings occur in this many keys on average. */
+  private static final int MIN_KEYS_PER_STRING = 8;
+
+  /** Bounds the copies of the strings, for which no memory is reserved. */
+  private static final int MAX_DICTIONARY_BYTES = 32 << 10;
+
   private final Type[] keyTypes;
   private final @Nullable StringTable[] stringTables;
   private final KeyFields fields;
   private final boolean[][] nulls;
   private final VectorSelector[] stringSelectors;
   private final StringWords[] stringDecoders;
-  private int[] stringIds = new int[0];
+  private final int[][] stringIds;
+  private final @Nullable BytesVector[] dictionaries;
 
   KeyDecoder(Type[] keyTypes, @Nullable StringTable[] stringTables) {
     this.keyTypes = keyTypes;
     this.stringTables = stringTables;
     this.fields = new KeyFields(keyTypes.length);
     this.nulls = new boolean[keyTypes.length][0];
+    this.stringIds = new int[keyTypes.length][0];
+    this.dictionaries = new BytesVector[keyTypes.length];
     this.stringDecoders = new StringWords[keyTypes.length];
     Arrays.setAll(stringDecoders, _ -> new StringWords());
     this.stringSelectors = new VectorSelector[keyTypes.length];
     Arrays.setAll(stringSelectors, columnIndex -> new VectorSelector(keyTypes[columnIndex]));
+  }
+
+  /** Discards the dictionaries, which a change of the table has invalidated. */
+  void clearDictionaries() {
+    Arrays.fill(dictionaries, null);
   }
 
   /** Returns the fields of {@code count} consecutive keys, valid until the next call. */
@@ -51,7 +66,7 @@ final class KeyDecoder {
     readFields(table, layout, startId, count);
     var keys = new Vector[keyTypes.length];
     for (int columnIndex = 0; columnIndex < keys.length; columnIndex++) {
-      keys[columnIndex] = decodeColumn(columnIndex, count);
+      keys[columnIndex] = decodeColumn(columnIndex, count, table.getKeyCount());
     }
     return keys;
   }
@@ -67,11 +82,11 @@ final class KeyDecoder {
     return Selections.containsTrue(columnNulls, count) ? columnNulls : null;
   }
 
-  private Vector decodeColumn(int columnIndex, int count) {
+  private Vector decodeColumn(int columnIndex, int count, int keyCount) {
     int fieldIndex = columnIndex * KeyFields.FIELDS_PER_COLUMN;
     int highIndex = fieldIndex + KeyFields.HIGH_WORD_OFFSET;
     long[] values = materializeField(fieldIndex, count);
-    boolean[] columnNulls = fields.ignoredRows[fieldIndex];
+    boolean[] columnNulls = getNulls(columnIndex);
     return switch (keyTypes[columnIndex].getPhysicalType()) {
       case LONG -> new LongVector(values, columnNulls);
       case BYTES -> {
@@ -83,7 +98,7 @@ final class KeyDecoder {
                 columnNulls,
                 count,
                 strings.getStrings())
-            : decodeStringIds(columnIndex, count);
+            : decodeStrings(columnIndex, count, keyCount);
       }
       case INT128 ->
           keyTypes[columnIndex].isDecimal()
@@ -101,22 +116,48 @@ final class KeyDecoder {
     return values;
   }
 
+  private Vector decodeStrings(int columnIndex, int count, int keyCount) {
+    StringTable strings = Objects.requireNonNull(stringTables[columnIndex]);
+    if (strings.getStringCount() > keyCount / MIN_KEYS_PER_STRING
+        || strings.getStringBytes() > MAX_DICTIONARY_BYTES) {
+      return decodeStringIds(columnIndex, count);
+    }
+    BytesVector dictionary = dictionaries[columnIndex];
+    if (dictionary == null) {
+      dictionary = strings.copyStrings();
+      dictionaries[columnIndex] = dictionary;
+    }
+    return new DictionaryVector(
+        dictionary,
+        strings.getStringCount(),
+        readStringIds(columnIndex, count),
+        getNulls(columnIndex));
+  }
+
   /** Returns the strings whose ids the last {@link #readFields} returned for a column. */
   BytesVector decodeStringIds(int columnIndex, int count) {
-    int fieldIndex = columnIndex * KeyFields.FIELDS_PER_COLUMN;
-    long[] codes = materializeField(fieldIndex, count);
-    boolean[] columnNulls = fields.ignoredRows[fieldIndex];
-    if (stringIds.length < count) {
-      stringIds = new int[Batch.getScratchLength(count)];
+    BytesVector stored = Objects.requireNonNull(stringTables[columnIndex]).getStrings();
+    int[] ids = readStringIds(columnIndex, count);
+    var strings = (BytesVector) stringSelectors[columnIndex].selectRows(stored, ids, 0, count);
+    return new BytesVector(strings.data(), strings.offsets(), getNulls(columnIndex));
+  }
+
+  private int[] readStringIds(int columnIndex, int count) {
+    long[] codes = materializeField(columnIndex * KeyFields.FIELDS_PER_COLUMN, count);
+    boolean[] columnNulls = getNulls(columnIndex);
+    if (stringIds[columnIndex].length < count) {
+      stringIds[columnIndex] = new int[Batch.getScratchLength(count)];
     }
+    int[] ids = stringIds[columnIndex];
     // The table holds the bytes of NULL rows too, so the id 0 exists.
     for (int row = 0; row < count; row++) {
-      stringIds[row] = columnNulls != null && columnNulls[row] ? 0 : (int) codes[row];
+      ids[row] = columnNulls != null && columnNulls[row] ? 0 : (int) codes[row];
     }
-    BytesVector stored = Objects.requireNonNull(stringTables[columnIndex]).getStrings();
-    var strings =
-        (BytesVector) stringSelectors[columnIndex].selectRows(stored, stringIds, 0, count);
-    return new BytesVector(strings.data(), strings.offsets(), columnNulls);
+    return ids;
+  }
+
+  private boolean @Nullable [] getNulls(int columnIndex) {
+    return fields.ignoredRows[columnIndex * KeyFields.FIELDS_PER_COLUMN];
   }
 
   private static Vector decodeDecimals(

@@ -79,6 +79,7 @@ public final class KeyTable {
   /** Adds the absent keys, and writes the id of each row to {@code ids}. */
   public void addKeys(Vector[] keys, int rowCount, int[] ids) {
     modificationCount++;
+    decoder.clearDictionaries();
     for (int columnIndex = 0; columnIndex < keyTypes.length; columnIndex++) {
       inlineShortStrings(columnIndex);
     }

@@ -1,5 +1,6 @@
 package dev.waybill.execution.hash;
 
+import dev.waybill.common.math.Hashes;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;

@@ -16,6 +16,9 @@ final class StringTable {
   /** With more strings, the cache misses of this table cost more than its narrow ids save. */
   private static final int MAX_CACHED_STRING_COUNT = 2048;
 
+  /** Lets readers of a copy use fixed-size loads for its last strings too. */
+  private static final int COPY_PADDING_BYTES = 32;
+
   private final WordTable table = new WordTable(WORD_COUNT);
   private final BytesVectorBuilder strings = new BytesVectorBuilder();
 
@@ -41,6 +44,15 @@ final class StringTable {
   /** Returns the strings by id. */
   BytesVector getStrings() {
     return strings.build();
+  }
+
+  /** Returns the strings by id, in arrays that later changes of the table do not affect. */
+  BytesVector copyStrings() {
+    BytesVector view = getStrings();
+    return new BytesVector(
+        Arrays.copyOf(view.data(), getStringBytes() + COPY_PADDING_BYTES),
+        Arrays.copyOf(view.offsets(), getStringCount() + 1),
+        null);
   }
 
   int getStringBytes() {

@@ -1,6 +1,7 @@
 package dev.waybill.execution.hash;
 
 import dev.waybill.common.encoding.LittleEndian;
+import dev.waybill.common.math.Hashes;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.VectorBuilder;

@@ -2,6 +2,7 @@ package dev.waybill.execution.hash;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.math.Hashes;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.VectorBuilder;
 import java.util.Arrays;

@@ -3,9 +3,12 @@ package dev.waybill.execution.hash;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.encoding.LittleEndian;
+import dev.waybill.common.math.Hashes;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.execution.InMemoryTaskContext;
@@ -13,11 +16,13 @@ import dev.waybill.execution.RandomRows;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -84,6 +89,27 @@ class KeyTableTest {
 
     assertThat(Values.getRows(types, new Batch(1, table.readKeys(0, 1))))
         .isEqualTo(List.of(List.of(0.0, new Interval(0, 0, 5 - Interval.MICROS_PER_DAY))));
+  }
+
+  @Test
+  void returnsRepeatedStringsWithImmutableDictionary() {
+    var table = new KeyTable(List.of(Type.VARCHAR, Type.BIGINT));
+    var numbers = new LongVector(LongStream.range(0, 100).toArray(), null);
+    List<DictionaryVector> results = new ArrayList<>();
+    for (String value : List.of("first", "other")) {
+      table.reset();
+      table.addKeys(
+          new Vector[] {
+            Values.createVector(Type.VARCHAR, Collections.nCopies(100, value)), numbers
+          },
+          100,
+          ids);
+      results.add((DictionaryVector) table.readKeys(0, 100)[0]);
+    }
+
+    assertThat(results)
+        .map(result -> result.dictionary().getString(0))
+        .containsExactly("first", "other");
   }
 
   /** Returns the argument of the last {@link Hashes#hashLong} in the hash of {@code bytes}. */

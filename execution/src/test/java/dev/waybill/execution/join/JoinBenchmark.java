@@ -1,12 +1,12 @@
 package dev.waybill.execution.join;
 
+import dev.waybill.common.math.Hashes;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.execution.InMemoryTaskContext;
-import dev.waybill.execution.hash.Hashes;
 import dev.waybill.execution.hash.KeyTable;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Join;

@@ -1,5 +1,6 @@
 package dev.waybill.function.aggregate;
 
+import dev.waybill.common.math.Hashes;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.BytesVectorBuilder;
 import dev.waybill.common.vector.Int128Vector;
@@ -149,20 +150,8 @@ final class ApproximateDistinctAccumulator extends ArrayAccumulator {
       case Int128Vector words ->
           mixBits(mixBits(order.getMajorWord(words, row)) + order.getMinorWord(words, row));
       case StringVector strings ->
-          hashBytes(strings.data(), strings.getStart(row), strings.getEnd(row));
+          mixBits(Hashes.hashBytes(strings.data(), strings.getStart(row), strings.getLength(row)));
     };
-  }
-
-  private static long hashBytes(byte[] data, int start, int end) {
-    long hash = mixBits(end - start);
-    for (int wordStart = start; wordStart < end; wordStart += Long.BYTES) {
-      long word = 0;
-      for (int index = wordStart; index < Math.min(end, wordStart + Long.BYTES); index++) {
-        word = (word << Byte.SIZE) | Byte.toUnsignedLong(data[index]);
-      }
-      hash = mixBits(hash ^ word);
-    }
-    return hash;
   }
 
   /** The SplitMix64 output function, a bijection. */

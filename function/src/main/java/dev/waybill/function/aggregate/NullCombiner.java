@@ -1,10 +1,7 @@
 package dev.waybill.function.aggregate;
 
 import dev.waybill.common.vector.Batch;
-import dev.waybill.common.vector.BytesVector;
-import dev.waybill.common.vector.DictionaryVector;
-import dev.waybill.common.vector.Int128Vector;
-import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.NullVectors;
 import dev.waybill.common.vector.Vector;
 import org.jspecify.annotations.Nullable;
 
@@ -39,16 +36,8 @@ public final class NullCombiner {
 
   /** Returns a view of {@code vector} that is also NULL where {@code flags} are set. */
   public Vector addNulls(Vector vector, boolean @Nullable [] flags, int rowCount) {
-    if (flags == null) {
-      return vector;
-    }
-    boolean[] nulls = combineNulls(vector.nulls(), flags, rowCount);
-    return switch (vector) {
-      case LongVector longs -> new LongVector(longs.values(), nulls);
-      case Int128Vector words -> new Int128Vector(words.high(), words.low(), nulls);
-      case BytesVector bytes -> new BytesVector(bytes.data(), bytes.offsets(), nulls);
-      case DictionaryVector encoded ->
-          new DictionaryVector(encoded.dictionary(), encoded.entryCount(), encoded.ids(), nulls);
-    };
+    return flags == null
+        ? vector
+        : NullVectors.replaceNulls(vector, combineNulls(vector.nulls(), flags, rowCount));
   }
 }

@@ -148,9 +148,10 @@ final class RowSelectionAccumulator extends ArrayAccumulator {
     int candidateCount = 0;
     for (int row = 0; row < rowCount; row++) {
       selectedRows[candidateCount] = row;
-      int isRejected =
-          ValueOrder.countIfLess(groupPrefixes[groupIds[row]], prefixes[row])
-              | (nulls != null && nulls[row] ? 1 : 0);
+      int nullFlag = nulls != null && nulls[row] ? 1 : 0;
+      // A NULL row reads the prefix of group 0, which is in the cache.
+      long groupPrefix = groupPrefixes[groupIds[row] & (nullFlag - 1)];
+      int isRejected = ValueOrder.countIfLess(groupPrefix, prefixes[row]) | nullFlag;
       candidateCount += 1 - isRejected;
     }
     return candidateCount;

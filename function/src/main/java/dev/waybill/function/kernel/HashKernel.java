@@ -1,5 +1,6 @@
 package dev.waybill.function.kernel;
 
+import dev.waybill.common.math.Hashes;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.LongVector;
@@ -37,13 +38,7 @@ public final class HashKernel implements Kernel {
 
   private static long reduceToWord(Type type, Vector vector, int row) {
     if (vector instanceof StringVector strings) {
-      byte[] data = strings.data();
-      int end = strings.getEnd(row);
-      long word = strings.getLength(row);
-      for (int offset = strings.getStart(row); offset < end; offset++) {
-        word = Long.rotateLeft(word * MULTIPLIER, 23) + data[offset];
-      }
-      return word;
+      return Hashes.hashBytes(strings.data(), strings.getStart(row), strings.getLength(row));
     }
     long low = Words.getLow(vector)[row];
     if (vector instanceof LongVector) {

@@ -1,11 +1,11 @@
-package dev.waybill.execution.hash;
+package dev.waybill.common.math;
 
 import dev.waybill.common.encoding.LittleEndian;
 
 /** Scalar hash functions. Shuffle partitioning depends on them, so they are not randomized. */
 public final class Hashes {
-  static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
-  static final long SECOND_MULTIPLIER = 0xD6E8FEB86659FD93L;
+  public static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  public static final long SECOND_MULTIPLIER = 0xD6E8FEB86659FD93L;
 
   private Hashes() {}
 
@@ -15,7 +15,7 @@ public final class Hashes {
     return (product ^ (product >>> 32)) * SECOND_MULTIPLIER;
   }
 
-  static void hashLongs(long[] values, int count, long[] hashes) {
+  public static void hashLongs(long[] values, int count, long[] hashes) {
     for (int index = 0; index < count; index++) {
       hashes[index] = hashLong(values[index]);
     }
@@ -50,7 +50,7 @@ public final class Hashes {
   }
 
   /** Returns {@code length} bytes, at most 7, as a zero-extended little-endian word. */
-  static long readPartialWord(byte[] data, int offset, int length) {
+  public static long readPartialWord(byte[] data, int offset, int length) {
     if (offset <= data.length - Long.BYTES) {
       return LittleEndian.getLong(data, offset) & ((1L << (length * Byte.SIZE)) - 1);
     }
