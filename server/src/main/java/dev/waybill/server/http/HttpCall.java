@@ -2,6 +2,7 @@ package dev.waybill.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
 import com.sun.net.httpserver.HttpExchange;
 import dev.waybill.common.error.ErrorCode;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** One request whose path matched a route, and its response. */
@@ -34,8 +36,16 @@ record HttpCall(HttpExchange exchange, List<String> pathParameters) {
           "The request body exceeds the limit of " + MAX_REQUEST_BYTES + " bytes");
     }
     try {
-      return Optional.ofNullable(ApiJson.GSON.fromJson(new String(body, UTF_8), bodyClass))
-          .orElseThrow(() -> new JsonParseException("The body is empty"));
+      JsonObject json =
+          Optional.ofNullable(ApiJson.GSON.fromJson(new String(body, UTF_8), JsonObject.class))
+              .orElseThrow(() -> new JsonParseException("The body is empty"));
+      T value = ApiJson.GSON.fromJson(json, bodyClass);
+      Set<String> knownNames = ApiJson.GSON.toJsonTree(value).getAsJsonObject().keySet();
+      if (!knownNames.containsAll(json.keySet())) {
+        throw new JsonParseException(
+            "Expected only the fields %s, but found %s".formatted(knownNames, json.keySet()));
+      }
+      return value;
     } catch (JsonParseException e) {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT, "Invalid JSON request: " + e.getMessage(), e);

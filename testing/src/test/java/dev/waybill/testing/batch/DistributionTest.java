@@ -36,6 +36,7 @@ class DistributionTest {
             tar xzf "$1"
             cp -r "$2" "$3" .
             [ "$(id -u)" != 0 ] || unprivileged="setpriv --reuid=65534 --regid=65534 --clear-groups"
+            HOME=$PWD $unprivileged waybill/bin/waybill create-caches
             HOME=$PWD $unprivileged waybill/bin/waybill run --data data --output output --workers 2 --worker-threads 2 --worker-memory 1g queries
             """,
             "sh",

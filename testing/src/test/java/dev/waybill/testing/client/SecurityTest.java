@@ -176,6 +176,19 @@ class SecurityTest {
   }
 
   @Test
+  void refusesUnknownRequestFields() {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(URL + "/v1/queries"))
+            .POST(
+                HttpRequest.BodyPublishers.ofString(
+                    "{\"sql\": \"SELECT 1\", \"requestId\": \"a\"}"));
+
+    assertThat(sendRequest(request, readSecret("client")))
+        .startsWith("400")
+        .contains("request_id", "requestId");
+  }
+
+  @Test
   void refusesUnknownConfigurationKeys() throws IOException {
     try (CommandProcess worker =
         startWorker(
@@ -246,7 +259,10 @@ class SecurityTest {
 
   /** Returns the status and the body, or the description of a connection failure. */
   private static String sendRequest(String path, String secret) {
-    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(URL + path));
+    return sendRequest(HttpRequest.newBuilder(URI.create(URL + path)), secret);
+  }
+
+  private static String sendRequest(HttpRequest.Builder request, String secret) {
     if (secret != null) {
       request.header("Authorization", "Bearer " + secret);
     }

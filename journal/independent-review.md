@@ -1,0 +1,73 @@
+# Independent review
+
+A reviewer who had written none of the product used it against the interface specification, read the
+Parquet and Flight SQL code against their knowledge of those formats, and reread the manual's caveats.
+The fixes below were not reviewed in turn.
+
+## Use
+
+The tables came from pyarrow and DuckDB: Hive partitions with escaped and NULL values, evolving
+schemas, nested columns, 800 columns, 50 KB strings, 5,000 small files and 10,000 row groups. Of 108
+queries, those that both engines accept differed from DuckDB in three ways: `avg` of intervals by 32
+microseconds; FLOAT and DOUBLE files in one table, which we widen; and negative intervals, which we save
+as text. A 300-file batch, a drain during it (600 tasks, 600 attempts), `--run-id` under `--data`, backup
+and restore, the shell and Ctrl-C worked. So did the README's `bin/` commands in a fresh clone with an
+empty Maven repository and a space in its path.
+
+| Fault | Fix |
+|---|---|
+| Reading 800 columns (105 MB) exhausted a 1 GiB worker | Scans retain fewer page buffers |
+| Sorting 50 KB strings exhausted a 1 GiB worker | Sort and window batches are bounded by bytes |
+| `--output s3://bucket/out` succeeded, into a local directory named `s3:` | Path options refuse URIs |
+| Latin-1 SQL on standard input ran with replaced characters | The same strict decoding as for files |
+| A symbolic link in `DATA` hid an overlap with `OUTPUT` | Links are compared too |
+| A dropped table, and the result of a file that had become a `CREATE`, stayed beside `_SUCCESS` | They move to `_previous` |
+| A submission with a run key timed out after 8 s of listing, and was repeated | The client waits while health checks succeed |
+| HTTP ignored unknown fields, so `requestId` silently lost idempotency | They are refused |
+| Eight Flight streams of long strings failed, and a message had no size bound | Streams are admitted by estimated memory; messages hold 2 MiB |
+| Flight saturated an interval above 292 years of microseconds | An error |
+| JDBC's `cancel()` did nothing, which the manual excused | A prepared query is awaited in `DoGet`, the call that the driver cancels |
+| `check --data` started workers | It starts a coordinator only |
+| An interrupted cache training was never repeated | An attempt is recorded when it ends |
+| An interrupted temporary cluster could recreate its directory with a lease renewal | A second deletion; a short race remains |
+
+## Start-up caches
+
+The first `run --data` spent 16 s creating caches that then save 0.8 s (2.2 s to 1.4 s). A container would
+pay that every night. Training in the background would compete with the batch and outlive the command.
+So a checkout trains after its build, and an installation on `create-caches` or `cluster start`.
+
+## Result speed
+
+For 50 million rows on 8 cores, in seconds; the versions ran one after the other, not alternately.
+
+| Client | Before | After | Cause |
+|---|---|---|---|
+| Shell, CSV | 103, 113, 114 | 12.2, 12.4, 14.3 | One thread without the optimizing compiler. Batches are now formatted in parallel |
+| HTTP | 2.3, 2.5, 2.6 | 0.55, 0.59, 0.64 | The JDK's server sends 4 KiB chunks. The footers now give a `Content-Length`, except for S3 |
+| `run` | 8.4, 9.5, 12.8 | 5.4, 5.8, 7.2 | The same |
+| pyarrow | 5.9, 6.3, 7.5 | 4.6, 5.5, 6.4 | Arrow checked each value's buffer. The ranges overlap |
+
+TLS adds 19% to a cold nightly batch and 34% to a warm one. TLS frames are in 10% of the workers' cold
+samples, and the largest leaf, AES-GCM, is 1.3%, so there was no single cause to remove.
+
+## Design
+
+- The 60 largest duplicate candidates were declarations, test setup and one pair of specialized encoder loops.
+- No Java file exceeded 560 lines. Three methods were unused.
+- Modules have no cycles. Package cycles in `execution` and `sql` were removed by moving classes. Others remain
+  inside `function`, and between `common.vector` and `common.encoding`, `sql.frontend` and its binder, and
+  `storage.scan` and `storage.table`.
+- `mergesSpilledRuns` went from a 6 MiB to a 4 MiB limit when sorts began to reserve less per row. Its rows, its
+  comparison with the sorted input, its demand for more than two spill files and its zero-memory case are
+  unchanged, so it is as strict.
+
+## Not changed
+
+- Results of `sql` and Flight SQL stay in the store, because the interface keeps every saved result until it
+  is deleted or expires. The operations page now says so.
+- `WITH RECURSIVE`, JSON and most list expressions are refused.
+- A column that has Parquet's null type in every file is INTEGER, so `upper(n)` is an error; DuckDB returns NULL.
+- `string_agg` that produces 170 MB in ten groups fails with `OUT_OF_MEMORY` on a 1 GiB worker.
+- Dates before 1582 in Spark's legacy calendar are not converted.
+- Flight SQL refuses NULL parameters, and lists no columns for a table with an unsupported column.
