@@ -3,6 +3,7 @@ package dev.waybill.benchmark;
 import dev.waybill.benchmark.data.Workload;
 import dev.waybill.benchmark.reference.DuckDb;
 import dev.waybill.cli.batch.BatchReport;
+import dev.waybill.cli.cluster.HostResources;
 import dev.waybill.cli.cluster.LocalCluster;
 import dev.waybill.cli.cluster.LocalClusterStatus;
 import dev.waybill.cli.support.LocalFiles;
@@ -141,6 +142,9 @@ final class RunBenchmarkCommand implements Callable<Integer> {
   private double timeDuckDb(Path outputDirectory) throws IOException {
     double totalSeconds = 0;
     try (var database = new DuckDb(Runtime.getRuntime().availableProcessors())) {
+      // The idle cluster keeps up to half of the host's memory.
+      database.execute(
+          "SET memory_limit = '%dMiB'".formatted((HostResources.detect().memoryBytes() / 3) >> 20));
       database.registerTables(workload.getDataDirectory());
       for (Map.Entry<String, String> query :
           Workload.readQueries(workload.getQueryDirectory()).entrySet()) {
