@@ -61,3 +61,17 @@ One run each on 8 cores and 16 GiB, with the AOT cache, `InlineSmallCode=800` an
 Every process compiles the same code again, and a single worker needs no sockets for the shuffle. The default stays at two workers, the fewest with which a batch survives the loss of one.
 
 With 400 workers on 32 cores, compilation was half of all worker CPU time. Using only C1 took the warm wide query from 49 to 32 s (different commits and hosts). The launcher selects it when there are more than two workers per core.
+
+## The first batch on other hosts
+
+On newly started hosts the ratio was worse than above, 1.6 to 2.2. I guessed that the first touch of the heap
+was the cause, and ran three variants in rotated order on each of seven hosts. Medians:
+
+| Variant | `cluster start`, s | First batch, s | Second batch, s |
+|---|---|---|---|
+| Default | 1 | 31.0 | 19.1 |
+| `AlwaysPreTouch` | 5 | 28.2 | 20.6 |
+| Workers of 3 GiB instead of 8 | 2 | 28.5 | 21.6 |
+
+Pre-touching moves about 3 s into start-up and gains nothing overall. Smaller workers reach a ratio of 1.3,
+half of it by slowing the second batch. Neither was adopted, and the target of 1.3 remains unmet.
