@@ -28,7 +28,7 @@ The a08 profile attributes only about 0.2 s to its change; the rest is probably 
 
 **OR joins** were a nested loop. Rewriting them as a union would read the inputs twice and suits only inner joins, so the join table has extra indexes instead. Each probe batch uses them only if they give fewer candidates than the key and inequality do. A left join of 1 million by 1 million rows takes 1.3 s.
 
-**Regular expressions** with groups took 6 µs per URL, because RE2/J simulates an NFA twice. `java.util.regex` alone can backtrack exponentially and differs in syntax. It now handles only a common subset, through a text wrapper that allows 32 reads per character and then falls back to RE2/J. The two agreed on every pattern in that subset out of 2 million random ones. Patterns with repeated groups, and texts with characters above Latin-1, still run at RE2/J's speed.
+**Regular expressions** with groups took 6 µs per URL, because RE2/J simulates an NFA twice. `java.util.regex` alone can backtrack exponentially and differs in syntax. It now handles only a common subset, through a text wrapper that allows 32 reads per character and then falls back to RE2/J. The two agreed on every pattern in that subset out of 2 million random ones. Patterns with repeated groups, and texts with combining marks or surrogate pairs, still run at RE2/J's speed.
 
 **Sorting** read seven bytes of every tied string per pass, so an 80-byte URL missed the cache up to 12 times. Finishing each range first keeps short ranges in the cache.
 

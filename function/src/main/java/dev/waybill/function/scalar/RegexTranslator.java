@@ -19,6 +19,10 @@ final class RegexTranslator {
   /** Bounds the backtracking through empty alternatives, which reads no characters. */
   private static final int MAX_PATH_COUNT = 256;
 
+  private static final char VERTICAL_TAB = 0x0B;
+  private static final char LONG_S = 0x17F;
+  private static final char KELVIN_SIGN = 0x212A;
+
   private static final String ESCAPED_CHARACTER = "\\\\[\\p{Punct}tnr]";
   private static final String PREDEFINED_CLASS = "\\\\[dDsSwW]";
   private static final String CLASS_CHARACTER = "(?:[^\\[\\]\\\\-]|" + ESCAPED_CHARACTER + ")";
@@ -61,12 +65,17 @@ final class RegexTranslator {
         flags);
   }
 
-  /**
-   * Returns whether both libraries classify {@code character} alike. They differ in {@code \s} for
-   * a vertical tab, and in case folding and word boundaries above Latin-1.
-   */
+  /** Returns whether both libraries classify {@code character} alike in a translated pattern. */
   static boolean isPortableCharacter(char character) {
-    return character <= 0xFF && character != 0x0B;
+    if (character < LONG_S) {
+      // Only the JDK's \s matches a vertical tab.
+      return character != VERTICAL_TAB;
+    }
+    // Only RE2 folds these two letters to ASCII, and only the JDK's \b attaches marks to words.
+    return character != LONG_S
+        && character != KELVIN_SIGN
+        && !Character.isSurrogate(character)
+        && Character.getType(character) != Character.NON_SPACING_MARK;
   }
 
   /** Returns an upper bound: the product of the alternative counts of all groups. */

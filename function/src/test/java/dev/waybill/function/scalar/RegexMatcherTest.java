@@ -17,10 +17,10 @@ class RegexMatcherTest {
   private static final int PATTERN_COUNT = Integer.getInteger("waybill.regex.patterns", 50_000);
   private static final List<String> TOKENS =
       List.of(
-          "a a b B k 1 - & _ . . ^ $ | | ( ( (?: ) ) )? * + ? *? {2} {0,2} {1,} {01} { } [ [^ ] ] [ab] [^a] [A-b] [^&] [\\w.-] [[:alpha:]] (a|ab) (b*) \\d \\s \\S \\w \\W \\b \\B \\. \\$ \\\\ \\n (?i) (?m)"
+          "a a b B k s i 1 - & _ . . ^ $ | | ( ( (?: ) ) )? * + ? *? {2} {0,2} {1,} {01} { } [ [^ ] ] [ab] [^a] [A-b] [^&] [\\w.-] [[:alpha:]] (a|ab) (b*) \\d \\s \\S \\w \\W \\b \\B \\. \\$ \\\\ \\n (?i) (?m)"
               .split(" "));
   private static final int[] CODE_POINTS =
-      "aaaabbbbABk11--&_.$^ \\[]\n\r\u000b\u0085\u00e9\u0301\u212a\ud83d\ude00"
+      "aaaabbbbABk11--&_.$^ \\[]\n\r\u000b\u0085\u00e9\u0130\u0131\u017f\u0416\u0661\u2028\u3000\u4e2d\u0301\u212a\ud83d\ude00"
           .codePoints()
           .toArray();
 
