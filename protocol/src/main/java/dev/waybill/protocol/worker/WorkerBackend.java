@@ -23,8 +23,9 @@ public interface WorkerBackend {
   String readClusterId();
 
   /**
-   * Queues {@code tasks}. Tasks start in arrival order, one per slot. Consecutive elements usually
-   * have adjacent partition ranges and can share a fetch.
+   * Queues {@code tasks}. Tasks start in arrival order, one per slot, except that the first task of
+   * a shared fetch starts early. Consecutive elements usually have adjacent partition ranges and
+   * can share a fetch.
    *
    * @param inputTables the table of each {@code ShuffleRead.stageId()} of the stage. One version is
    *     always the same instance
