@@ -2,7 +2,7 @@
 
 A reviewer who had written none of the product used it against the interface specification, read the
 Parquet and Flight SQL code against their knowledge of those formats, and reread the manual's caveats.
-The fixes below were not reviewed in turn.
+Of the fixes below, only those named under "Second review" were reviewed in turn.
 
 ## Use
 
@@ -61,6 +61,28 @@ samples, and the largest leaf, AES-GCM, is 1.3%, so there was no single cause to
 - `mergesSpilledRuns` went from a 6 MiB to a 4 MiB limit when sorts began to reserve less per row. Its rows, its
   comparison with the sorted input, its demand for more than two spill files and its zero-memory case are
   unchanged, so it is as strict.
+
+## Second review
+
+Another reviewer read the hashed OR joins, the depth-first string sort and the dictionary group keys, and
+found no fault. 53 queries aimed at them, on 6,000 and 2,500 rows with NULL, NaN and -0.0, matched DuckDB.
+They ran on one worker and did not test spilling.
+
+The output rules of `run` were read, not run. Two gaps remain:
+
+- With a coordinator URL, the data roots are known only after connecting. An `OUTPUT` that overlaps them loses
+  its `_SUCCESS` and temporary files before it is refused. Connecting first would leave a stale `_SUCCESS`
+  while the cluster is unreachable.
+- The overlap check follows only the symbolic links directly in a source location.
+
+The Flight producers were read against `Flight.proto` and most command messages of `FlightSql.proto`, in
+revisions older than our library. `GetTables` was ordered by qualified name, and is now ordered by schema
+and then name. These differences remain:
+
+- `GetSqlInfo` returns its fixed set of items, whichever are requested.
+- `GetXdbcTypeInfo` is not implemented.
+- The first `PollFlightInfo` waits up to 0.5 s, and later ones return after 0.5 s even without a change.
+- A `transaction_id` is ignored; the server issues none.
 
 ## Not changed
 

@@ -11,6 +11,7 @@ import dev.waybill.coordinator.QueryService;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.TableInfo;
 import dev.waybill.server.api.TableQueries;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +107,9 @@ abstract class CatalogProducer extends BasicFlightSqlProducer {
             : Schemas.GET_TABLES_SCHEMA_NO_SCHEMA,
         service.listTables().stream()
             .filter(table -> isRequested(table, command))
+            .sorted(
+                Comparator.comparing(CatalogProducer::getSchemaName)
+                    .thenComparing(CatalogProducer::getSimpleName))
             .map(table -> describeTable(table, command.getIncludeSchema()))
             .toList(),
         listener);

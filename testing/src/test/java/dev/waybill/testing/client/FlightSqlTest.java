@@ -160,6 +160,19 @@ class FlightSqlTest {
   }
 
   @Test
+  void ordersTablesBySchemaAndName() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate("CREATE VIEW zone_ids AS SELECT 1 AS zone_id");
+      statement.executeUpdate("CREATE VIEW archive.zone_ids AS SELECT 1 AS zone_id");
+
+      assertThat(readRows(connection.getMetaData().getTables(null, null, "%", null), 2, 3))
+          .contains(" zone_ids", "archive zone_ids")
+          .isSorted();
+    }
+  }
+
+  @Test
   void reportsPlanningAndExecutionErrors() throws SQLException {
     try (Connection connection = openConnection();
         Statement statement = connection.createStatement()) {
