@@ -72,7 +72,7 @@ One shuffle puts a whole group in one task, so its worst case is unbounded, and 
 
 About 200 handwritten queries, each under 9 plans, covered what the integer-only generator does not. They found:
 
-- `GROUP BY` returned the normalized key, so 1 month became 30 days, and adding it to February 1 gave March 3. The aggregate now outputs the minimum of the group. `avg(DISTINCT interval)` still normalizes.
+- `GROUP BY` returned the normalized key, so 1 month became 30 days, and adding it to February 1 gave March 3. The aggregate now outputs the minimum of the group. `avg(DISTINCT interval)` would also normalize, so the binder refuses it.
 - `first(a), first(b)` took each minimum separately and produced a row that did not exist. Ordering each call by all arguments needs quadratic state and prevents partial aggregation, so the calls order by one hash. I did not time this.
 - A `LIMIT` over a CTE with a `LIMIT` merged with it, and then broke ties differently from the other references.
 - A runtime filter removed the matches of a left join, and a later join condition failed on the NULL values. Overflowing `HAVING` conjuncts and narrowing decimal casts ran before their guards.

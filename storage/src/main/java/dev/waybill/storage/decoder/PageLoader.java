@@ -52,6 +52,7 @@ final class PageLoader {
 
   private final ParquetColumn column;
   private final ValueConverter converter;
+  private final InfinityValidator infinityValidator;
   private final ValueDecoder decoder;
   private final Buffers buffers;
   private final PageReader pages;
@@ -75,6 +76,7 @@ final class PageLoader {
     converter = new ValueConverter(column, tableType);
     ColumnMetaData chunk = file.getFooter().getChunk(rowGroup, column);
     pages = new PageReader(file, file.getFooter().getChunkRange(chunk), buffers.stored());
+    infinityValidator = new InfinityValidator(column, chunk.getStatistics());
     codec = chunk.getCodec();
     chunkBytes = chunk.getTotal_uncompressed_size();
     chunkRowCount = rowGroup.getNum_rows();
@@ -160,7 +162,7 @@ final class PageLoader {
           "column %s has an unexpected dictionary page", column.name());
     }
     decoder.loadDictionary(
-        converter.convertValues(readDecompressedBody(header), buffers.converted()),
+        convertValues(readDecompressedBody(header)),
         header.getDictionary_page_header().getNum_values());
     if (PageBuffer.isMemoryScarce()) {
       pages.releaseConsumedBytes();
@@ -214,8 +216,13 @@ final class PageLoader {
     } else {
       ByteReader plain =
           buffers.transcoder().transcodePage(encoding, values, column.valueWidth(), maxCount);
-      decoder.startPlainPage(converter.convertValues(plain, buffers.converted()));
+      decoder.startPlainPage(convertValues(plain));
     }
+  }
+
+  private ByteReader convertValues(ByteReader plain) {
+    infinityValidator.validateValues(plain);
+    return converter.convertValues(plain, buffers.converted());
   }
 
   /** The deprecated BIT_PACKED encoding fills each byte from its most significant bit. */

@@ -190,6 +190,9 @@ final class FunctionBinder {
               .toList();
     }
     boolean isDistinct = call.DISTINCT() != null && !function.ignoresDuplicates();
+    if (isDistinct) {
+      validateDistinctCall(function);
+    }
     return deferCall(
         owner,
         new AggregateValue(
@@ -199,6 +202,13 @@ final class FunctionBinder {
             filter,
             function.isOrderSensitive() ? orderBy : List.of()),
         function.resultType());
+  }
+
+  /** Deduplication normalizes intervals, so it would turn 40 days into 1 month 10 days. */
+  private void validateDistinctCall(AggregateFunction function) {
+    if (!function.ignoresDuplicates() && function.resultType().equals(Type.INTERVAL)) {
+      throw createUnsupported(call, name + "(DISTINCT INTERVAL)");
+    }
   }
 
   private Expression bindWindowCall() {
@@ -213,6 +223,9 @@ final class FunctionBinder {
     }
     if (function.kind() != null && (call.DISTINCT() != null || call.filterClause() != null)) {
       throw createInvalid(call, "DISTINCT and FILTER do not apply to the window function " + name);
+    }
+    if (call.DISTINCT() != null) {
+      validateDistinctCall(AggregateFunctions.resolve(function.name(), function.argumentTypes()));
     }
     WindowBinder.BoundWindow window = new WindowBinder(binder).bindWindow(call.over());
     if (!orderBy.isEmpty() && !isOrderedSetCall()) {
