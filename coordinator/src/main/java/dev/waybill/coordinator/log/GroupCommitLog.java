@@ -28,6 +28,7 @@ public final class GroupCommitLog implements AutoCloseable {
   private static final long MAX_ENTRY_BYTES = 4 << 20;
   private static final long MAX_QUEUED_BYTES = 256 << 20;
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
   private sealed interface Request {}
 
@@ -41,6 +42,7 @@ public final class GroupCommitLog implements AutoCloseable {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean isSnapshotRunning = new AtomicBoolean();
   private final Thread writerThread;
+  private volatile @Nullable Thread snapshotThread;
   private volatile boolean isSnapshotDue;
   private @Nullable WaybillException failure;
 
@@ -82,9 +84,18 @@ public final class GroupCommitLog implements AutoCloseable {
     }
   }
 
+  /** Also waits briefly for a compaction in progress, so that the store stops changing. */
   @Override
   public void close() {
     stopWriter(new WaybillException(ErrorCode.NOT_LEADER, "The coordinator log is closed"));
+    Thread thread = snapshotThread;
+    try {
+      if (thread != null && !thread.join(CLOSE_TIMEOUT)) {
+        LOGGER.warn("A log compaction continues after the log was closed");
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private synchronized void stopWriter(WaybillException cause) {
@@ -145,7 +156,8 @@ public final class GroupCommitLog implements AutoCloseable {
   private void startSnapshot(byte[] state) {
     Runnable storeOperations = log.beginSnapshot(state);
     isSnapshotDue = false;
-    Thread.ofPlatform().name("log-snapshot").daemon().start(() -> runSnapshot(storeOperations));
+    snapshotThread =
+        Thread.ofPlatform().name("log-snapshot").daemon().start(() -> runSnapshot(storeOperations));
   }
 
   private void runSnapshot(Runnable storeOperations) {

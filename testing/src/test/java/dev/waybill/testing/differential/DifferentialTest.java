@@ -2,17 +2,16 @@ package dev.waybill.testing.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.testing.differential.DifferentialSession.Outcome;
 import dev.waybill.testing.differential.DifferentialSession.Verdict;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,7 +44,7 @@ class DifferentialTest {
         session.waitUntilMemoryIsReleased();
         spilledQueryCount += session.getSpilledQueryCount();
       }
-      deleteDirectory(sessionDirectory);
+      LocalFiles.deleteRecursively(sessionDirectory);
       System.out.println("Verdicts: " + verdictCounts + ", spilled=" + spilledQueryCount);
     }
 
@@ -61,14 +60,6 @@ class DifferentialTest {
     }
     if (outcome.verdict().isMismatch()) {
       mismatches.add(outcome.details());
-    }
-  }
-
-  private static void deleteDirectory(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.toList().reversed()) {
-        Files.delete(path);
-      }
     }
   }
 }
