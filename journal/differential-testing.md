@@ -37,7 +37,7 @@ Every difference in rows came from the reference or the generator. I decided eac
 
 The generator now avoids these forms, and `MinimizedMismatchTest` has the standard results.
 
-## Last run
+## A run without a mismatch
 
 Commit `631d394` ran 108,500 seeds without a mismatch: 19,250 from each of 500,000,000 and 600,000,000, and 35,000 from each of 5,900,000,000 and 6,000,000,000. It was the second run of these seeds. The first had two cases of DuckDB's decimal rounding, which the generator was then changed to avoid. New seeds may still find a defect of the reference about once in 50,000 queries.
 
@@ -49,3 +49,14 @@ Commit `631d394` ran 108,500 seeds without a mismatch: 19,250 from each of 500,0
 | Skipped, because DuckDB failed | 118 |
 
 The weak points are that 38% of the results are empty, and that only 1,843 queries spilled.
+
+## New seeds after the last changes
+
+Commit `5b5c691` ran seeds 0 to 100,799: 62,663 equal with rows, 38,023 equal without rows, 4 equal only with
+DuckDB's optimizer off, 109 skipped and **one difference**, seed 72892. In
+`LEFT JOIN LATERAL (SELECT min(d), 0 FROM ...) ON TRUE` without matching rows, DuckDB returns NULL for the
+constant. An ungrouped aggregate always has a row, so I kept our 0 and added the case to
+`MinimizedMismatchTest`. The generator can still produce it.
+
+An earlier attempt at these seeds aborted in about half of its processes: a closed coordinator was still
+compacting its log while the test deleted the store. Closing the log now waits for the compaction.

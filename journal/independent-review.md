@@ -56,7 +56,7 @@ samples, and the largest leaf, AES-GCM, is 1.3%, so there was no single cause to
 - The 60 largest duplicate candidates were declarations, test setup and one pair of specialized encoder loops.
 - No Java file exceeded 560 lines. Three methods were unused.
 - Modules have no cycles. Package cycles in `execution` and `sql` were removed by moving classes. Others remain
-  inside `function`, and between `common.vector` and `common.encoding`, `sql.frontend` and its binder, and
+  inside `function`, and between `common.vector` and `common.encoding`, and between
   `storage.scan` and `storage.table`.
 - `mergesSpilledRuns` went from a 6 MiB to a 4 MiB limit when sorts began to reserve less per row. Its rows, its
   comparison with the sorted input, its demand for more than two spill files and its zero-memory case are
