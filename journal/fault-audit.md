@@ -94,6 +94,17 @@ The largest increase for one query was from 2.9 to 17.1 s, but that query ran be
 query's time depends mostly on its position in the queue. The last row has 18 workers because a host
 was lost during warm-up.
 
+## After the last fix
+
+Commit `5b5c691` ran the load for 4 minutes on two coordinator hosts and six worker hosts with a MinIO store,
+under 33 kills and pauses and 8 partitions. All 3,269 queries succeeded, and the check of 7,527 downloads and
+214,918 served fetches found no violation. The coordinators' peak RSS was 373 MiB. This run had no power loss,
+host replacement or clock skew.
+
+On one host with 20 workers, 11 copies of the nightly batch at scale 20 took 180.2 s, and then 181.5 s with a
+worker killed after 45 s and the leader after 90 s. The second batch equals DuckDB. On one host the other workers
+take over the lost worker's processor time, so this pair measures only recomputation and failover.
+
 ## Remaining limitations
 
 - While one host could not reach two others but all reached the leader, throughput fell to about a
