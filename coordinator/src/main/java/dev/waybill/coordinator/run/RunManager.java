@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -191,6 +192,7 @@ public final class RunManager {
   /** Logs and starts a run whose submission id has never been used. */
   ActiveRun startRun(RunRecord record) {
     RunRecord.Builder builder = record.toBuilder().setTimeMillis(context.clock().millis());
+    builder.setCommitNonce(UUID.randomUUID().toString());
     InputVersions.addInitialVersions(builder, context.state().getCatalog());
     var submissionId = new SubmissionId(record.getSubmissionId());
     metrics.onRunStarted(record);

@@ -87,6 +87,10 @@ public final class RunRecords {
             .setIsWrite(statement.hasWrite())
             .addAllReadNames(statement.getReadNamesList())
             .putAllTemporaryNames(statement.getTemporaryNamesMap());
+    if (!run.getCommitNonce().isEmpty()) {
+      submission.setCommitId(
+          IdDigests.deriveId(List.of(run.getCommitNonce(), Integer.toString(statementIndex))));
+    }
     return (statement.hasWrite() ? submission.setWrite(statement.getWrite()) : submission).build();
   }
 
