@@ -113,7 +113,11 @@ record AuthorizedQueryService(QueryService delegate) implements QueryService {
 
   @Override
   public List<RunInfo> listSubmissions(RunId runId) {
-    return selectVisibleRuns(delegate.listSubmissions(runId));
+    // Each user has separate run ids, and an administrator's own take precedence.
+    List<RunInfo> runs = selectVisibleRuns(delegate.listSubmissions(runId));
+    Principal caller = getAccess().getRights().principal();
+    List<RunInfo> ownRuns = runs.stream().filter(run -> run.principal().equals(caller)).toList();
+    return ownRuns.isEmpty() ? runs : ownRuns;
   }
 
   private List<RunInfo> selectVisibleRuns(List<RunInfo> runs) {

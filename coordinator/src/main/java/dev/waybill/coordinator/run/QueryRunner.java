@@ -52,6 +52,8 @@ public interface QueryRunner {
 
   String getBuildId();
 
+  String getClusterId();
+
   /**
    * Extrapolates the size of a running query's own shuffles, once it has read some of all its
    * buckets.

@@ -74,7 +74,12 @@ final class RepetitionRules {
         write.getKind() == TableWrite.Kind.MODIFY
             || write.getKind() == TableWrite.Kind.MODIFY_IN_PLACE
             || !change.getBaseQueryId().isEmpty();
-    if (!committed.getSubmission().getScriptDigest().equals(statement.record.getScriptDigest())) {
+    // A tombstone before format version 4 has neither the write nor the digest.
+    if ((committed.getSubmission().hasWrite() || !committed.getIsDeleted())
+        && !committed
+            .getSubmission()
+            .getScriptDigest()
+            .equals(statement.record.getScriptDigest())) {
       return new Refuse(
           ErrorCode.WRITE_ALREADY_COMMITTED,
           "This run already committed a write of the file, whose list of writes has since changed. Restore the list, or use another run id");
@@ -89,7 +94,7 @@ final class RepetitionRules {
           write.getKind() == TableWrite.Kind.DROP
               || statement.record.getIsWrittenOnce()
               || isDroppedByRun(write.getName());
-      return staysSkipped && hasSameText(committed)
+      return staysSkipped && (hasSameText(committed) || write.getKind() == TableWrite.Kind.DROP)
           ? new Reuse(committed, List.of())
           : decideExecution();
     }

@@ -164,7 +164,8 @@ public final class RunManager {
    * statements read.
    */
   public Supplier<LongStream> findPinnedSnapshots(String tableName) {
-    return WrittenVersions.findPinnedSnapshots(runs.values(), tableName, context.planner());
+    return WrittenVersions.findPinnedSnapshots(
+        runs.values(), tableName, context.state().getCatalog(), context.planner());
   }
 
   public Map<Metric, Long> getMetrics() {
@@ -193,6 +194,8 @@ public final class RunManager {
   ActiveRun startRun(RunRecord record) {
     RunRecord.Builder builder = record.toBuilder().setTimeMillis(context.clock().millis());
     builder.setCommitNonce(UUID.randomUUID().toString());
+    builder.setOrderKey(
+        Math.max(builder.getTimeMillis(), context.state().getLoggedRuns().getMaxOrderKey() + 1));
     InputVersions.addInitialVersions(builder, context.state().getCatalog());
     var submissionId = new SubmissionId(record.getSubmissionId());
     metrics.onRunStarted(record);

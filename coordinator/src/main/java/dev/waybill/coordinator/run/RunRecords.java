@@ -55,7 +55,11 @@ public final class RunRecords {
   public static QueryId deriveQueryId(RunRecord run, int statementIndex) {
     return new QueryId(
         Principal.decodeName(run.getPrincipal())
-            .deriveId("request " + run.getRequestId(), Integer.toString(statementIndex)));
+            .deriveId(
+                run.getIsSingleQuery()
+                    ? "request " + run.getRequestId()
+                    : "submission " + run.getSubmissionId(),
+                Integer.toString(statementIndex)));
   }
 
   /** Returns the submission of a statement, with the time of the run and without a query id. */

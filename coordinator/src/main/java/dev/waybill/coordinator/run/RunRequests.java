@@ -13,7 +13,6 @@ import dev.waybill.coordinator.record.RunOverview;
 import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.StatementOutcome;
 import dev.waybill.coordinator.state.LoggedRun;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,6 +30,8 @@ import java.util.stream.Stream;
  * future completes only when everything that its value reveals is durable.
  */
 public final class RunRequests {
+  private record OrderedRun(long orderKey, RunInfo info) {}
+
   private final RunContext context;
   private final QueryRunner queries;
   private final RunManager runs;
@@ -72,9 +73,13 @@ public final class RunRequests {
       return statement.started.thenApply(
           _ -> Objects.requireNonNullElseGet(statement.queryId, () -> getOnlyQueryId(run.logged)));
     }
-    return LoggedRun.requiresArchiving(record)
-        ? readArchivedRun(submissionId).thenApply(RunRequests::getOnlyQueryId)
-        : CompletableFuture.completedFuture(RunRecords.deriveQueryId(record, 0));
+    // An earlier request with this id determines the query, whether or not it had a run key.
+    QueryId unkeyedId = RunRecords.deriveQueryId(record, 0);
+    return isKnownQuery(unkeyedId)
+        .thenCompose(isKnown ->
+            isKnown
+                ? CompletableFuture.completedFuture(unkeyedId)
+                : readArchivedRun(submissionId).thenApply(RunRequests::getOnlyQueryId));
   }
 
   /**
@@ -124,44 +129,62 @@ public final class RunRequests {
 
   /** Returns the unfinished and recent runs without their statements, newest first. */
   public List<RunInfo> listRuns() {
-    Stream<RunInfo> activeRuns =
-        runs.getRuns().values().stream()
-            .filter(
-                run -> run.submissionDurable.isDone() && !run.logged.getRecord().getIsSingleQuery())
-            .map(run -> describeActiveRun(run, OptionalInt.of(run.statements.size())));
-    return mergeRuns(activeRuns, context.state().getLoggedRuns().getArchivedRuns());
+    return sortRuns(listRecentRuns().stream());
   }
 
   /** Returns all submissions of {@code runId} without their statements, newest first. */
   public CompletableFuture<List<RunInfo>> listSubmissions(RunId runId) {
-    List<RunInfo> recentRuns =
-        listRuns().stream().filter(run -> runId.equals(run.runId())).toList();
+    List<OrderedRun> recentRuns =
+        listRecentRuns().stream().filter(run -> runId.equals(run.info().runId())).toList();
     return context
         .callStore(() -> context.archive().readOverviews(runId))
-        .thenApply(overviews -> mergeRuns(recentRuns.stream(), overviews));
+        .thenApply(overviews ->
+            sortRuns(
+                Stream.concat(
+                    recentRuns.stream(), overviews.stream().map(this::describeOverview))));
   }
 
-  private List<RunInfo> mergeRuns(
-      Stream<RunInfo> describedRuns, Collection<RunOverview> overviews) {
-    Map<SubmissionId, RunInfo> runsById = new LinkedHashMap<>();
-    Stream.concat(
-            describedRuns,
-            overviews.stream()
-                .map(run ->
-                    RunDescriptions.describeRun(
-                        run, Map.of(), context.clock().millis(), List.of(), List.of())))
-        .forEach(run -> runsById.putIfAbsent(run.submissionId(), run));
+  private List<OrderedRun> listRecentRuns() {
+    Stream<OrderedRun> activeRuns =
+        runs.getRuns().values().stream()
+            .filter(
+                run -> run.submissionDurable.isDone() && !run.logged.getRecord().getIsSingleQuery())
+            .map(run ->
+                new OrderedRun(
+                    LoggedRun.getOrderKey(run.logged.getRecord()),
+                    describeActiveRun(run, OptionalInt.of(run.statements.size()))));
+    return Stream.concat(
+            activeRuns,
+            context.state().getLoggedRuns().getArchivedRuns().stream().map(this::describeOverview))
+        .toList();
+  }
+
+  private OrderedRun describeOverview(RunOverview overview) {
+    return new OrderedRun(
+        LoggedRun.getOrderKey(overview.getRun()),
+        RunDescriptions.describeRun(
+            overview, Map.of(), context.clock().millis(), List.of(), List.of()));
+  }
+
+  private static List<RunInfo> sortRuns(Stream<OrderedRun> orderedRuns) {
+    Map<SubmissionId, OrderedRun> runsById = new LinkedHashMap<>();
+    orderedRuns.forEach(run -> runsById.putIfAbsent(run.info().submissionId(), run));
     return runsById.values().stream()
-        .sorted(Comparator.comparing(RunInfo::submissionTime).reversed())
+        .sorted(Comparator.comparingLong(OrderedRun::orderKey).reversed())
+        .map(OrderedRun::info)
         .toList();
   }
 
   private CompletableFuture<Boolean> wasSubmitted(RunRecord run) {
-    if (LoggedRun.requiresArchiving(run)) {
-      return context.callStore(
-          () -> context.archive().readRun(new SubmissionId(run.getSubmissionId())).isPresent());
-    }
-    QueryId queryId = RunRecords.deriveQueryId(run, 0);
+    CompletableFuture<Boolean> isArchived =
+        context.callStore(
+            () -> context.archive().readRun(new SubmissionId(run.getSubmissionId())).isPresent());
+    return run.getIsSingleQuery()
+        ? isArchived.thenCombine(isKnownQuery(RunRecords.deriveQueryId(run, 0)), Boolean::logicalOr)
+        : isArchived;
+  }
+
+  private CompletableFuture<Boolean> isKnownQuery(QueryId queryId) {
     return queries.findUnfinishedQuery(queryId) != null
         ? CompletableFuture.completedFuture(true)
         : queries.findSummary(queryId).thenApply(Optional::isPresent);

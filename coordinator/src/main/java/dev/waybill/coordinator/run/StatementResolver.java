@@ -122,8 +122,15 @@ final class StatementResolver {
     switch (rules.decideRepetition(history.committedQueries())) {
       case RepetitionRules.Execute _ -> {
         Submission.Builder submission = statement.submission.toBuilder();
+        if (statement.record.hasWrite()) {
+          submission.setRunOwnerId(
+              statement
+                  .getPrincipal()
+                  .deriveId(queries.getClusterId(), statement.run.logged.getRecord().getRunId()));
+        }
         history.committedQueries().stream()
             .findFirst()
+            .filter(_ -> statement.record.hasWrite())
             .flatMap(write ->
                 WrittenVersions.describeRepetition(statement, write, context.state().getCatalog()))
             .ifPresent(submission::setRepeatedWrite);

@@ -1,6 +1,7 @@
 package dev.waybill.coordinator.run;
 
 import com.google.protobuf.ByteString;
+import dev.waybill.common.id.RunId;
 import dev.waybill.coordinator.planning.Planner;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
@@ -9,6 +10,7 @@ import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RepeatedWrite;
 import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.record.RunTable;
+import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.write.CommitRequest;
@@ -64,22 +66,29 @@ final class WrittenVersions {
     return Optional.of(isExpired ? SUPERSEDED : latest);
   }
 
-  /**
-   * Returns what the commit of {@code statement} must verify if {@code write}, which it repeats, is
-   * in effect.
-   */
+  /** Returns what the commit of {@code statement}, which repeats {@code write}, must verify. */
   static Optional<RepeatedWrite> describeRepetition(
       ActiveStatement statement, QuerySummary write, Catalog catalog) {
+    Submission earlier = write.getSubmission();
+    if (write.getIsCommitUnknown()) {
+      return Optional.of(earlier.getRepeatedWrite()).filter(_ -> earlier.hasRepeatedWrite());
+    }
     CatalogEntry entry = catalog.entries().get(statement.record.getWrite().getName());
-    return Catalog.findWrittenVersion(write)
-        .filter(version -> entry != null && entry.getQueryId().equals(version.getTableQueryId()))
-        .map(version ->
-            RepeatedWrite.newBuilder()
-                .setSnapshotId(version.getState().getSnapshotId())
-                .setDiscardsOwnWrites(
-                    !write.getCatalogChange().getIsInPlace()
-                        || statement.record.getRerun() == RunStatement.Rerun.NAMED)
-                .build());
+    boolean isRecreated =
+        entry != null
+            && RunId.isSameRun(statement.record.getRunKey(), entry.getOriginRunKey())
+            && !Catalog.listVersions(entry).contains(Catalog.getCreatorId(write));
+    RepeatedWrite.Builder repetition =
+        RepeatedWrite.newBuilder()
+            .setSnapshotId(write.getCatalogChange().getState().getSnapshotId())
+            .setIsTableRecreated(isRecreated)
+            .setDiscardsOwnWrites(statement.record.getRerun() == RunStatement.Rerun.NAMED);
+    RepeatedWrite previous = earlier.getRepeatedWrite();
+    if (!isRecreated && earlier.hasRepeatedWrite() && !previous.getIsTableRecreated()) {
+      repetition.setFirstSnapshotId(
+          previous.hasFirstSnapshotId() ? previous.getFirstSnapshotId() : previous.getSnapshotId());
+    }
+    return Optional.of(repetition.build());
   }
 
   /**
@@ -87,28 +96,37 @@ final class WrittenVersions {
    * statements read.
    */
   static Supplier<LongStream> findPinnedSnapshots(
-      Collection<ActiveRun> runs, String tableName, Planner planner) {
+      Collection<ActiveRun> runs, String tableName, Catalog catalog, Planner planner) {
+    // A reader may know a built-in table by its name before a rename.
+    String tableId = catalog.getVersion(tableName).getTableQueryId();
     Set<Long> snapshotIds = new HashSet<>();
     Set<ByteString> sourceSnapshots = new HashSet<>();
     runs.stream()
         .flatMap(run -> run.statements.stream())
-        .filter(statement ->
-            statement.outcome == null
-                && statement.record.getReadNamesList().contains(tableName)
-                && streamWriterDependencies(statement, tableName)
-                    .allMatch(writer -> writer.outcome != null))
-        .forEach(statement -> {
-          CatalogVersion version = InputVersions.of(statement).versionsByName().get(tableName);
-          RunTable source = statement.run.logged.getTables().get(tableName);
-          if (version != null && version.hasTableQueryId()) {
-            snapshotIds.add(
-                version.hasState()
-                    ? version.getState().getSnapshotId()
-                    : CommitRequest.ALL_SNAPSHOTS);
-          } else if (version != null && source != null && !source.getSnapshot().isEmpty()) {
-            sourceSnapshots.add(source.getSnapshot());
-          }
-        });
+        .filter(statement -> statement.outcome == null)
+        .forEach(statement ->
+            InputVersions.of(statement)
+                .versionsByName()
+                .forEach((name, version) -> {
+                  boolean isSameTable =
+                      name.equals(tableName)
+                          || (version.hasTableQueryId()
+                              && version.getTableQueryId().equals(tableId));
+                  if (!isSameTable
+                      || streamWriterDependencies(statement, name)
+                          .anyMatch(writer -> writer.outcome == null)) {
+                    return;
+                  }
+                  RunTable source = statement.run.logged.getTables().get(name);
+                  if (version.hasTableQueryId()) {
+                    snapshotIds.add(
+                        version.hasState()
+                            ? version.getState().getSnapshotId()
+                            : CommitRequest.ALL_SNAPSHOTS);
+                  } else if (source != null && !source.getSnapshot().isEmpty()) {
+                    sourceSnapshots.add(source.getSnapshot());
+                  }
+                }));
     return () ->
         LongStream.concat(
             snapshotIds.stream().mapToLong(id -> id),

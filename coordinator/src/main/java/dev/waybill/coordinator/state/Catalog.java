@@ -69,6 +69,7 @@ public record Catalog(Map<String, CatalogEntry> entries) {
             "The %s is not empty; CASCADE drops its tables and views"
                 .formatted(describeObject(change.getName(), false)));
       }
+      verifyRemoval(change, submission);
       return true;
     }
     if (!change.getBaseQueryId().isEmpty()
@@ -111,7 +112,32 @@ public record Catalog(Map<String, CatalogEntry> entries) {
                   describeKind(existing.hasViewText()),
                   describeKind(change.getIsView())));
     }
+    verifyRemoval(change, submission);
     return true;
+  }
+
+  /** A repeated write removes only what its own run wrote, unless it reads what it replaces. */
+  private void verifyRemoval(CatalogChange change, Submission submission) {
+    if (!submission.hasRepeatedWrite() || !change.getBaseQueryId().isEmpty()) {
+      return;
+    }
+    for (CatalogEntry entry : listRemovedEntries(change)) {
+      if (!isWrittenOnlyByRun(
+          entry, submission.getRunKey(), Principal.decodeName(submission.getPrincipal()))) {
+        throw new WaybillException(
+            ErrorCode.WRITE_ALREADY_COMMITTED,
+            "This run already committed the statement, and repeating it would discard another run's writes to %s. Use --keep-writes to accept the earlier write, or another run id to replace them"
+                .formatted(entry.getName()));
+      }
+    }
+  }
+
+  /** Returns the refusal of a repeated write whose target another writer has since created. */
+  public static WaybillException createForeignTableError(String name) {
+    return new WaybillException(
+        ErrorCode.TABLE_ALREADY_EXISTS,
+        "This run already committed the statement, and %s was since created outside the run. Drop it, or use another run id. CREATE TEMPORARY TABLE and CREATE TEMPORARY VIEW keep staging data private to a run id"
+            .formatted(name));
   }
 
   /**

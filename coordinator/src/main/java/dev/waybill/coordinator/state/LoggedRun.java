@@ -81,6 +81,11 @@ public final class LoggedRun {
     return outcomes.size() == record.getStatementsCount();
   }
 
+  /** Returns a number that orders submissions, whatever the clocks of their leaders showed. */
+  public static long getOrderKey(RunRecord record) {
+    return Math.max(record.getOrderKey(), record.getTimeMillis());
+  }
+
   /** Returns false if the summary of the run's only query answers a repeated request. */
   public static boolean requiresArchiving(RunRecord record) {
     return !record.getIsSingleQuery() || !record.getRunId().isEmpty();
@@ -96,6 +101,7 @@ public final class LoggedRun {
                     .setRunId(record.getRunId())
                     .setPrincipal(record.getPrincipal())
                     .setTimeMillis(record.getTimeMillis())
+                    .setOrderKey(record.getOrderKey())
                     .setIsSingleQuery(record.getIsSingleQuery()))
             .setStatementCount(record.getStatementsCount());
     if (record.hasIsCanceled()) {

@@ -26,6 +26,7 @@ public final class LoggedRuns {
 
   private final Map<SubmissionId, LoggedRun> runs = new LinkedHashMap<>();
   private final Deque<RunOverview> archivedRuns = new ArrayDeque<>();
+  private long maxOrderKey;
 
   /** Returns the runs that are not archived, in submission order. */
   public Map<SubmissionId, LoggedRun> getRuns() {
@@ -37,7 +38,12 @@ public final class LoggedRuns {
     return Collections.unmodifiableCollection(archivedRuns);
   }
 
+  public long getMaxOrderKey() {
+    return maxOrderKey;
+  }
+
   void addRun(RunRecord record) {
+    maxOrderKey = Math.max(maxOrderKey, LoggedRun.getOrderKey(record));
     var run = new LoggedRun(record);
     runs.put(run.getId(), run);
   }
@@ -105,6 +111,7 @@ public final class LoggedRuns {
   }
 
   void archiveRun(RunOverview overview) {
+    maxOrderKey = Math.max(maxOrderKey, LoggedRun.getOrderKey(overview.getRun()));
     runs.remove(new SubmissionId(overview.getRun().getSubmissionId()));
     if (!overview.getRun().getIsSingleQuery()) {
       archivedRuns.addLast(overview);

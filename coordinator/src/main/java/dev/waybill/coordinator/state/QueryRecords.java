@@ -97,7 +97,15 @@ public final class QueryRecords {
           .setRunKey(original.getRunKey())
           .setPrincipal(original.getPrincipal())
           .setStatementDigest(original.getStatementDigest())
+          .setScriptDigest(original.getScriptDigest())
+          .setRunOwnerId(original.getRunOwnerId())
           .setIsWrite(true);
+      if (original.hasWrite()) {
+        submission.setWrite(original.getWrite());
+      }
+      if (original.hasRepeatedWrite()) {
+        submission.setRepeatedWrite(original.getRepeatedWrite());
+      }
     }
     return tombstone.setSubmission(submission).setIsDeleted(true).build();
   }

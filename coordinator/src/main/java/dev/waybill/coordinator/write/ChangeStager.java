@@ -180,7 +180,7 @@ final class ChangeStager {
       replacement.addFile(file);
       partitions.add(file.specId(), file.partition());
     }
-    LaterWrites.verifyNoneIsDiscarded(
+    LaterWrites.verifyReplacedPartitions(
         table, request.submission(), file -> partitions.contains(file.specId(), file.partition()));
     commitSnapshot(partitions.isEmpty() ? table.newFastAppend() : replacement);
   }
@@ -208,9 +208,7 @@ final class ChangeStager {
 
   private void commitSnapshot(SnapshotUpdate<?> update) {
     update.set(QUERY_ID_PROPERTY, request.submission().getQueryId());
-    if (!request.submission().getRunKey().isEmpty()) {
-      update.set(LaterWrites.RUN_KEY_PROPERTY, request.submission().getRunKey());
-    }
+    LaterWrites.recordOwner(update, request.submission());
     update.commit();
   }
 

@@ -109,9 +109,10 @@ public final class IcebergCommitter implements TableCommitter {
         if (!catalogChange.getReplacesExisting() || !current.rootUri().equals(rootUri)) {
           return Conflict.INVALID_FILES;
         }
-        LaterWrites.verifyNoneIsDiscarded(
-            new StagedTable(current, "").getTable(), request.submission(), _ -> true);
       }
+    }
+    if (current != null && !catalogChange.getIsInPlace() && !write.hasReadSnapshotId()) {
+      LaterWrites.verifyTableRemoval(new StagedTable(current, "").getTable(), request.submission());
     }
     if (base == null
         || !TableDefinitions.computeDigest(base.metadata(), change)

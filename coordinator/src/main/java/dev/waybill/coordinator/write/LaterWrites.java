@@ -1,11 +1,17 @@
 package dev.waybill.coordinator.write;
 
+import com.google.common.collect.ImmutableList;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.RunId;
 import dev.waybill.coordinator.record.RepeatedWrite;
 import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.state.Catalog;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -13,15 +19,46 @@ import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotChanges;
+import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.util.SnapshotUtil;
+import org.jspecify.annotations.Nullable;
 
-/** Refuses a repeated overwrite or CREATE that would discard a later write. */
+/** Refuses a repeated overwrite, CREATE or DROP that would discard a later write. */
 final class LaterWrites {
   /** The entry of a snapshot's summary that names the run id and statement. */
-  static final String RUN_KEY_PROPERTY = "waybill.run-key";
+  private static final String RUN_KEY_PROPERTY = "waybill.run-key";
+
+  /** Distinguishes equal run ids of other users and clusters. */
+  private static final String RUN_OWNER_PROPERTY = "waybill.run-owner";
 
   private LaterWrites() {}
+
+  /** Names the run of {@code submission} in the summary of the new snapshot. */
+  static void recordOwner(SnapshotUpdate<?> update, Submission submission) {
+    if (!submission.getRunKey().isEmpty()) {
+      update.set(RUN_KEY_PROPERTY, submission.getRunKey());
+      update.set(RUN_OWNER_PROPERTY, submission.getRunOwnerId());
+    }
+  }
+
+  /** Throws if a repeated CREATE or DROP would remove a snapshot of another writer. */
+  static void verifyTableRemoval(Table table, Submission submission) {
+    if (!submission.hasRepeatedWrite()) {
+      return;
+    }
+    long earlierId = submission.getRepeatedWrite().getSnapshotId();
+    List<Snapshot> laterSnapshots = listSnapshotsAfter(table, earlierId);
+    boolean hasEarlierWrite = reachesSnapshot(table, laterSnapshots, earlierId);
+    if (table.currentSnapshot() == null
+        || laterSnapshots.stream()
+            .anyMatch(snapshot -> !isCompaction(snapshot) && !isOwn(snapshot, submission))) {
+      throw hasEarlierWrite
+          ? createError(submission, "another writer has since changed the table", false)
+          : Catalog.createForeignTableError(submission.getWrite().getName());
+    } else if (!hasEarlierWrite && !reachesCreation(laterSnapshots)) {
+      throw createMissingHistoryError(submission);
+    }
+  }
 
   /**
    * Throws unless no write since the earlier one has changed a file for which {@code isReplaced}
@@ -29,19 +66,43 @@ final class LaterWrites {
    */
   static void verifyNoneIsDiscarded(
       Table table, Submission submission, Predicate<ContentFile<?>> isReplaced) {
+    if (submission.hasRepeatedWrite()) {
+      verifyFiles(table, submission, isReplaced, submission.getRepeatedWrite().getSnapshotId());
+    }
+  }
+
+  /**
+   * Verifies a dynamic overwrite. Each of its executions may replace other partitions, so it needs
+   * the history since the first, and must replace every partition of the previous one.
+   */
+  static void verifyReplacedPartitions(
+      Table table, Submission submission, Predicate<ContentFile<?>> isReplaced) {
     if (!submission.hasRepeatedWrite()) {
       return;
     }
     RepeatedWrite repetition = submission.getRepeatedWrite();
-    for (Snapshot snapshot : SnapshotUtil.currentAncestors(table)) {
-      if (snapshot.snapshotId() == repetition.getSnapshotId()) {
-        return;
-      }
-      boolean isOwn =
-          RunId.isSameRun(
-              submission.getRunKey(), snapshot.summary().getOrDefault(RUN_KEY_PROPERTY, ""));
-      if (!DataOperations.REPLACE.equals(snapshot.operation())
-          && !(isOwn && repetition.getDiscardsOwnWrites())
+    verifyFiles(table, submission, isReplaced, getFirstSnapshotId(repetition));
+    if (repetition.getDiscardsOwnWrites() || repetition.getIsTableRecreated()) {
+      return;
+    }
+    Snapshot earlier = table.snapshot(repetition.getSnapshotId());
+    if (earlier == null) {
+      throw createError(submission, "the partitions of that write are no longer known", true);
+    } else if (!streamChangedFiles(table, earlier).allMatch(isReplaced)) {
+      throw createError(submission, "it now has no rows for a partition that it wrote", true);
+    }
+  }
+
+  private static void verifyFiles(
+      Table table, Submission submission, Predicate<ContentFile<?>> isReplaced, long requiredId) {
+    RepeatedWrite repetition = submission.getRepeatedWrite();
+    boolean exemptsOwnWrites =
+        repetition.getDiscardsOwnWrites() || repetition.getIsTableRecreated();
+    for (Snapshot snapshot : listSnapshotsAfter(table, getFirstSnapshotId(repetition))) {
+      exemptsOwnWrites |= snapshot.snapshotId() == repetition.getSnapshotId();
+      boolean isOwn = isOwn(snapshot, submission);
+      if (!isCompaction(snapshot)
+          && !(isOwn && exemptsOwnWrites)
           && streamChangedFiles(table, snapshot).anyMatch(isReplaced)) {
         throw createError(
             submission,
@@ -50,11 +111,79 @@ final class LaterWrites {
                 : "another writer has since changed the same rows",
             isOwn);
       }
-      if (Objects.equals(snapshot.parentId(), repetition.getSnapshotId())) {
-        return;
-      }
     }
-    throw createError(submission, "the table no longer has the history since that write", false);
+    List<Snapshot> laterSnapshots = listSnapshotsAfter(table, requiredId);
+    if (!reachesSnapshot(table, laterSnapshots, requiredId)
+        && !(repetition.getIsTableRecreated() && reachesCreation(laterSnapshots))) {
+      throw createMissingHistoryError(submission);
+    }
+  }
+
+  /**
+   * Returns the history of {@code table} after {@code snapshotId} or, without that snapshot, all
+   * that remains of it, newest first. It continues across a replacement of the table.
+   */
+  private static List<Snapshot> listSnapshotsAfter(Table table, long snapshotId) {
+    List<Snapshot> allSnapshots = ImmutableList.copyOf(table.snapshots());
+    Set<Snapshot> history = new LinkedHashSet<>();
+    Snapshot snapshot = table.currentSnapshot();
+    while (snapshot != null && snapshot.snapshotId() != snapshotId && history.add(snapshot)) {
+      Long parentId = snapshot.parentId();
+      snapshot =
+          parentId != null ? table.snapshot(parentId) : findPredecessor(allSnapshots, snapshot);
+    }
+    return List.copyOf(history);
+  }
+
+  /** Format version 1 has no sequence numbers, but lists the snapshots in commit order. */
+  private static @Nullable Snapshot findPredecessor(List<Snapshot> snapshots, Snapshot root) {
+    if (root.sequenceNumber() == 0) {
+      int index = snapshots.indexOf(root);
+      return index > 0 ? snapshots.get(index - 1) : null;
+    }
+    return snapshots.reversed().stream()
+        .filter(snapshot -> snapshot.sequenceNumber() == root.sequenceNumber() - 1)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean reachesSnapshot(Table table, List<Snapshot> history, long snapshotId) {
+    if (history.isEmpty()) {
+      return table.currentSnapshot() != null;
+    } else if (history.getLast().parentId() != null) {
+      return history.getLast().parentId() == snapshotId;
+    }
+    Snapshot replaced = findPredecessor(ImmutableList.copyOf(table.snapshots()), history.getLast());
+    return replaced != null && replaced.snapshotId() == snapshotId;
+  }
+
+  private static boolean reachesCreation(List<Snapshot> history) {
+    return !history.isEmpty()
+        && history.getLast().parentId() == null
+        && history.getLast().sequenceNumber() <= 1;
+  }
+
+  private static long getFirstSnapshotId(RepeatedWrite repetition) {
+    return repetition.hasFirstSnapshotId()
+        ? repetition.getFirstSnapshotId()
+        : repetition.getSnapshotId();
+  }
+
+  private static boolean isCompaction(Snapshot snapshot) {
+    return DataOperations.REPLACE.equals(snapshot.operation());
+  }
+
+  /** Snapshots and submissions before log format 4 have only a run key. */
+  private static boolean isOwn(Snapshot snapshot, Submission submission) {
+    Map<String, String> summary = Objects.requireNonNullElse(snapshot.summary(), Map.of());
+    String ownerId = summary.getOrDefault(RUN_OWNER_PROPERTY, "");
+    return ownerId.isEmpty() || submission.getRunOwnerId().isEmpty()
+        ? RunId.isSameRun(submission.getRunKey(), summary.getOrDefault(RUN_KEY_PROPERTY, ""))
+        : ownerId.equals(submission.getRunOwnerId());
+  }
+
+  private static WaybillException createMissingHistoryError(Submission submission) {
+    return createError(submission, "the table no longer has the history since that write", false);
   }
 
   private static Stream<ContentFile<?>> streamChangedFiles(Table table, Snapshot snapshot) {
@@ -73,7 +202,7 @@ final class LaterWrites {
                 cause,
                 submission.getName(),
                 allowsRerun
-                    ? "replaces both"
+                    ? "writes it nevertheless"
                     : "cannot discard another run's writes, but another run id can"));
   }
 }

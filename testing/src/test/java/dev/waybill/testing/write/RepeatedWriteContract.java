@@ -10,6 +10,8 @@ import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementCheck;
 import dev.waybill.coordinator.query.StatementInfo;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -131,6 +133,63 @@ abstract class RepeatedWriteContract extends WriteFixture {
         .map(StatementCheck::name)
         .containsExactly("wrong");
     assertError("FROM @t", ErrorCode.TABLE_NOT_FOUND, "t");
+  }
+
+  @Test
+  void keepsForeignRowsOfARewrittenTableWhenAnOverwriteRepeats() {
+    String[] night = {CREATE, OVERWRITE};
+    writeFeed(1, 1);
+    runNight(1, night);
+    runSql(
+        "INSERT INTO @t VALUES (100, 1)",
+        "CREATE OR REPLACE TABLE @t PARTITIONED BY (day) AS FROM @t");
+    writeFeed(1, 2);
+
+    assertThat(runNight(1, night)).contains("overwrite WRITE_ALREADY_COMMITTED");
+    assertThat(runSql("SELECT sum(v) FROM @t")).isEqualTo("[[101]]");
+  }
+
+  @Test
+  void keepsForeignRowsWhenACreationOrASkippedDropRepeats() {
+    String rebuild =
+        "a: CREATE OR REPLACE TABLE @t AS FROM feed; CREATE OR REPLACE TABLE @t AS FROM @t WHERE v > 0";
+    String recreate = "DROP TABLE IF EXISTS @u; CREATE TABLE @u AS SELECT 1 AS v";
+    writeFeed(1, 1);
+    runNight(1, rebuild, "b: " + recreate);
+    runSql("INSERT INTO @t VALUES (100, 1)", "INSERT INTO @u VALUES (100)");
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a#1"), rebuild, "b: -- edited\n" + recreate)))
+        .containsExactly(
+            "a#1 WRITE_ALREADY_COMMITTED", "a DEPENDENCY_FAILED", "b#1 reused", "b reused");
+    assertThat(runSql("SELECT (SELECT sum(v) FROM @t), sum(v) FROM @u")).isEqualTo("[[101, 101]]");
+  }
+
+  @Test
+  void checksTheThirdExecutionOfADynamicOverwriteAgainstTheFirst() {
+    String[] night = {CREATE, "overwrite: INSERT OVERWRITE @t FROM feed"};
+    writeFeed(1, 1);
+    runNight(1, night);
+    runSql("INSERT INTO @t VALUES (100, 2)");
+    writeFeed(1, 2);
+    assertThat(runNight(1, night)).contains("overwrite executed");
+    writeFeed(2, 4);
+
+    assertThat(runNight(1, night)).contains("overwrite WRITE_ALREADY_COMMITTED");
+    assertThat(runSql("SELECT sum(v) FROM @t")).isEqualTo("[[103]]");
+  }
+
+  @Test
+  void refusesADynamicOverwriteThatWouldKeepAPartitionOfItsEarlierExecution() throws IOException {
+    String[] night = {CREATE, "overwrite: INSERT OVERWRITE @t FROM feed"};
+    writeFeed(1, 1);
+    writeFeed(2, 2);
+    runNight(1, night);
+    Files.delete(directory.resolve("data/feed/day=2/2.parquet"));
+
+    assertThat(runNight(1, night)).contains("overwrite WRITE_ALREADY_COMMITTED");
+    assertThat(describeOutcomes(runNight(1, List.of("overwrite"), night)))
+        .contains("overwrite executed");
   }
 
   private String readTotal(RunInfo run) {

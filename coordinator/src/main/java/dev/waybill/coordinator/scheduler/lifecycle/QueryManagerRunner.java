@@ -78,6 +78,11 @@ record QueryManagerRunner(
   }
 
   @Override
+  public String getClusterId() {
+    return context.environment.clusterId();
+  }
+
+  @Override
   public OptionalDouble extrapolateShuffledBytes(QueryId queryId) {
     ActiveQuery query = queries.findQuery(queryId);
     return query == null || query.execution == null
