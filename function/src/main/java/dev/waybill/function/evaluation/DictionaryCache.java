@@ -26,8 +26,8 @@ final class DictionaryCache {
   /** With more combinations, rows are evaluated directly, which bounds the size of the results. */
   private static final int MAX_RESULT_COUNT = (1 << 16) + 1;
 
-  /** Bounds the strings of all combinations of several columns, which repeat each entry. */
-  private static final long MAX_COMBINED_BYTES = 1 << 20;
+  /** Bounds the strings of all combinations, which are evaluated as one batch. */
+  private static final long MAX_COMBINED_BYTES = 2 << 20;
 
   private final Expression expression;
   private final List<Column> columns;
@@ -139,7 +139,7 @@ final class DictionaryCache {
     results = null;
     resultCount = (int) count;
     boolean isTooLarge =
-        count > MAX_RESULT_COUNT || (!hasOneColumn() && count * meanBytes > MAX_COMBINED_BYTES);
+        count > MAX_RESULT_COUNT || count * meanBytes > MAX_COMBINED_BYTES;
     remainingRowCount = isTooLarge ? Long.MAX_VALUE : (count - 1) * columns.size();
   }
 
