@@ -51,18 +51,17 @@ abstract class FieldShredder {
       Iterator<SchemaElement> elements, Function<LeafDescriptor, ColumnWriter> writerFactory) {
     FieldShredder createShredder(Type type, List<SchemaElement> ancestors) {
       List<SchemaElement> path = appendNextElement(ancestors);
-      if (type instanceof StructType struct) {
+      boolean isOptional = path.getLast().getRepetition_type() == FieldRepetitionType.OPTIONAL;
+if (type instanceof StructType struct) {
         return new StructShredder(
-            struct,
-            path.getLast().getRepetition_type() == FieldRepetitionType.OPTIONAL,
+            struct, isOptional,
             type.getChildTypes().stream().map(child -> createShredder(child, path)).toList());
       }
       int repetitionLevel = countElements(path, FieldRepetitionType.REPEATED);
       if (type.isNested()) {
         // The repeated group of a map is its entry, whereas that of a list encloses the element.
         return new ListShredder(
-            type,
-            repetitionLevel + 1,
+            type, isOptional, repetitionLevel + 1,
             createShredder(
                 ListType.getElementType(type),
                 type instanceof MapType ? path : appendNextElement(path)));
@@ -136,7 +135,8 @@ abstract class FieldShredder {
   private static final class ListShredder extends FieldShredder {
     private final ListReader reader;
     private final PaddingSelector selector;
-    private final int repetitionLevel;
+    private final boolean isOptional;
+private final int repetitionLevel;
     private final FieldShredder element;
     private final ElementEnumerator enumerator = new ElementEnumerator();
     private final int[] entryCounts = new int[Batch.MAX_ROW_COUNT];
@@ -144,10 +144,11 @@ abstract class FieldShredder {
     private final int[] entryRepetitionLevels = new int[Batch.MAX_ROW_COUNT];
     private final int[] entryDefinitionLevels = new int[Batch.MAX_ROW_COUNT];
 
-    ListShredder(Type type, int repetitionLevel, FieldShredder element) {
+    ListShredder(Type type, boolean isOptional, int repetitionLevel, FieldShredder element) {
       reader = new ListReader(type);
       selector = new PaddingSelector(ListType.getElementType(type));
-      this.repetitionLevel = repetitionLevel;
+      this.isOptional = isOptional;
+this.repetitionLevel = repetitionLevel;
       this.element = element;
     }
 
@@ -167,7 +168,7 @@ abstract class FieldShredder {
           entryRepetitionLevels[index] =
               enumerator.getElementIndexes()[index] == 0 ? repetitionLevels[row] : repetitionLevel;
           entryDefinitionLevels[index] =
-              parentLevels[row] + (values.isNull(row) ? 0 : 1) + Math.min(1, lengths[row]);
+              parentLevels[row] + (isOptional && !values.isNull(row) ? 1 : 0) + Math.min(1, lengths[row]);
           valueIndexes[index] = lengths[row] > 0 ? elementCount++ : -1;
         }
         Vector elements =
