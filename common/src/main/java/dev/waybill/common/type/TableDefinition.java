@@ -14,9 +14,22 @@ public record TableDefinition(
     List<Field> fields,
     List<String> requiredNames,
     List<PartitionField> partitioning,
-    boolean isSparkFileTable) {
+    boolean isSparkFileTable,
+    List<PaddedColumn> paddedColumns) {
   /** The table property that stores {@link #isSparkFileTable}. */
   public static final String SPARK_FILE_TABLE_PROPERTY = "waybill.spark-file-table";
+
+  public TableDefinition(
+      List<Field> fields,
+      List<String> requiredNames,
+      List<PartitionField> partitioning,
+      boolean isSparkFileTable) {
+    this(fields, requiredNames, partitioning, isSparkFileTable, List.of());
+  }
+
+  public TableDefinition withPaddedColumns(List<PaddedColumn> columns) {
+    return new TableDefinition(fields, requiredNames, partitioning, isSparkFileTable, columns);
+  }
 
   /** Returns the index of the column {@code name}, ignoring letter case, or -1. */
   public int findColumnIndex(String name) {

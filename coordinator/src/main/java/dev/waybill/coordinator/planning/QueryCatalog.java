@@ -18,6 +18,7 @@ import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.table.DataFile;
 import dev.waybill.storage.table.FileIndex;
 import dev.waybill.storage.table.FileList;
+import dev.waybill.storage.table.NumericTextColumn;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSchema;
 import dev.waybill.storage.table.TableSnapshot;
@@ -78,7 +79,19 @@ final class QueryCatalog implements TableCatalog {
 
   @Override
   public Optional<TableDefinition> findWritableTable(String name) {
-    return loadTarget(name).map(table -> TableDefinitions.describeTable(table.metadata()));
+    return loadTarget(name).map(table -> describeTable(table, getEntry(name)));
+  }
+
+  /** A table of log format 3 has its zero-padded columns in its entry instead of its metadata. */
+  private TableDefinition describeTable(TargetTable table, CatalogEntry entry) {
+    TableDefinition definition = TableDefinitions.describeTable(table.metadata());
+    return entry.getComparisonTypesCount() == 0
+        ? definition
+        : definition.withPaddedColumns(
+            NumericTextColumn.findColumns(createSnapshot(table, entry, table.getSnapshotId()))
+                .stream()
+                .map(NumericTextColumn::toPaddedColumn)
+                .toList());
   }
 
   /** Loads the current version of a built-in or external table, once. */

@@ -1,9 +1,7 @@
 package dev.waybill.coordinator.planning;
 
-import com.google.protobuf.ByteString;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
-import dev.waybill.common.type.TypeCodec;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.QuerySummary;
@@ -253,14 +251,8 @@ final class StatementEffect {
 
   private static @Nullable CatalogChange findCatalogChange(AnalyzedStatement statement) {
     return switch (statement) {
-      case AnalyzedStatement.CreateTable create -> {
-        CatalogChange.Builder change = describeCreation(create.name(), create.mode());
-        create
-            .comparisonTypes()
-            .forEach((name, type) ->
-                change.putComparisonTypes(name, ByteString.copyFrom(TypeCodec.encodeType(type))));
-        yield change.build();
-      }
+      case AnalyzedStatement.CreateTable create ->
+          describeCreation(create.name(), create.mode()).build();
       case AnalyzedStatement.CreateView create ->
           describeCreation(create.name(), create.mode())
               .setIsView(true)

@@ -11,6 +11,7 @@ import dev.waybill.common.type.TableDefinition;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.cast.NestedCasts;
 import dev.waybill.plan.stage.TableChange;
+import dev.waybill.storage.iceberg.ColumnComments;
 import dev.waybill.storage.iceberg.StoredTypes;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,7 +42,7 @@ public final class TableDefinitions {
 
   /** Returns what a write must know, or refuses a table that has a feature that writes lack. */
   public static TableDefinition describeTable(TableMetadata metadata) {
-    Schema schema = metadata.schema();
+    Schema schema = ColumnComments.upgradeSchema(metadata.schema(), metadata.schemas());
     if (metadata.properties().containsKey(TableProperties.ENCRYPTION_TABLE_KEY)) {
       throw createUnsupportedError("encryption");
     } else if (metadata.formatVersion() > MAX_FORMAT_VERSION) {
@@ -53,7 +54,8 @@ public final class TableDefinitions {
         metadata.spec().fields().stream()
             .map(field -> describePartitionField(field, schema))
             .toList(),
-        metadata.propertyAsBoolean(TableDefinition.SPARK_FILE_TABLE_PROPERTY, false));
+        metadata.propertyAsBoolean(TableDefinition.SPARK_FILE_TABLE_PROPERTY, false),
+        ColumnComments.findPaddedColumns(schema));
   }
 
   /**
@@ -72,7 +74,8 @@ public final class TableDefinitions {
       properties.putIfAbsent(TableDefinition.SPARK_FILE_TABLE_PROPERTY, "false");
     }
     try {
-      Schema schema = StoredTypes.createSchema(table.fields(), table.requiredNames());
+      Schema schema =
+          StoredTypes.createSchema(table.fields(), table.requiredNames(), table.paddedColumns());
       PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
       for (PartitionField field : table.partitioning()) {
         String name = field.columnName();
@@ -114,7 +117,8 @@ public final class TableDefinitions {
                   table.fields().stream().map(widener).toList(),
                   table.requiredNames(),
                   table.partitioning(),
-                  table.isSparkFileTable()),
+                  table.isSparkFileTable(),
+                  table.paddedColumns()),
               properties);
       case TableChange.AddColumns(var fields) ->
           new TableChange.AddColumns(fields.stream().map(widener).toList());
@@ -131,7 +135,7 @@ public final class TableDefinitions {
 
   static void addColumns(Table table, List<Field> fields) {
     UpdateSchema update = table.updateSchema();
-    StoredTypes.createSchema(fields, List.of())
+    StoredTypes.createSchema(fields, List.of(), List.of())
         .columns()
         .forEach(column -> update.addColumn(null, column.name(), column.type(), column.doc()));
     if (Boolean.parseBoolean(table.properties().get(TableDefinition.SPARK_FILE_TABLE_PROPERTY))) {

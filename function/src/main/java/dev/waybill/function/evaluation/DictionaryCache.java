@@ -138,8 +138,7 @@ final class DictionaryCache {
     }
     results = null;
     resultCount = (int) count;
-    boolean isTooLarge =
-        count > MAX_RESULT_COUNT || count * meanBytes > MAX_COMBINED_BYTES;
+    boolean isTooLarge = count > MAX_RESULT_COUNT || count * meanBytes > MAX_COMBINED_BYTES;
     remainingRowCount = isTooLarge ? Long.MAX_VALUE : (count - 1) * columns.size();
   }
 

@@ -222,14 +222,15 @@ final class NodeCompiler {
 
   /**
    * Returns false as soon as {@code expression} has too many columns or one that is no string. A
-   * VARBINARY column may be the index of a JSON text, which is valid only beside the text of its own
-   * row, so it must not be combined with the entries of another column.
+   * VARBINARY column may be the index of a JSON text, which is valid only beside the text of its
+   * own row, so it must not be combined with the entries of another column.
    */
   private static boolean collectStringColumns(Expression expression, Set<Column> columns) {
     if (expression instanceof Column column) {
       columns.add(column);
       return columns.size() <= DictionaryCache.MAX_COLUMN_COUNT
-          && column.type().getPhysicalType() == PhysicalType.BYTES && !column.type().equals(Type.VARBINARY);
+          && column.type().getPhysicalType() == PhysicalType.BYTES
+          && !column.type().equals(Type.VARBINARY);
     }
     for (Expression argument : expression.arguments()) {
       if (!collectStringColumns(argument, columns)) {

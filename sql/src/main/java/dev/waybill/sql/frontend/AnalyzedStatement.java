@@ -1,7 +1,6 @@
 package dev.waybill.sql.frontend;
 
 import dev.waybill.common.type.Field;
-import dev.waybill.common.type.Type;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.plan.stage.TableRows;
@@ -39,9 +38,8 @@ public sealed interface AnalyzedStatement {
   /** {@code EXPLAIN} of a modification. */
   record ExplainWrite(Write write) implements AnalyzedStatement {}
 
-  /** {@code CREATE TABLE}. {@code comparisonTypes} is as in {@code TableSchema}. */
-  record CreateTable(String name, CreateMode mode, Write write, Map<String, Type> comparisonTypes)
-      implements AnalyzedStatement {}
+  /** {@code CREATE TABLE}. */
+  record CreateTable(String name, CreateMode mode, Write write) implements AnalyzedStatement {}
 
   /** {@code CREATE VIEW}. {@code queryText} is the value for {@link AnalysisContext#views()}. */
   record CreateView(String name, CreateMode mode, String queryText, List<Field> fields)

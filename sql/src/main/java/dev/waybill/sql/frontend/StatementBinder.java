@@ -30,7 +30,6 @@ import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.sql.frontend.parser.ViewDefinition;
 import dev.waybill.storage.table.TableCatalog;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Resolves the names and types of one parsed statement. */
@@ -114,11 +113,7 @@ final class StatementBinder {
 
     if (syntax.TABLE() != null) {
       BoundWrite write = new WriteBinder(queries).bindCreation(syntax, name);
-      return new AnalyzedStatement.CreateTable(
-          name,
-          mode,
-          createWrite(write),
-          write.input() == null ? Map.of() : write.input().query().comparisonTypes());
+      return new AnalyzedStatement.CreateTable(name, mode, createWrite(write));
     }
     if (syntax.query() == null
         || !syntax.tableOption().stream().allMatch(CommentOptionContext.class::isInstance)) {

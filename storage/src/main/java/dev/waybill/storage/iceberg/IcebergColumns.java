@@ -1,5 +1,6 @@
 package dev.waybill.storage.iceberg;
 
+import dev.waybill.common.type.PaddedColumn;
 import dev.waybill.common.type.Type;
 import dev.waybill.storage.lake.DeclaredSchema;
 import dev.waybill.storage.lake.LakeLayout;
@@ -65,6 +66,10 @@ final class IcebergColumns {
         state.partitionSpecs().stream()
             .map(json -> PartitionSpecParser.fromJson(allFields, json))
             .collect(Collectors.toMap(PartitionSpec::specId, spec -> spec));
+  }
+
+  List<PaddedColumn> findPaddedColumns() {
+    return ColumnComments.findPaddedColumns(schema);
   }
 
   LakeLayout getLayout() {

@@ -128,6 +128,7 @@ public final class IcebergSnapshots {
             state,
             snapshot.map(Snapshot::snapshotId).orElse(TableVersion.NO_SNAPSHOT_ID),
             BucketField.findFields(columns),
+            columns.findPaddedColumns(),
             index));
   }
 }

@@ -72,7 +72,7 @@ record IcebergState(
         root,
         LocationUtil.stripTrailingSlash(metadata.location()),
         String.valueOf(metadata.uuid()),
-        SchemaParser.toJson(schema),
+        SchemaParser.toJson(ColumnComments.upgradeSchema(schema, metadata.schemas())),
         SchemaParser.toJson(new Schema(List.copyOf(droppedFields.values()))),
         metadata.specs().stream().map(PartitionSpecParser::toJson).toList(),
         metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING),

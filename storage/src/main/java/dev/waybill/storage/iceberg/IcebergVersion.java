@@ -2,6 +2,7 @@ package dev.waybill.storage.iceberg;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.PaddedColumn;
 import dev.waybill.storage.table.FileIndex;
 import dev.waybill.storage.table.TableSnapshot;
 import dev.waybill.storage.table.TableVersion;
@@ -16,7 +17,11 @@ import org.apache.iceberg.TableMetadata;
 
 /** One snapshot of an Iceberg table. Time travel uses the history in its metadata file. */
 record IcebergVersion(
-    IcebergState state, long snapshotId, List<BucketField> bucketFields, FileIndex index)
+    IcebergState state,
+    long snapshotId,
+    List<BucketField> bucketFields,
+    List<PaddedColumn> paddedColumns,
+    FileIndex index)
     implements TableVersion {
   @Override
   public long getSnapshotId() {

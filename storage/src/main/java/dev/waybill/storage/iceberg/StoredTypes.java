@@ -1,9 +1,11 @@
 package dev.waybill.storage.iceberg;
 
+import com.google.common.collect.Streams;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.IntervalType;
 import dev.waybill.common.type.ListType;
 import dev.waybill.common.type.MapType;
+import dev.waybill.common.type.PaddedColumn;
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import java.util.ArrayList;
@@ -13,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,12 +25,9 @@ import org.apache.iceberg.types.Types.NestedField;
 /**
  * Stores SQL types in Iceberg types that other engines can read.
  *
- * <p>If a column's Iceberg type does not imply its SQL type, its comment is {@value #PREFIX}
- * followed by the SQL type of each of its primitive values. Tables store this form.
+ * <p>If a column's Iceberg type does not imply its SQL type, {@link ColumnComments} declare it.
  */
 public final class StoredTypes {
-  private static final String PREFIX = "Waybill type: ";
-  private static final String SEPARATOR = "; ";
 
   /** Spark cannot open a table that has a column of Iceberg's time or timestamp_ns. */
   private static final Map<String, Type> DECLARED_TYPES =
@@ -48,22 +46,25 @@ public final class StoredTypes {
   private StoredTypes() {}
 
   /** Returns a schema with provisional field ids. */
-  public static Schema createSchema(List<Field> fields, List<String> requiredNames) {
+  public static Schema createSchema(
+      List<Field> fields, List<String> requiredNames, List<PaddedColumn> paddedColumns) {
     IntSupplier idAllocator = new AtomicInteger()::incrementAndGet;
     List<NestedField> columns = new ArrayList<>();
     for (Field field : fields) {
-      List<String> typeNames = streamLeafTypes(field.type()).map(Type::toString).toList();
-      columns.add(
+      List<String> typeNames =
+          paddedColumns.stream()
+              .filter(column -> column.name().equals(field.name()))
+              .findFirst()
+              .map(column -> List.of(ColumnComments.formatPaddedType(column)))
+              .orElseGet(() -> streamLeafTypes(field.type()).map(Type::toString).toList());
+      NestedField column =
           NestedField.builder()
               .withId(idAllocator.getAsInt())
               .withName(field.name())
               .ofType(toIcebergType(field.type(), idAllocator))
               .isOptional(!requiredNames.contains(field.name()))
-              .withDoc(
-                  typeNames.stream().anyMatch(DECLARED_TYPES::containsKey)
-                      ? PREFIX + String.join(SEPARATOR, typeNames)
-                      : null)
-              .build());
+              .build();
+      columns.add(ColumnComments.addComments(column, typeNames));
     }
     return new Schema(columns);
   }
@@ -72,13 +73,12 @@ public final class StoredTypes {
   public static Optional<Type> findSqlType(NestedField column) {
     return IcebergTypes.toSqlType(column.type())
         .map(type ->
-            column.doc() == null || !column.doc().startsWith(PREFIX)
-                ? type
-                : applyDeclaration(
-                    type,
-                    Pattern.compile(SEPARATOR)
-                        .splitAsStream(column.doc().substring(PREFIX.length()))
-                        .iterator()));
+            applyDeclaration(
+                type, column.type(), ColumnComments.parseTypeNames(column).iterator()));
+  }
+
+  static boolean isDeclaredType(String typeName) {
+    return DECLARED_TYPES.containsKey(typeName);
   }
 
   /**
@@ -98,19 +98,32 @@ public final class StoredTypes {
   }
 
   /** Ignores a name that does not fit, as after another engine has widened the column. */
-  private static Type applyDeclaration(Type type, Iterator<String> typeNames) {
+  private static Type applyDeclaration(
+      Type type, org.apache.iceberg.types.Type storedType, Iterator<String> typeNames) {
     if (type instanceof ListType(Type elementType)) {
-      return new ListType(applyDeclaration(elementType, typeNames));
+      return new ListType(
+          applyDeclaration(elementType, storedType.asListType().elementType(), typeNames));
     } else if (type instanceof MapType(Type keyType, Type valueType)) {
       return new MapType(
-          applyDeclaration(keyType, typeNames), applyDeclaration(valueType, typeNames));
-    } else if (type instanceof StructType(List<Field> fields)) {
+          applyDeclaration(keyType, storedType.asMapType().keyType(), typeNames),
+          applyDeclaration(valueType, storedType.asMapType().valueType(), typeNames));
+    }
+    String typeName = typeNames.hasNext() ? typeNames.next() : "";
+    if (type instanceof StructType(List<Field> fields)) {
       return new StructType(
-          fields.stream()
-              .map(field -> new Field(field.name(), applyDeclaration(field.type(), typeNames)))
+          Streams.zip(
+                  fields.stream(),
+                  storedType.asStructType().fields().stream(),
+                  (field, stored) ->
+                      new Field(
+                          field.name(),
+                          applyDeclaration(
+                              field.type(),
+                              stored.type(),
+                              ColumnComments.parseTypeNames(stored).iterator())))
               .toList());
     }
-    return Optional.ofNullable(typeNames.hasNext() ? DECLARED_TYPES.get(typeNames.next()) : null)
+    return Optional.ofNullable(DECLARED_TYPES.get(typeName))
         .filter(declared ->
             IcebergTypes.toSqlType(toIcebergType(declared, () -> 0)).equals(Optional.of(type)))
         .orElse(type);

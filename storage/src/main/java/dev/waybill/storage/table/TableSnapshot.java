@@ -8,6 +8,7 @@ import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -68,6 +69,13 @@ public record TableSnapshot(
             comparisonTypes);
     return new TableSnapshot(
         name, handle, newSchema, files, statistics, hasStableRowOrder, version);
+  }
+
+  /** Returns another version of this table, named {@code versionName}. It blocks on the store. */
+  public TableSnapshot resolveVersion(String versionName, TimeTravel target) {
+    return Objects.requireNonNull(version)
+        .resolveVersion(versionName, target)
+        .withComparisonTypes(schema.comparisonTypes());
   }
 
   public String uri() {

@@ -1,5 +1,8 @@
 package dev.waybill.storage.table;
 
+import dev.waybill.common.type.PaddedColumn;
+import java.util.List;
+
 /** The position of a snapshot in the history that its format keeps. */
 public interface TableVersion {
   /** The id of an Iceberg table that has no snapshot yet. */
@@ -10,6 +13,11 @@ public interface TableVersion {
 
   /** Returns the argument of {@link TableFormat#restoreSnapshot}, which the log stores. */
   String getState();
+
+  /** Returns the zero-padded columns that the table's own metadata declares. */
+  default List<PaddedColumn> paddedColumns() {
+    return List.of();
+  }
 
   /** Returns another version of the same table, named {@code tableName}. It blocks on the store. */
   TableSnapshot resolveVersion(String tableName, TimeTravel target);

@@ -52,16 +52,19 @@ abstract class FieldShredder {
     FieldShredder createShredder(Type type, List<SchemaElement> ancestors) {
       List<SchemaElement> path = appendNextElement(ancestors);
       boolean isOptional = path.getLast().getRepetition_type() == FieldRepetitionType.OPTIONAL;
-if (type instanceof StructType struct) {
+      if (type instanceof StructType struct) {
         return new StructShredder(
-            struct, isOptional,
+            struct,
+            isOptional,
             type.getChildTypes().stream().map(child -> createShredder(child, path)).toList());
       }
       int repetitionLevel = countElements(path, FieldRepetitionType.REPEATED);
       if (type.isNested()) {
         // The repeated group of a map is its entry, whereas that of a list encloses the element.
         return new ListShredder(
-            type, isOptional, repetitionLevel + 1,
+            type,
+            isOptional,
+            repetitionLevel + 1,
             createShredder(
                 ListType.getElementType(type),
                 type instanceof MapType ? path : appendNextElement(path)));
@@ -136,7 +139,7 @@ if (type instanceof StructType struct) {
     private final ListReader reader;
     private final PaddingSelector selector;
     private final boolean isOptional;
-private final int repetitionLevel;
+    private final int repetitionLevel;
     private final FieldShredder element;
     private final ElementEnumerator enumerator = new ElementEnumerator();
     private final int[] entryCounts = new int[Batch.MAX_ROW_COUNT];
@@ -148,7 +151,7 @@ private final int repetitionLevel;
       reader = new ListReader(type);
       selector = new PaddingSelector(ListType.getElementType(type));
       this.isOptional = isOptional;
-this.repetitionLevel = repetitionLevel;
+      this.repetitionLevel = repetitionLevel;
       this.element = element;
     }
 
@@ -168,7 +171,9 @@ this.repetitionLevel = repetitionLevel;
           entryRepetitionLevels[index] =
               enumerator.getElementIndexes()[index] == 0 ? repetitionLevels[row] : repetitionLevel;
           entryDefinitionLevels[index] =
-              parentLevels[row] + (isOptional && !values.isNull(row) ? 1 : 0) + Math.min(1, lengths[row]);
+              parentLevels[row]
+                  + (isOptional && !values.isNull(row) ? 1 : 0)
+                  + Math.min(1, lengths[row]);
           valueIndexes[index] = lengths[row] > 0 ? elementCount++ : -1;
         }
         Vector elements =

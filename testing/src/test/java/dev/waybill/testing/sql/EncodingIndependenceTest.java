@@ -17,7 +17,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Equal rows give equal values and errors in one batch and in many, with and without dictionaries. */
+/**
+ * Equal rows give equal values and errors in one batch and in many, with and without dictionaries.
+ */
 class EncodingIndependenceTest {
   private static final long SEED = Long.getLong("waybill.encodings.seed", 1);
   private static final int SPARK_SAMPLING_PERIOD = Boolean.getBoolean("waybill.spark.all") ? 1 : 5;
@@ -73,7 +75,11 @@ class EncodingIndependenceTest {
     try (var database = new DuckDb(1)) {
       writeLayouts(database, directory, "default", ROWS);
       // DuckDB's dictionaries merge -0.0 with 0.0, so the rows have no negative zero.
-writeLayouts(database, directory, "spark", "SELECT * REPLACE (if(x = 0, 0, x) AS x) FROM 'src/test/resources/spark/function-inputs.parquet' LIMIT 60");
+      writeLayouts(
+          database,
+          directory,
+          "spark",
+          "SELECT * REPLACE (if(x = 0, 0, x) AS x) FROM 'src/test/resources/spark/function-inputs.parquet' LIMIT 60");
     }
     cluster = new EmbeddedCluster(directory, directory.resolve("data"), 1, 2, 512L << 20);
   }
@@ -102,18 +108,23 @@ writeLayouts(database, directory, "spark", "SELECT * REPLACE (if(x = 0, 0, x) AS
             .filter(_ -> random.nextInt(SPARK_SAMPLING_PERIOD) == 0)
             .map(line -> (line + " WHERE true").split(" WHERE ", -1))
             .map(parts ->
-                "SELECT DISTINCT id, CAST(%s AS STRING) FROM $TABLE WHERE %s".formatted(parts[0], parts[1]))
+                "SELECT DISTINCT id, CAST(%s AS STRING) FROM $TABLE WHERE %s"
+                    .formatted(parts[0], parts[1]))
             .toList());
   }
 
-  private static void writeLayouts(DuckDb database, Path directory, String dialect, String rowsSql) {
+  private static void writeLayouts(
+      DuckDb database, Path directory, String dialect, String rowsSql) {
     Path dataDirectory = directory.resolve("data");
     database.writeParquet(rowsSql, dataDirectory.resolve(dialect + "_small.parquet"));
     Map.of("_plain.parquet", 0, "_dictionary.parquet", 1000)
         .forEach((suffix, entryLimit) ->
             database.execute(
                 "COPY (SELECT t.* FROM range(150) r(repetition), (%s) t ORDER BY repetition, id) TO %s (DICTIONARY_SIZE_LIMIT %d)"
-                    .formatted(rowsSql, DuckDb.quoteLiteral(dataDirectory.resolve(dialect + suffix)), entryLimit)));
+                    .formatted(
+                        rowsSql,
+                        DuckDb.quoteLiteral(dataDirectory.resolve(dialect + suffix)),
+                        entryLimit)));
   }
 
   private static void assertEqualOutcomes(String dialect, List<String> statements) {
@@ -137,7 +148,8 @@ writeLayouts(database, directory, "spark", "SELECT * REPLACE (if(x = 0, 0, x) AS
     try {
       return cluster
           .queryRows(
-              sql.replace("$TABLE", dialect + "_" + layout) + " ORDER BY 1", Map.of("sql.dialect", dialect))
+              sql.replace("$TABLE", dialect + "_" + layout) + " ORDER BY 1",
+              Map.of("sql.dialect", dialect))
           .toString();
     } catch (WaybillException e) {
       return e.getCode().name();

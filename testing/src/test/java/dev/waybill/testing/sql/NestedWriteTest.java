@@ -35,7 +35,8 @@ class NestedWriteTest {
         cluster.runQuery("CREATE OR REPLACE TABLE copy AS " + sql, Map.of());
 
         cluster.assertEqualsReference(reference, sql, Map.of());
-        reference.assertResult(sql, cluster.getResultFiles(cluster.runQuery("FROM copy", Map.of())));
+        reference.assertResult(
+            sql, cluster.getResultFiles(cluster.runQuery("FROM copy", Map.of())));
       }
     }
   }
@@ -52,15 +53,24 @@ class NestedWriteTest {
       case 0 ->
           new ValueGenerator(
               first.typeName() + "[]",
-              () -> Stream.generate(() -> generateNullableValue(first)).limit(random.nextInt(3)).collect(joining(", ", "[", "]")));
+              () ->
+                  Stream.generate(() -> generateNullableValue(first))
+                      .limit(random.nextInt(3))
+                      .collect(joining(", ", "[", "]")));
       case 1 ->
           new ValueGenerator(
               "STRUCT(a %s, b %s)".formatted(first.typeName(), second.typeName()),
-              () -> "{'a': %s, 'b': %s}".formatted(generateNullableValue(first), generateNullableValue(second)));
+              () ->
+                  "{'a': %s, 'b': %s}"
+                      .formatted(generateNullableValue(first), generateNullableValue(second)));
       default ->
           new ValueGenerator(
               "MAP(%s, %s)".formatted(first.typeName(), second.typeName()),
-              () -> random.nextInt(4) == 0 ? "map([], [])" : "map([%s], [%s])".formatted(generateValue(first), generateNullableValue(second)));
+              () ->
+                  random.nextInt(4) == 0
+                      ? "map([], [])"
+                      : "map([%s], [%s])"
+                          .formatted(generateValue(first), generateNullableValue(second)));
     };
   }
 

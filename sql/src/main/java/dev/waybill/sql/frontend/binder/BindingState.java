@@ -13,7 +13,6 @@ import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
-import dev.waybill.storage.table.TableVersion;
 import dev.waybill.storage.table.TimeTravel;
 import java.time.Instant;
 import java.util.Collections;
@@ -84,15 +83,14 @@ final class BindingState {
   Optional<TableSnapshot> findTable(String name, TimeTravel target) {
     return findTable(name)
         .map(table -> {
-          TableVersion version = table.version();
-          if (version == null) {
+          if (table.version() == null) {
             throw new WaybillException(
                 ErrorCode.INVALID_QUERY,
                 "AT requires an Iceberg or Delta Lake table, but " + name + " has no history");
           }
           return scannedTables.computeIfAbsent(
               table.name() + "@" + target.formatTarget(),
-              versionName -> version.resolveVersion(versionName, target));
+              versionName -> table.resolveVersion(versionName, target));
         });
   }
 

@@ -6,6 +6,7 @@ import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.Field;
+import dev.waybill.common.type.PaddedColumn;
 import dev.waybill.common.type.PartitionField;
 import dev.waybill.common.type.PartitionField.Transform;
 import dev.waybill.common.type.TableDefinition;
@@ -278,6 +279,32 @@ final class InsertBinder {
             resolveCall(CoreFunction.ERROR, Literal.of(Type.VARCHAR, message))));
   }
 
+  /** Returns the text of the partition that {@code column = value} selects in a WHERE clause. */
+  private Literal padNumber(Literal value, Field column, PartitionValueContext syntax) {
+    for (PaddedColumn padded : table.paddedColumns()) {
+      if (padded.name().equals(column.name()) && !value.isNull() && isNumber(syntax)) {
+        if (padded.digitCount() == PaddedColumn.UNKNOWN_WIDTH) {
+          throw createInvalid(
+              syntax,
+              "The zero-padded values of column \"%s\" may have different widths; write the partition value %s as a string"
+                  .formatted(column.name(), value.text()));
+        }
+        String number = value.text().replaceFirst("\\.0*$", "");
+        return Literal.of(Type.VARCHAR, PaddedColumn.padNumber(number, padded.digitCount()));
+      }
+    }
+    return value;
+  }
+
+  private boolean isNumber(PartitionValueContext syntax) {
+    Expression value =
+        new ExpressionBinder(queries, Scope.createEmpty(null)).bindExpression(syntax.value());
+    return value.type().isNumeric()
+        || NumericTextComparisons.isNumericParameter(
+            new TextOriginTracer(queries.getState().getParameters()::isParameterValue)
+                .findOrigin(value));
+  }
+
   private void addPartitionValue(PartitionValueContext syntax) {
     int index =
         TableDefinitionBinder.resolveColumn(
@@ -313,7 +340,7 @@ final class InsertBinder {
           "The partition value of column \"%s\" stands for NULL; use the keyword NULL"
               .formatted(column.name()));
     }
-    if (partitionValues.put(index, value) != null) {
+    if (partitionValues.put(index, padNumber(value, column, syntax)) != null) {
       throw createInvalid(
           syntax, "PARTITION names column \"%s\" more than once".formatted(column.name()));
     }

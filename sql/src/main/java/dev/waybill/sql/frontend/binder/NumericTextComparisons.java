@@ -5,10 +5,12 @@ import static java.util.stream.Collectors.toSet;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
+import dev.waybill.function.Closures;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Closure;
 import dev.waybill.plan.expression.ComparisonOperator;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
@@ -22,19 +24,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Compares a {@link NumericTextColumn} by value with numbers and numeric parameters, and refuses a
  * string constant whose comparisons as text and by value select different partitions.
  */
-record NumericTextComparisons(Function<Expression, TextOrigin> originFinder) {
+record NumericTextComparisons(TextOriginTracer tracer) {
   private static final Pattern UNPADDED_NUMBER =
       Pattern.compile("-?(?=.{1,38}$)(0|[1-9][0-9]*)(\\.[0-9]+)?");
 
   Expression resolveExpression(Expression original) {
     Expression expression = Expressions.mapArguments(original, this::resolveExpression);
+    if (expression instanceof Call call && call.function() instanceof Closure closure) {
+      return resolveClosure(call, closure);
+    } else if (expression.arguments().size() > 1
+        && expression.arguments().getFirst().type().isNested()) {
+      return resolveNestedOperands(expression);
+    }
     if (ComparisonOperator.findOperator(expression) == null
         && !Expressions.isCall(expression, CoreFunction.IS_NOT_DISTINCT_FROM)
         && !Expressions.isForm(expression, Form.IN)) {
@@ -51,13 +59,61 @@ record NumericTextComparisons(Function<Expression, TextOrigin> originFinder) {
     return expression instanceof Call call ? resolveTextCall(call) : resolveTextList(expression);
   }
 
+  private Expression resolveClosure(Call call, Closure closure) {
+    Expression body =
+        new NumericTextComparisons(tracer.enterClosure(closure, call.arguments()))
+            .resolveExpression(closure.body());
+    boolean canFail = closure.kind() != Closure.Kind.TRY && FunctionRegistry.canFail(body);
+    return body.equals(closure.body())
+        ? call
+        : new Call(
+            new Closure(closure.kind(), closure.parameters(), body, canFail),
+            call.arguments(),
+            call.type());
+  }
+
+  /**
+   * A search in a list finds the elements of equal value. Other comparisons by value are refused.
+   */
+  private Expression resolveNestedOperands(Expression expression) {
+    Expression first = expression.arguments().getFirst();
+    Expression last = expression.arguments().getLast();
+    if (expression.type().isNested()
+        || expression.arguments().stream()
+            .skip(1)
+            .noneMatch(other -> comparesByValue(first, other))) {
+      return expression;
+    }
+    if (expression instanceof Call call
+        && call.arguments().size() == 2
+        && last.type().equals(Type.VARCHAR)) {
+      Expression elements =
+          Closures.applyToElements(
+              Closure.Kind.LIST_TRANSFORM,
+              first,
+              element -> {
+                Expression isEqual =
+                    FunctionRegistry.resolveCall(
+                        ComparisonOperator.EQUAL,
+                        convertText(element, tracer.findOrigin(first)),
+                        convertText(last));
+                return SpecialForms.createCase(List.of(isEqual, last, element));
+              });
+      return new Call(call.function(), List.of(elements, last), call.type());
+    }
+    throw new WaybillException(
+        ErrorCode.INVALID_QUERY,
+        "Cannot compare a zero-padded column with a numeric parameter inside values of type %s; compare the values one by one, or cast both to a number"
+            .formatted(first.type()));
+  }
+
   /** The cast to the other operand's type could round or overflow. */
   private Expression widenImplicitCast(Expression operand) {
     if (!Expressions.isForm(operand, Form.CAST)) {
       return operand;
     }
     Expression text = operand.arguments().getFirst();
-    TextOrigin origin = originFinder.apply(text);
+    TextOrigin origin = tracer.findOrigin(text);
     if (origin.columns().isEmpty()) {
       return operand;
     }
@@ -98,16 +154,17 @@ record NumericTextComparisons(Function<Expression, TextOrigin> originFinder) {
   }
 
   private boolean comparesByValue(Expression left, Expression right) {
-    return (isPadded(left) && isNumericParameter(right))
-        || (isPadded(right) && isNumericParameter(left));
+    return comparesByValue(tracer.findOrigin(left), tracer.findOrigin(right));
   }
 
-  private boolean isPadded(Expression text) {
-    return !originFinder.apply(text).getPaddedColumns().isEmpty();
+  private static boolean comparesByValue(TextOrigin left, TextOrigin right) {
+    return (!left.getPaddedColumns().isEmpty() && isNumericParameter(right))
+        || (!right.getPaddedColumns().isEmpty() && isNumericParameter(left))
+        || IntStream.range(0, left.fields().size())
+            .anyMatch(index -> comparesByValue(left.getField(index), right.getField(index)));
   }
 
-  private boolean isNumericParameter(Expression text) {
-    TextOrigin origin = originFinder.apply(text);
+  static boolean isNumericParameter(TextOrigin origin) {
     return origin.hasOnlyParameters()
         && origin.parameters().stream().allMatch(UNPADDED_NUMBER.asMatchPredicate());
   }
@@ -117,14 +174,17 @@ record NumericTextComparisons(Function<Expression, TextOrigin> originFinder) {
     List<Expression> texts = comparison.arguments();
     Expression byValue = replaceOperands(comparison, Lists.map(texts, this::convertText));
     return texts.stream()
-            .map(originFinder)
+            .map(tracer::findOrigin)
             .allMatch(origin -> origin.hasOnlyColumns() || origin.hasOnlyParameters())
         ? byValue
         : SpecialForms.createCoalesce(List.of(byValue, comparison));
   }
 
   private Expression convertText(Expression text) {
-    TextOrigin origin = originFinder.apply(text);
+    return convertText(text, tracer.findOrigin(text));
+  }
+
+  private static Expression convertText(Expression text, TextOrigin origin) {
     if (!origin.columns().isEmpty()) {
       return SpecialForms.createTryCast(text, origin.getNumericType());
     }
@@ -144,11 +204,11 @@ record NumericTextComparisons(Function<Expression, TextOrigin> originFinder) {
 
   private void checkUnambiguous(
       Expression text, ComparisonOperator operator, List<Expression> others) {
-    for (NumericTextColumn column : originFinder.apply(text).getPaddedColumns()) {
+    for (NumericTextColumn column : tracer.findOrigin(text).getPaddedColumns()) {
       // The default in coalesce(month, '0') is not the other side of a join on that expression.
       Set<String> constants =
           others.stream()
-              .map(originFinder)
+              .map(tracer::findOrigin)
               .filter(origin -> origin.columns().isEmpty())
               .flatMap(origin -> Lists.union(origin.constants(), origin.parameters()).stream())
               .collect(toSet());

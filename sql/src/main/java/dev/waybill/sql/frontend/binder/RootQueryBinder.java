@@ -4,6 +4,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.Field;
+import dev.waybill.common.type.PaddedColumn;
 import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.ConstantRows;
@@ -16,7 +17,7 @@ import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
 import java.time.Instant;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -31,7 +32,7 @@ public final class RootQueryBinder {
       PlanNode root,
       List<Field> fields,
       Map<String, TableSnapshot> tables,
-      Map<String, Type> comparisonTypes) {}
+      List<PaddedColumn> paddedColumns) {}
 
   public RootQueryBinder(
       TableCatalog tables,
@@ -109,14 +110,14 @@ public final class RootQueryBinder {
             state.getColumnFactory(),
             state.getParameters()::isParameterValue);
     PlanNode resolvedRoot = resolver.resolvePlan(state.checkDepth(root));
-    Map<String, Type> comparisonTypes = new HashMap<>();
+    List<PaddedColumn> paddedColumns = new ArrayList<>();
     for (int index = 0; index < fields.size(); index++) {
-      String name = fields.get(index).name();
       resolver
-          .findComparisonType(root.outputs().get(index))
-          .ifPresent(type -> comparisonTypes.put(name, type));
+          .findPaddedColumn(fields.get(index).name(), root.outputs().get(index))
+          .ifPresent(paddedColumns::add);
     }
-    return new BoundQuery(resolvedRoot, fields, state.getScannedTables(), comparisonTypes);
+    return new BoundQuery(
+        resolvedRoot, fields, state.getScannedTables(), List.copyOf(paddedColumns));
   }
 
   private BoundQuery createTextQuery(List<String> names, Stream<List<String>> rows) {
@@ -129,6 +130,6 @@ public final class RootQueryBinder {
         root,
         names.stream().map(name -> new Field(name, Type.VARCHAR)).toList(),
         Map.of(),
-        Map.of());
+        List.of());
   }
 }

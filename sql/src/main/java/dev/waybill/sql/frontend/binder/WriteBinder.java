@@ -79,15 +79,18 @@ public final class WriteBinder {
                             column.getValue())))
                 .toList(),
             rows.ordering());
-    return new BoundWrite(
-        name,
-        creation,
+    BoundWrite.Input input =
         createInput(
             table.partitioning().isEmpty()
                 ? rows
                 : InsertBinder.retainExplicitOrder(rows, syntax.query()),
             table,
-            false));
+            false);
+    return new BoundWrite(
+        name,
+        new TableChange.Create(
+            table.withPaddedColumns(input.query().paddedColumns()), creation.properties()),
+        input);
   }
 
   public BoundWrite bindModification(ModificationContext syntax) {
