@@ -146,18 +146,22 @@ public final class UserService {
         });
   }
 
-  /** Replaces the user's privilege on the target of {@code grant}. */
+  /** Replaces the user's privilege on the normalized target of {@code grant}. */
   public void addGrant(String name, Grant grant) {
+    String target = Grant.normalizeTarget(grant.target());
     changeUser(
         "GRANT",
         name,
-        grant.privilege() + " on " + grant.target(),
-        rights -> rights.checkGrantor(grant.target()),
-        user -> user.putPrivilegesByTarget(grant.target(), grant.privilege().name()));
+        grant.privilege() + " on " + target,
+        rights -> rights.checkGrantor(target),
+        user -> user.putPrivilegesByTarget(target, grant.privilege().name()));
   }
 
+  /** Also accepts a stored target that is not in normal form, as earlier builds wrote some. */
   public void revokeGrant(String name, String targetText) {
-    String target = Grant.normalizeTarget(targetText);
+    boolean isStored =
+        access.getPolicy().getUsers().getOrDefault(name, UserRecord.getDefaultInstance()).containsPrivilegesByTarget(targetText);
+    String target = isStored ? targetText : Grant.normalizeTarget(targetText);
     changeUser(
         "REVOKE",
         name,

@@ -3,12 +3,13 @@ package dev.waybill.coordinator.access;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.sql.frontend.parser.TableReferences;
+import dev.waybill.storage.store.ObjectStores;
 import java.util.Locale;
 import java.util.Objects;
 
 /**
  * A privilege on a target: a table or view, {@code SCHEMA.*}, {@code *}, or a location at which the
- * user may add tables.
+ * user may add tables. The target is compared literally; see {@link #normalizeTarget}.
  */
 public record Grant(Privilege privilege, String target) {
   static final String ALL_TABLES = "*";
@@ -16,23 +17,34 @@ public record Grant(Privilege privilege, String target) {
 
   public Grant {
     Objects.requireNonNull(privilege, "privilege");
-    target = normalizeTarget(target);
-  }
+    }
 
+  /**
+   * Returns the target that is authorized and stored for the text that a grantor typed. The result
+   * is its own normal form.
+   */
   public static String normalizeTarget(String target) {
     if (isLocation(target)) {
+      var _ = ObjectStores.open(target);
       return target;
     }
-    if (!target.matches("\\*|[^*]{1,500}?(\\.\\*)?")) {
+    String name = target.toLowerCase(Locale.ROOT);
+    String unqualifiedName = removeDefaultSchema(name);
+    if (!target.matches("\\*|[^*]{1,500}?(\\.\\*)?")
+        || unqualifiedName.isEmpty()
+        || isLocation(unqualifiedName)
+        || !removeDefaultSchema(unqualifiedName).equals(unqualifiedName)) {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT,
           "Expected the target TABLE, SCHEMA.*, * or a location, but found '%s'".formatted(target));
     }
-    String name = target.toLowerCase(Locale.ROOT);
-    String unqualifiedName = TableReferences.resolveName(name, _ -> false);
     return unqualifiedName.equals(ALL_TABLES) && !name.equals(ALL_TABLES)
         ? DEFAULT_SCHEMA_TABLES
         : unqualifiedName;
+  }
+
+  private static String removeDefaultSchema(String name) {
+    return TableReferences.resolveName(name, _ -> false);
   }
 
   static boolean isLocation(String target) {
@@ -41,8 +53,11 @@ public record Grant(Privilege privilege, String target) {
 
   /** Returns whether the target includes the lower-case {@code name}, which may be a pattern. */
   boolean coversName(String name) {
+    if (isLocation(target)) {
+      return false;
+    }
     return target.equals(ALL_TABLES)
-        || (target.equals(name) && !isLocation(target))
+        || target.equals(name)
         || (target.equals(DEFAULT_SCHEMA_TABLES) && !name.contains(".") && !name.equals(ALL_TABLES))
         || (target.endsWith(".*") && name.startsWith(target.substring(0, target.length() - 1)));
   }

@@ -13,6 +13,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.access.AuditEvent;
+import dev.waybill.coordinator.access.Grant;
 import dev.waybill.coordinator.access.PoolInfo;
 import dev.waybill.coordinator.access.Privilege;
 import dev.waybill.coordinator.access.UserInfo;
@@ -49,6 +50,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -404,6 +406,92 @@ class AccessControlTest {
         .as("the shuffled rows")
         .isZero();
     assertDenied(() -> throwIfPresent(runner.apply(createClient("read")).error()));
+  }
+
+  /** The last column is the stored target, or the error. DIRECTORY is the test's directory. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          main.*   | salaries                      | salaries
+          main.*   | MAIN.Salaries                 | salaries
+          public.* | public.salaries               | salaries
+          main.*   | Public.*                      | main.*
+          salaries | main.salaries                 | salaries
+          team.*   | main.team.*                   | team.*
+          team.*   | PUBLIC.Team.Ledger            | team.ledger
+          *        | DIRECTORY/uploads             | DIRECTORY/uploads
+          *        | DIRECTORY/uploads/            | DIRECTORY/uploads/
+          *        | file://DIRECTORY/uploads      | file://DIRECTORY/uploads
+          *        | DIRECTORY/data/../uploads     | DIRECTORY/data/../uploads
+          *        | DIRECTORY/upload              | DIRECTORY/upload
+          *        | s3://bucket/prefix            | s3://bucket/prefix
+          salaries | main.*                        | PERMISSION_DENIED
+          team.*   | public.*                      | PERMISSION_DENIED
+          team.*   | teamwork.*                    | PERMISSION_DENIED
+          main.*   | *                             | PERMISSION_DENIED
+          main.*   | team.*                        | PERMISSION_DENIED
+          main.*   | main.team.*                   | PERMISSION_DENIED
+          main.*   | public.team.ledger            | PERMISSION_DENIED
+          main.*   | DIRECTORY/uploads             | PERMISSION_DENIED
+          main.*   | FILE://DIRECTORY/uploads      | PERMISSION_DENIED
+          main.*   | s3a://bucket/prefix           | PERMISSION_DENIED
+          main.*   | main.main.team.*              | INVALID_ARGUMENT
+          main.*   | public.MAIN.team.ledger       | INVALID_ARGUMENT
+          main.*   | main.public.team.*            | INVALID_ARGUMENT
+          main.*   | main.main./                   | INVALID_ARGUMENT
+          main.*   | main./                        | INVALID_ARGUMENT
+          main.*   | main.file://DIRECTORY/uploads | INVALID_ARGUMENT
+          """)
+  void grantsExactlyTheTargetThatItAuthorizes(String grantorTarget, String target, String expected) {
+    String grantee = "grantee" + TOKENS.size();
+    AccessClient grantor = addUser("grantor" + TOKENS.size(), Privilege.ADMIN, grantorTarget).getAccess();
+    WaybillClient client = addUser(grantee, Privilege.READ, "other");
+    administrator.getAccess().changeGrant(grantee, null, "other");
+    String targetText = target.replace("DIRECTORY", directory.toString());
+    ThrowingCallable grant = () -> grantor.changeGrant(grantee, Privilege.READ, targetText);
+
+    if (expected.matches("[A-Z_]+")) {
+      assertThatThrownBy(grant).hasFieldOrPropertyWithValue("code", ErrorCode.valueOf(expected));
+    } else {
+      assertThatCode(grant).doesNotThrowAnyException();
+      assertThat(client.getAccess().listUsers().getFirst().grants())
+          .containsExactly(new Grant(Privilege.READ, expected.replace("DIRECTORY", directory.toString())));
+    }
+
+    BiConsumer<QueryRequest, Boolean> verifier =
+        (query, isAllowed) -> {
+          if (isAllowed) {
+            client.checkQuery(query);
+          } else {
+            assertDenied(() -> client.checkQuery(query));
+          }
+        };
+    for (String prefix : List.of("", "main.", "PUBLIC.")) {
+      verifier.accept(
+          createQuery("FROM " + prefix + "salaries", Map.of()),
+          List.of("salaries", "main.*").contains(expected));
+      verifier.accept(
+          createQuery("FROM \"" + prefix + "Team.ledger\"", Map.of()), expected.startsWith("team."));
+    }
+    for (String scheme : List.of("", "file:", "file://", "FILE://")) {
+      for (String path : List.of("uploads/own", "uploads//./own", "uploads/../data/salaries")) {
+        verifier.accept(
+            createQuery("FROM added", Map.of("added", "%s%s/%s.parquet".formatted(scheme, directory, path))),
+            expected.contains("uploads") && path.endsWith("own"));
+      }
+    }
+  }
+
+  @Test
+  void refusesARunIdThatSeveralOtherUsersHave() {
+    for (String user : List.of("read", "write")) {
+      executeRun(createClient(user), TestRuns.createRequest("ambiguous", "s0: SELECT 1"));
+    }
+
+    assertThat(CommandProcess.run("runs", "cancel", "ambiguous", "--cluster", cluster.getDirectory()).errorOutput())
+        .contains("use a submission id");
   }
 
   private static void verifyStatementAcrossFailover(Connection connection) throws Exception {
