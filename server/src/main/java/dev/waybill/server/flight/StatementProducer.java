@@ -293,10 +293,10 @@ final class StatementProducer extends CatalogProducer {
   }
 
   private Message runUpdate(PreparedStatement statement) {
+    QueryResult result = executor.runQuery(statement.createRequest()).requireResult();
+    boolean changesRows = result.write() != null || result.createdTable() != null;
     return FlightSql.DoPutUpdateResult.newBuilder()
-        .setRecordCount(
-            Objects.requireNonNull(executor.runQuery(statement.createRequest()).result())
-                .rowCount())
+        .setRecordCount(changesRows ? result.getStatementRowCount() : 0)
         .build();
   }
 

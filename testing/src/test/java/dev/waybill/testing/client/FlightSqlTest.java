@@ -265,6 +265,25 @@ class FlightSqlTest {
     }
   }
 
+  @Test
+  void returnsTheNumberOfRowsThatAWriteChanged() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate("CREATE TABLE versions (id INTEGER, version INTEGER)");
+
+      assertThat(statement.executeUpdate("INSERT INTO versions VALUES (1, 0), (2, 0), (3, 0)")).isEqualTo(3);
+      try (PreparedStatement update =
+          connection.prepareStatement("UPDATE versions SET version = 1 WHERE id < ?")) {
+        update.setInt(1, 1);
+        assertThat(update.executeUpdate()).isZero();
+        update.setInt(1, 3);
+        assertThat(update.executeUpdate()).isEqualTo(2);
+      }
+      assertThat(statement.executeUpdate("DELETE FROM versions")).isEqualTo(3);
+      assertThat(statement.executeUpdate("DROP TABLE versions")).isZero();
+    }
+  }
+
   private static CompletableFuture<Throwable> startEndlessQuery(Statement statement) {
     return CompletableFuture.supplyAsync(
         () -> catchThrowable(() -> statement.executeQuery(TestData.ENDLESS_QUERY).next()));
