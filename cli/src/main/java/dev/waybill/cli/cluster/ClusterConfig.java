@@ -15,8 +15,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
-/** The content of a local cluster's {@code cluster.json}. */
+/**
+ * The content of a local cluster's {@code cluster.json}.
+ *
+ * @param origin null before the file is written, and in format versions 1 and 2
+ */
 public record ClusterConfig(
     int formatVersion,
     List<String> dataRoots,
@@ -24,9 +29,10 @@ public record ClusterConfig(
     String storeUri,
     WorkerShape workerShape,
     List<CoordinatorPorts> coordinatorPorts,
-    List<Integer> workerPorts) {
-  /** Version 2 has the fields of 1. It stops builds that cannot read the cluster's store. */
-  static final int FORMAT_VERSION = 2;
+    List<Integer> workerPorts,
+    @Nullable ClusterOrigin origin) {
+  /** Version 2 has the fields of 1, and version 3 adds {@code origin}. */
+  static final int FORMAT_VERSION = 3;
 
   // Below ephemeral ranges, so that no outgoing connection takes the port of a stopped process.
   private static final int MIN_PORT = 10_240;
@@ -42,7 +48,34 @@ public record ClusterConfig(
 
   ClusterConfig withCatalogs(Map<String, String> newUrls) {
     return new ClusterConfig(
-        FORMAT_VERSION, dataRoots, newUrls, storeUri, workerShape, coordinatorPorts, workerPorts);
+        FORMAT_VERSION, dataRoots, newUrls, storeUri, workerShape, coordinatorPorts, workerPorts, origin);
+  }
+
+  /** Returns the configuration to write in {@code directory}. */
+  ClusterConfig withOrigin(Path directory) {
+    return new ClusterConfig(
+        FORMAT_VERSION, dataRoots, catalogUrls, storeUri, workerShape, coordinatorPorts, workerPorts, ClusterOrigin.of(directory, storeUri));
+  }
+
+  /**
+   * Returns the configuration that applies in {@code directory}, where this one was read. A moved or
+   * copied directory uses its own store. A copy also has its own ports, because its clients would
+   * otherwise reach the original, which accepts the copied secret.
+   */
+  ClusterConfig relocateTo(Path directory) {
+    ClusterOrigin source = origin != null ? origin : ClusterOrigin.inferOrigin(directory, storeUri);
+    if (source.isDirectory(directory)) {
+      return this;
+    }
+    String storePath = source.storePath();
+    String newStoreUri = storePath == null ? storeUri : directory.resolve(storePath).toString();
+    boolean isCopy = LocalCluster.exists(Path.of(source.directory()));
+    Set<Integer> usedPorts = collectPorts();
+    return new ClusterConfig(
+        FORMAT_VERSION, dataRoots, catalogUrls, newStoreUri, workerShape,
+        isCopy ? coordinatorPorts.stream().map(_ -> allocateCoordinatorPorts(usedPorts)).toList() : coordinatorPorts,
+        isCopy ? workerPorts.stream().map(_ -> allocatePort(usedPorts)).toList() : workerPorts,
+        null);
   }
 
   static ClusterConfig create(
@@ -52,7 +85,7 @@ public record ClusterConfig(
       int coordinatorCount,
       WorkerShape workerShape) {
     return new ClusterConfig(
-            FORMAT_VERSION, dataRoots, catalogUrls, storeUri, workerShape, List.of(), List.of())
+            FORMAT_VERSION, dataRoots, catalogUrls, storeUri, workerShape, List.of(), List.of(), null)
         .addProcesses(coordinatorCount, workerShape);
   }
 
@@ -67,21 +100,29 @@ public record ClusterConfig(
 
   /** Returns this configuration with free ports for the processes that it does not have yet. */
   ClusterConfig addProcesses(int coordinatorCount, WorkerShape newShape) {
-    Set<Integer> usedPorts = new HashSet<>(workerPorts);
-    coordinatorPorts.forEach(ports ->
-        usedPorts.addAll(List.of(ports.httpPort(), ports.controlPort(), ports.flightPort())));
+    Set<Integer> usedPorts = collectPorts();
     List<CoordinatorPorts> coordinators = new ArrayList<>(coordinatorPorts);
     while (coordinators.size() < coordinatorCount) {
-      coordinators.add(
-          new CoordinatorPorts(
-              allocatePort(usedPorts), allocatePort(usedPorts), allocatePort(usedPorts)));
+      coordinators.add(allocateCoordinatorPorts(usedPorts));
     }
     List<Integer> workers = new ArrayList<>(workerPorts);
     while (workers.size() < newShape.workerCount()) {
       workers.add(allocatePort(usedPorts));
     }
     return new ClusterConfig(
-        FORMAT_VERSION, dataRoots, catalogUrls, storeUri, newShape, coordinators, workers);
+        FORMAT_VERSION, dataRoots, catalogUrls, storeUri, newShape, coordinators, workers, origin);
+  }
+
+  private Set<Integer> collectPorts() {
+    Set<Integer> usedPorts = new HashSet<>(workerPorts);
+    coordinatorPorts.forEach(ports ->
+        usedPorts.addAll(List.of(ports.httpPort(), ports.controlPort(), ports.flightPort())));
+    return usedPorts;
+  }
+
+  private static CoordinatorPorts allocateCoordinatorPorts(Set<Integer> usedPorts) {
+    return new CoordinatorPorts(
+        allocatePort(usedPorts), allocatePort(usedPorts), allocatePort(usedPorts));
   }
 
   /** Returns a free loopback port that is not in {@code usedPorts}, and adds it there. */

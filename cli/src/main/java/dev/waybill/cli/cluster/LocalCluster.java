@@ -56,14 +56,20 @@ public final class LocalCluster {
   /** When the coordinator of a temporary cluster first reported another leader. */
   private @Nullable Long standbyStartNanos;
 
+  private volatile boolean startsWorkers = true;
+
   private LocalCluster(Path directory, ClusterConfig config, boolean isTemporary) {
+    this.directory = resolveRealPath(directory);
+    this.config = config.withOrigin(this.directory);
+    this.isTemporary = isTemporary;
+  }
+
+  private static Path resolveRealPath(Path directory) {
     try {
-      this.directory = directory.toRealPath();
+      return directory.toRealPath();
     } catch (IOException e) {
       throw LocalFiles.createError("open", directory, e);
     }
-    this.config = config;
-    this.isTemporary = isTemporary;
   }
 
   static boolean exists(Path directory) {
@@ -79,7 +85,7 @@ public final class LocalCluster {
         directory.resolve(CONFIG_FILE),
         file ->
             Files.writeString(
-                LocalFiles.createPrivateFile(file), ApiJson.formatIndented(config) + "\n"));
+                LocalFiles.createPrivateFile(file), ApiJson.formatIndented(cluster.config) + "\n"));
     Path defaultStore = directory.resolve(DEFAULT_STORE);
     if (Files.isDirectory(defaultStore) && config.storeUri().endsWith("/" + DEFAULT_STORE)) {
       LocalFiles.runAction("restrict", defaultStore, PrivateFiles::restrictDirectory);
@@ -102,7 +108,7 @@ public final class LocalCluster {
         throw new JsonParseException(
             "expected format_version 1 to " + ClusterConfig.FORMAT_VERSION);
       }
-      return new LocalCluster(directory, config, false);
+      return new LocalCluster(directory, config.relocateTo(resolveRealPath(directory)), false);
     } catch (JsonParseException e) {
       throw new WaybillException(
           ErrorCode.CORRUPT_FILE, "Cannot read %s: %s".formatted(file, e.getMessage()), e);
@@ -117,9 +123,23 @@ public final class LocalCluster {
     return createClient(config.coordinatorPorts(), retryTimeout);
   }
 
+  /** Starts only the coordinators, and waits until one leads. It then cannot run any statement. */
+  void startLeader() {
+    startsWorkers = false;
+    try {
+      startMissingProcesses();
+      waitUntilReady();
+    } finally {
+      startsWorkers = true;
+    }
+  }
+
   /** Starts the processes that are not running. */
   void startMissingProcesses() {
     for (ManagedProcess process : listProcesses()) {
+      if (!startsWorkers && process.role().equals(WORKER)) {
+        continue;
+      }
       Process child = startedProcesses.get(process);
       if (child == null ? process.findProcess().isEmpty() : !child.isAlive()) {
         startedProcesses.put(
@@ -152,7 +172,10 @@ public final class LocalCluster {
           }
           // A process that was killed just before the start may have appeared to be running.
           startMissingProcesses();
-          return getStatus().isReady();
+          LocalClusterStatus status = getStatus();
+          return startsWorkers
+              ? status.isReady()
+              : status.coordinators().stream().anyMatch(LocalClusterStatus.Coordinator::isLeader);
         });
   }
 

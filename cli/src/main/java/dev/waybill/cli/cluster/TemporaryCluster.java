@@ -2,6 +2,8 @@ package dev.waybill.cli.cluster;
 
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.support.LocalFiles;
+import dev.waybill.protocol.StoreKeys;
+import dev.waybill.storage.store.ObjectStores;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -45,11 +47,12 @@ public final class TemporaryCluster implements AutoCloseable {
             ClusterConfig.create(dataRoots, catalogUrls, store, 1, shape),
             storeUri != null);
     try {
-      temporary.cluster.startMissingProcesses();
-      temporary.cluster.waitUntilReady();
-      if (storeUri != null) {
+      if (storeUri != null && ObjectStores.open(storeUri).findObject(StoreKeys.CLUSTER_ID).isPresent()) {
+        temporary.cluster.startLeader();
         temporary.cancelAbandonedWork();
       }
+      temporary.cluster.startMissingProcesses();
+      temporary.cluster.waitUntilReady();
       var _ =
           temporary.supervisor.scheduleWithFixedDelay(
               temporary.cluster::startMissingProcesses, 1, 1, TimeUnit.SECONDS);

@@ -2,12 +2,21 @@ package dev.waybill.testing.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.cli.cluster.LocalCluster;
 import dev.waybill.common.id.SubmissionId;
 import dev.waybill.coordinator.query.QueryState;
+import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.Polling;
+import dev.waybill.testing.ProcessCluster;
+import dev.waybill.testing.TestData;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -71,6 +80,39 @@ class OrchestrationTest extends RunCommandFixture {
     runTemporarily("--store=" + store, "--run-id=tuesday", "--rerun=write");
 
     assertThat(readRows("read")).containsExactly(List.of(2L));
+  }
+
+  @Test
+  void cancelsAbandonedWorkBeforeItStartsAWorker(@TempDir Path store) {
+    writeQuery("a_first", "SELECT 1");
+    writeQuery("endless", TestData.ENDLESS_QUERY);
+    List<Long> processIds;
+    try (CommandProcess run = startTemporaryRun("--store=" + store)) {
+      Polling.waitUntil("the run is logged", () -> Files.exists(output.resolve("a_first.parquet")));
+      processIds = run.getHandle().descendants().map(ProcessHandle::pid).toList();
+    }
+    Polling.waitUntil("the cluster ends", () -> processIds.stream().noneMatch(ProcessCluster::isRunning));
+
+    try (CommandProcess next =
+        CommandProcess.start(
+            "sql", "--data", TestData.NIGHTLY.getDataDirectory(), "--store", store, "--workers=1",
+            "--worker-threads=1", "--worker-memory=512m", "-c", TestData.ENDLESS_QUERY)) {
+      Supplier<Optional<Path>> directoryFinder =
+          () ->
+              next.getHandle()
+                  .descendants()
+                  .flatMap(process ->
+                      Pattern.compile("-Dwaybill.process=(\\S+)/worker-0 ")
+                          .matcher(process.info().commandLine().orElse(""))
+                          .results())
+                  .map(match -> Path.of(match.group(1)))
+                  .findAny();
+      Polling.waitUntil("a worker starts", () -> directoryFinder.get().isPresent());
+
+      assertThat(LocalCluster.open(directoryFinder.get().orElseThrow()).createClient(Duration.ZERO).listRuns())
+          .map(RunInfo::state)
+          .containsExactly(QueryState.CANCELED);
+    }
   }
 
   private void runTemporarily(String... options) {

@@ -86,13 +86,13 @@ class LocalClusterTest {
     Path file = directory.resolve("cluster/cluster.json");
     String current = Files.readString(file);
     String command = "waybill/bin/waybill cluster start cluster --worker-threads 1";
-    Files.writeString(file, current.replace("\"format_version\": 2", "\"format_version\": 3"));
+    Files.writeString(file, current.replace("\"format_version\": 3", "\"format_version\": 4"));
     String errorOutput = runScript(command).errorOutput();
-    Files.writeString(file, current.replace("\"format_version\": 2", "\"format_version\": 1"));
+    Files.writeString(file, current.replace("\"format_version\": 3", "\"format_version\": 1"));
     runScript(command).assertSuccess();
 
-    assertThat(errorOutput).contains("expected format_version 1 to 2");
-    assertThat(file).content().contains("\"format_version\": 2");
+    assertThat(errorOutput).contains("expected format_version 1 to 3");
+    assertThat(file).content().contains("\"format_version\": 3");
   }
 
   @Test

@@ -1,0 +1,83 @@
+package dev.waybill.testing.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.gson.JsonObject;
+import dev.waybill.cli.cluster.ClusterConfig;
+import dev.waybill.cli.cluster.LocalCluster;
+import dev.waybill.server.api.ApiJson;
+import dev.waybill.testing.CommandProcess;
+import dev.waybill.testing.ProcessCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cluster directories that are copied or moved. */
+class ClusterDirectoryTest {
+  @TempDir static Path directory;
+  private static Path original;
+  private static ClusterConfig originalConfig;
+
+  @BeforeAll
+  static void createCluster() throws IOException {
+    original = directory.toRealPath().resolve("original");
+    new ProcessCluster(original, Files.createDirectory(directory.resolve("data")), 1).close();
+    originalConfig = LocalCluster.open(original).getConfig();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void givesACopyItsOwnStoreAndPorts(int formatVersion) throws IOException {
+    Path copy = copyOriginal("copy", formatVersion);
+
+    ClusterConfig config = LocalCluster.open(copy).getConfig();
+
+    assertThat(config.storeUri()).isEqualTo(copy + "/store");
+    assertThat(config.coordinatorPorts()).doesNotContainAnyElementsOf(originalConfig.coordinatorPorts());
+    assertThat(config.workerPorts()).doesNotContainAnyElementsOf(originalConfig.workerPorts());
+  }
+
+  @Test
+  void followsAMoveOrRefusesItIfTheFormatHasNoOrigin() throws IOException {
+    Path version2 = copyOriginal("moved", 2);
+    Path moved = Files.move(original, original.resolveSibling("moved"));
+    try {
+      ClusterConfig config = LocalCluster.open(moved).getConfig();
+
+      assertThat(config.storeUri()).isEqualTo(moved + "/store");
+      assertThat(config.coordinatorPorts()).isEqualTo(originalConfig.coordinatorPorts());
+      assertThatThrownBy(() -> LocalCluster.open(version2)).hasMessageContaining("set store_uri");
+    } finally {
+      Files.move(moved, original);
+    }
+  }
+
+  @Test
+  void recognizesTheOriginalThroughASymbolicLink() throws IOException {
+    Path link = Files.createSymbolicLink(directory.resolve("link"), original);
+
+    assertThat(LocalCluster.open(link).getConfig()).isEqualTo(originalConfig);
+  }
+
+  private static Path copyOriginal(String name, int formatVersion) throws IOException {
+    Path copy = original.resolveSibling(name + formatVersion);
+    try (var command =
+        new CommandProcess(new ProcessBuilder("cp", "-a", original.toString(), copy.toString()))) {
+      command.waitForExit().assertSuccess();
+    }
+    if (formatVersion == 2) {
+      Path file = copy.resolve("cluster.json");
+      JsonObject config = ApiJson.GSON.fromJson(Files.readString(file), JsonObject.class);
+      config.addProperty("format_version", 2);
+      config.remove("origin");
+      Files.writeString(file, config.toString());
+    }
+    return copy;
+  }
+}
