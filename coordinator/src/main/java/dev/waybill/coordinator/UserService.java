@@ -160,7 +160,11 @@ public final class UserService {
   /** Also accepts a stored target that is not in normal form, as earlier builds wrote some. */
   public void revokeGrant(String name, String targetText) {
     boolean isStored =
-        access.getPolicy().getUsers().getOrDefault(name, UserRecord.getDefaultInstance()).containsPrivilegesByTarget(targetText);
+        access
+            .getPolicy()
+            .getUsers()
+            .getOrDefault(name, UserRecord.getDefaultInstance())
+            .containsPrivilegesByTarget(targetText);
     String target = isStored ? targetText : Grant.normalizeTarget(targetText);
     changeUser(
         "REVOKE",

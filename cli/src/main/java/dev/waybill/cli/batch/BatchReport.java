@@ -50,14 +50,14 @@ public record BatchReport(
       List<String> changedInputs,
       List<StageInfo> stages) {
     /** {@code error} is that of the statement, or of saving its output. */
-    static Query of(StatementInfo statement, @Nullable QueryError error, Duration downloadTime) {
+    static Query of(StatementInfo statement, @Nullable QueryError error) {
       return new Query(
           statement.name(),
           statement.queryId(),
           error == null ? QueryState.SUCCEEDED : error.getState(),
           error,
           statement.rowCount(),
-          statement.elapsedTime().plus(downloadTime),
+          statement.elapsedTime(),
           Duration.ofNanos(statement.sumCost(StageInfo::cpuNanos)),
           statement.sumCost(StageInfo::scannedBytes),
           statement.sumCost(StageInfo::downloadedBytes),

@@ -1,20 +1,14 @@
 package dev.waybill.cli.batch;
 
 import dev.waybill.cli.client.WaybillClient;
-import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
-import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.query.QueryError;
-import dev.waybill.coordinator.query.QueryInfo;
-import dev.waybill.coordinator.query.QueryRequest;
-import dev.waybill.coordinator.query.QueryResult;
-import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.StatementInfo;
-import dev.waybill.coordinator.query.TableInfo;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +18,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Follows a submitted run, and saves the output of each statement as soon as it ends. */
+/** Follows a submitted run. It saves each result as soon as its query ends, and tables last. */
 final class BatchRunner {
   private static final int DOWNLOAD_THREAD_COUNT = 16;
 
@@ -85,7 +79,6 @@ final class BatchRunner {
   private BatchReport awaitReport(BooleanSupplier isCanceled) {
     RunInfo run = submittedRun;
     QueryError pollingError = null;
-    boolean hasRename = submittedRun.statements().stream().anyMatch(StatementInfo::isRename);
     try (ExecutorService executor = Executors.newFixedThreadPool(DOWNLOAD_THREAD_COUNT)) {
       try {
         while (finishedStatements.size() < run.statementCount()) {
@@ -96,132 +89,85 @@ final class BatchRunner {
           progress.refreshStatus(run);
           for (StatementInfo statement : run.statements()) {
             finishedStatements.put(statement.name(), statement);
-            // Only the last version of a table is copied, so the later writes are awaited.
-            if (!downloadsTables
-                || (findLaterWrites(statement).findAny().isEmpty()
-                    && !(hasRename && statement.isWrite()))) {
-              startSaving(statement, statement.error(), executor);
-            }
+            startSaving(statement, statement.error(), executor);
           }
         }
       } catch (WaybillException e) {
         pollingError = QueryError.of(e);
       }
       for (StatementInfo submitted : submittedRun.statements()) {
-        StatementInfo finished = finishedStatements.get(submitted.name());
         if (!outcomes.containsKey(submitted.name())) {
-          startSaving(
-              Objects.requireNonNullElse(finished, submitted),
-              finished == null ? pollingError : finished.error(),
-              executor);
+          startSaving(submitted, pollingError, executor);
         }
       }
-      List<BatchReport.Query> queries =
-          submittedRun.statements().stream()
-              .map(statement -> Objects.requireNonNull(outcomes.get(statement.name())).join())
-              .toList();
+      Map<String, QueryError> exportErrors =
+          output == null
+              ? Map.of()
+              : new TableCopies(client, output, executor)
+                  .reconcileTables(
+                      submittedRun.statements().stream()
+                          .map(submitted ->
+                              finishedStatements.getOrDefault(submitted.name(), submitted))
+                          .toList(),
+                      downloadsTables && pollingError == null);
+      List<BatchReport.Query> queries = collectOutcomes(exportErrors);
+      if (output != null) {
+        output.completeOutputs();
+      }
       return BatchReport.of(run, progress.getElapsedTime(), queries);
     }
   }
 
-  private Stream<StatementInfo> findLaterWrites(StatementInfo write) {
-    return !write.isWrite() || (write.droppedName() != null && !write.isRename())
-        ? Stream.empty()
-        : submittedRun.statements().stream()
-            .dropWhile(statement -> !statement.name().equals(write.name()))
-            .skip(1)
-            .filter(statement ->
-                statement.findWrittenName().equals(write.findWrittenName())
-                    || statement.removesName(write.findWrittenName().orElseThrow()))
-            .map(later -> finishedStatements.getOrDefault(later.name(), later));
+  /**
+   * Reports each failed export as the error of its table's last successful write, or else of the
+   * last successful statement.
+   */
+  private List<BatchReport.Query> collectOutcomes(Map<String, QueryError> exportErrors) {
+    List<StatementInfo> statements = submittedRun.statements();
+    List<BatchReport.Query> queries = new ArrayList<>();
+    statements.forEach(
+        statement -> queries.add(Objects.requireNonNull(outcomes.get(statement.name())).join()));
+    exportErrors.forEach((tableName, error) ->
+        IntStream.range(0, queries.size())
+            .filter(index -> queries.get(index).error() == null)
+            .boxed()
+            .max(
+                Comparator.comparing((Integer index) ->
+                        OutputManifest.getOutputName(statements.get(index)).equals(tableName))
+                    .thenComparing(Comparator.naturalOrder()))
+            .ifPresent(index -> {
+              StatementInfo statement =
+                  Objects.requireNonNull(finishedStatements.get(statements.get(index).name()));
+              queries.set(index, BatchReport.Query.of(statement, error));
+              progress.printOutcome(queries.get(index));
+            }));
+    return queries;
   }
 
   private void startSaving(StatementInfo statement, @Nullable QueryError error, Executor executor) {
-    boolean downloadsTable =
-        downloadsTables
-            && (statement.droppedName() == null || statement.isRename())
-            && findLaterWrites(statement).noneMatch(later -> later.state() == QueryState.SUCCEEDED);
-    // The writes of one table change its directory in their order.
-    CompletableFuture<?>[] earlierWrites =
-        statement.dependencies().stream()
-            .filter(_ -> statement.isWrite())
-            .map(outcomes::get)
-            .filter(Objects::nonNull)
-            .toArray(CompletableFuture<?>[]::new);
     outcomes.put(
         statement.name(),
-        CompletableFuture.allOf(earlierWrites)
-            .thenApplyAsync(_ -> saveOutcome(statement, error, downloadsTable), executor));
+        CompletableFuture.supplyAsync(() -> saveOutcome(statement, error), executor));
   }
 
   private BatchReport.Query saveOutcome(
-      StatementInfo statement, @Nullable QueryError statementError, boolean downloadsTable) {
-    long startNanos = System.nanoTime();
+      StatementInfo statement, @Nullable QueryError statementError) {
     QueryError error = statementError;
-    try {
-      if (error == null && output != null) {
-        saveOutput(output, statement, downloadsTable);
+    if (output != null && !statement.isWrite()) {
+      try {
+        if (error == null) {
+          QueryId queryId = Objects.requireNonNull(statement.queryId());
+          output.writeResult(statement.name(), file -> client.downloadResult(queryId, file));
+        }
+      } catch (WaybillException e) {
+        error = QueryError.of(e);
       }
-    } catch (WaybillException e) {
-      error = QueryError.of(e);
+      if (error != null) {
+        output.retireResult(statement.name());
+      }
     }
-    if (error != null && output != null) {
-      output.retireOutputs(statement.name(), statement.createdName());
-    }
-    var outcome =
-        BatchReport.Query.of(statement, error, Duration.ofNanos(System.nanoTime() - startNanos));
+    var outcome = BatchReport.Query.of(statement, error);
     progress.printOutcome(outcome);
     return outcome;
-  }
-
-  private void saveOutput(OutputDirectory output, StatementInfo statement, boolean downloadsTable) {
-    QueryId queryId = Objects.requireNonNull(statement.queryId());
-    if (!statement.isWrite()) {
-      output.writeResult(statement.name(), file -> client.downloadResult(queryId, file));
-      return;
-    }
-    output.retireOutputs(statement.name(), null);
-    if (statement.droppedName() != null) {
-      output.retireTables(statement::removesName);
-    }
-    if (statement.isRename()) {
-      String name = statement.findWrittenName().orElseThrow();
-      if (downloadsTable && client.listTables().contains(new TableInfo(name, false))) {
-        exportTable(name);
-      }
-    } else if (downloadsTable) {
-      QueryInfo query = client.getQuery(queryId);
-      QueryResult result = query.requireResult();
-      if (result.createdTable() != null) {
-        downloadTable(result.createdTable(), query);
-      } else if (result.write() != null && result.write().isBuiltIn()) {
-        exportTable(result.write().tableName());
-      }
-    }
-  }
-
-  /** Copies the live rows of a table whose files alone do not give them. */
-  private void exportTable(String tableName) {
-    QueryInfo query =
-        client.runQuery(
-            QueryRequest.of(
-                "FROM \"%s\"".formatted(tableName.replace("\"", "\"\"")), QuerySettings.DEFAULTS),
-            _ -> {});
-    try {
-      downloadTable(tableName, query);
-    } finally {
-      client.deleteQuery(query.queryId());
-    }
-  }
-
-  private void downloadTable(String tableName, QueryInfo query) {
-    Objects.requireNonNull(output)
-        .writeTable(
-            tableName,
-            directory ->
-                client.downloadResultFiles(
-                    query,
-                    index -> directory.resolve("part-%05d.parquet".formatted(index)),
-                    LocalFiles::syncPath));
   }
 }

@@ -7,26 +7,34 @@ import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.cli.support.UsageException;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.id.RunId;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.server.Locations;
 import dev.waybill.server.api.ApiJson;
 import dev.waybill.storage.parquet.ParquetFile;
 import dev.waybill.storage.store.FencingStore;
+import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The output directory of a run, local or on S3: which entries it has, and when they are retired.
@@ -36,21 +44,64 @@ final class OutputDirectory implements AutoCloseable {
   private static final String TABLE_MARKER = "_WAYBILL_TABLE";
   private static final Duration STORE_RETENTION = Duration.ofDays(7);
   private static final int MIN_RETAINED_STORE_COUNT = 3;
+  private static final int PARQUET_TRAILER_BYTES = 8;
+
+  private static final Pattern STORE_NAME =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}/");
+
+  /** Every use of a store writes to one of these, but a log snapshot can empty the first. */
+  private static final List<String> LOG_DIRECTORIES =
+      List.of("log/entries", "log/snapshots", "log/epochs");
+
+  /** A table's copy is not replaced atomically on S3, so only the end of a run makes it current. */
+  private static final String DIRECTORY_VERSION = "directory";
 
   private final ObjectStore directory;
   private final BatchOutputWriter writer;
+  private final boolean isRemote;
+  private OutputManifest manifest;
 
   /** {@code uri} is an absolute path or an {@code s3://} URI. */
   OutputDirectory(String uri) {
     directory = ObjectStores.open(uri);
+    isRemote = ObjectStores.isRemote(uri);
     writer =
-        ObjectStores.isRemote(uri)
+        isRemote
             ? new S3OutputWriter((FencingStore) directory, OutputLease.DEFAULT_TIMEOUT)
             : new LocalOutputWriter(Path.of(uri));
+    try {
+      manifest =
+          OutputManifest.readFrom(
+              directory, writer.mayHaveUnlistedOutputs() ? writer.listEntries() : List.of());
+      if (!isRemote && !writer.hasFile(OutputManifest.FILE_NAME)) {
+        // A lock file without a manifest would identify the directory of an earlier build.
+        writeManifest(manifest);
+      }
+    } catch (RuntimeException e) {
+      writer.close();
+      throw e;
+    }
   }
 
-  /** Returns whether an earlier run has used the directory {@code uri}. */
-  static boolean wasUsedBefore(String uri) {
+  /**
+   * Returns the response of {@code request}, which precedes the use of the directory {@code uri}.
+   * If it fails, the success marker of an earlier run is deleted, because it must not stand for
+   * this one.
+   */
+  static <T> T callCluster(String uri, Supplier<T> request) {
+    try {
+      return request.get();
+    } catch (WaybillException e) {
+      if (!(e instanceof UsageException) && wasUsedBefore(uri)) {
+        try (var output = new OutputDirectory(uri)) {
+          output.deleteSuccessMarker();
+        }
+      }
+      throw e;
+    }
+  }
+
+  private static boolean wasUsedBefore(String uri) {
     return ObjectStores.isRemote(uri)
         ? ObjectStores.open(uri).findObject(OutputManifest.FILE_NAME).isPresent()
         : DirectoryLock.hasLockFile(Path.of(uri));
@@ -80,7 +131,14 @@ final class OutputDirectory implements AutoCloseable {
 
   /** Lets {@code downloader} create a local file atomically, which becomes the query's output. */
   void writeResult(String queryName, Consumer<Path> downloader) {
-    writer.writeFile(queryName + ".parquet", downloader);
+    String name = queryName + OutputManifest.RESULT_SUFFIX;
+    if (writer.hasFile(name) && !isResult(name)) {
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot save the result as %s, which exists and was not written by Waybill; move or delete it"
+              .formatted(directory.resolveUri(name)));
+    }
+    writer.writeFile(name, downloader.andThen(this::makeContentUnique));
   }
 
   /** Returns the URI of the store that a temporary cluster keeps for {@code runId}. */
@@ -98,23 +156,35 @@ final class OutputDirectory implements AutoCloseable {
    */
   List<String> beginRun(RunInfo run, Map<String, Path> pathsByName) {
     deleteSuccessMarker();
-    OutputManifest previous =
-        OutputManifest.readFrom(
-            directory, writer.mayHaveUnlistedOutputs() ? writer.listEntries() : List.of());
-    OutputManifest current = previous.createSuccessor(run, pathsByName);
+    Map<String, String> versionsByName = listVersions();
+    OutputManifest current = manifest.createSuccessor(run, pathsByName, versionsByName);
+    Map<String, String> omittedVersions =
+        new HashMap<>(current.batches().getLast().outdatedVersions());
+    run.statements()
+        .forEach(statement -> omittedVersions.remove(OutputManifest.getOutputName(statement)));
     List<String> retiredNames = new ArrayList<>();
-    for (String name : writer.listEntries()) {
+    for (String name : versionsByName.keySet()) {
+      boolean isRemoved = manifest.containsOutput(name) && !current.containsOutput(name);
+      boolean isOutdated = Objects.equals(omittedVersions.get(name), versionsByName.get(name));
       if (name.startsWith(LocalFiles.TEMPORARY_PREFIX)) {
         writer.deleteFile(name);
-      } else if (previous.containsOutput(name)
-          && !current.containsOutput(name)
-          && isWrittenByWaybill(name)) {
+      } else if ((isRemoved || isOutdated) && (isTable(name) || isResult(name))) {
         writer.moveToPrevious(name);
         retiredNames.add(name);
       }
     }
-    writeText(OutputManifest.FILE_NAME, ApiJson.formatIndented(current));
+    writeManifest(current);
     return retiredNames;
+  }
+
+  /** Returns the outputs of the run, including those that a partial repetition retains. */
+  Set<String> getBatchOutputNames() {
+    return manifest.batches().getLast().sqlFilesByOutput().keySet();
+  }
+
+  /** Records that each output of the run has been written or retired. */
+  void completeOutputs() {
+    writeManifest(manifest.completeLatestBatch());
   }
 
   /** Lets {@code downloader} fill a new directory, which then replaces that of the table. */
@@ -129,37 +199,48 @@ final class OutputDirectory implements AutoCloseable {
     writer.writeDirectory(
         tableName,
         temporaryDirectory -> {
-          Files.createFile(temporaryDirectory.resolve(TABLE_MARKER));
           downloader.accept(temporaryDirectory);
+          LocalFiles.listEntries(temporaryDirectory).forEach(this::makeContentUnique);
+          Files.writeString(
+              temporaryDirectory.resolve(TABLE_MARKER),
+              isRemote ? UUID.randomUUID().toString() : "");
         });
   }
 
-  /** Moves an earlier result and table, so that they are not mistaken for current output. */
-  void retireOutputs(String statementName, @Nullable String tableName) {
-    writer.moveToPrevious(statementName + ".parquet");
-    if (tableName != null && isValidName(tableName) && isTable(tableName)) {
-      writer.moveToPrevious(tableName);
+  /** Moves the earlier result of a failed query, so that it is not mistaken for current output. */
+  void retireResult(String queryName) {
+    String name = queryName + OutputManifest.RESULT_SUFFIX;
+    if (isResult(name)) {
+      writer.moveToPrevious(name);
     }
   }
 
-  void retireTables(Predicate<String> isRemoved) {
-    writer.listEntries().stream()
-        .filter(isRemoved)
-        .filter(this::isTable)
-        .forEach(writer::moveToPrevious);
+  /** Returns the copies of tables whose names {@code filter} accepts. */
+  List<String> listTables(Predicate<String> filter) {
+    return writer.listEntries().stream().filter(filter).filter(this::isTable).toList();
+  }
+
+  void retireTable(String name) {
+    writer.moveToPrevious(name);
   }
 
   /** Marks the run as successful, and deletes the stores of run ids that are no longer in use. */
   void finishRun() {
     writer.writeSuccessMarker();
+    RunId runId = manifest.batches().getLast().runId();
+    String currentStoreUri = runId == null ? "" : getStoreUri(runId.value());
     long expiryMillis = System.currentTimeMillis() - STORE_RETENTION.toMillis();
     directory.listChildren(STORE_DIRECTORY).stream()
+        .filter(STORE_NAME.asMatchPredicate())
         .map(name -> STORE_DIRECTORY + "/" + name.replace("/", ""))
-        .map(store -> Map.entry(store, writer.getLastWriteMillis(store + "/log/entries")))
+        .map(store -> Map.entry(store, getLastUseMillis(store)))
+        .filter(store -> store.getValue() > 0)
         .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
         .skip(MIN_RETAINED_STORE_COUNT)
         .filter(store -> store.getValue() < expiryMillis)
-        .forEach(store -> writer.deleteDirectory(store.getKey()));
+        .map(Map.Entry::getKey)
+        .filter(store -> !directory.resolveUri(store).equals(currentStoreUri))
+        .forEach(writer::deleteDirectory);
   }
 
   @Override
@@ -167,25 +248,80 @@ final class OutputDirectory implements AutoCloseable {
     writer.close();
   }
 
-  private void writeText(String name, String text) {
-    writer.writeFile(name, file -> LocalFiles.writeTextAtomically(file, text));
+  /** Returns 0 if {@code store} has no log. */
+  private long getLastUseMillis(String store) {
+    return LOG_DIRECTORIES.stream()
+        .mapToLong(name -> writer.getLastWriteMillis(store + "/" + name))
+        .max()
+        .orElseThrow();
   }
 
-  /** A user may have replaced an output with another file of the same name. */
-  private boolean isWrittenByWaybill(String name) {
-    if (isTable(name)) {
-      return true;
+  private Map<String, String> listVersions() {
+    Map<String, String> versionsByName = new TreeMap<>();
+    writer.listEntries().forEach(name -> versionsByName.put(name, DIRECTORY_VERSION));
+    directory.visitObjects(
+        "",
+        name -> name.endsWith(OutputManifest.RESULT_SUFFIX),
+        file -> versionsByName.put(file.key(), file.size() + ":" + file.version()));
+    return versionsByName;
+  }
+
+  private void writeManifest(OutputManifest newManifest) {
+    writer.writeFile(
+        OutputManifest.FILE_NAME,
+        file -> LocalFiles.writeTextAtomically(file, ApiJson.formatIndented(newManifest)));
+    manifest = newManifest;
+  }
+
+  /**
+   * Inserts random bytes before the footer of a Parquet file for S3. Its ETag then differs from
+   * that of an earlier file with the same rows, which a delayed deletion may name as its condition.
+   */
+  private void makeContentUnique(Path parquetFile) {
+    if (!isRemote) {
+      return;
     }
-    try (ParquetFile file = ParquetFile.open(directory, name)) {
-      return name.endsWith(".parquet")
-          && String.valueOf(file.getFooter().metadata().getCreated_by()).startsWith("waybill ");
-    } catch (WaybillException _) {
+    LocalFiles.runAction(
+        "write",
+        parquetFile,
+        _ -> {
+          try (var file = new RandomAccessFile(parquetFile.toFile(), "rw")) {
+            file.seek(file.length() - PARQUET_TRAILER_BYTES);
+            byte[] footer = new byte[Integer.reverseBytes(file.readInt()) + PARQUET_TRAILER_BYTES];
+            long footerOffset = file.length() - footer.length;
+            file.seek(footerOffset);
+            file.readFully(footer);
+            file.seek(footerOffset);
+            file.write(UUID.randomUUID().toString().getBytes(UTF_8));
+            file.write(footer);
+          }
+        });
+  }
+
+  /**
+   * A user may have replaced a result with another file of the same name. No other entry is opened:
+   * closing the lock file would release the lock.
+   */
+  private boolean isResult(String name) {
+    ObjectInfo object =
+        name.endsWith(OutputManifest.RESULT_SUFFIX)
+            ? directory.findObject(name).orElse(null)
+            : null;
+    if (object == null) {
+      return false;
+    }
+    try (ParquetFile file = ParquetFile.openUncached(directory, object)) {
+      return String.valueOf(file.getFooter().metadata().getCreated_by()).startsWith("waybill ");
+    } catch (WaybillException e) {
+      if (e.getCode() == ErrorCode.IO_ERROR || e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+        throw e;
+      }
       return false;
     }
   }
 
   private boolean isTable(String name) {
-    return writer.hasFile(name + "/" + TABLE_MARKER);
+    return isValidName(name) && writer.hasFile(name + "/" + TABLE_MARKER);
   }
 
   private static boolean isValidName(String tableName) {

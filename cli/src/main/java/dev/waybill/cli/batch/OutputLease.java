@@ -19,7 +19,9 @@ import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -30,7 +32,9 @@ import java.util.function.Consumer;
  *
  * <p>The store refuses the changes of a former holder. An upload is recorded before its writer
  * checks the lock, and the successor aborts the recorded uploads. A deletion expires one timeout
- * after the last renewal, and the successor waits for that time on the store's clock.
+ * after the last renewal, and the successor waits for that time on the store's clock. It also names
+ * the object's version, so it spares a later upload even if the store applies it long after
+ * accepting it.
  */
 final class OutputLease implements AutoCloseable {
   static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
@@ -45,6 +49,7 @@ final class OutputLease implements AutoCloseable {
   private final Duration timeout;
   private final long epoch;
   private final ScheduledExecutorService renewer;
+  private final AtomicInteger pendingDeletionCount = new AtomicInteger();
 
   /** Acquires the lock, or throws a usage error if its holder is alive. */
   OutputLease(FencingStore store, Duration timeout) {
@@ -57,7 +62,7 @@ final class OutputLease implements AutoCloseable {
       throw new UsageException(store.getUri() + " is locked by another run");
     }
     abortEarlierUploads();
-    waitForEarlierDeletions(intervalNanos);
+    waitForEarlierDeletions();
     earlierEpochs.forEach(earlier -> store.deleteObject(getKey(earlier)));
     renewer =
         Executors.newSingleThreadScheduledExecutor(
@@ -86,13 +91,28 @@ final class OutputLease implements AutoCloseable {
     }
   }
 
-  /** Deletes {@code key}, unless the lock is lost. */
+  /**
+   * Deletes {@code key}, unless the lock is lost. It outwaits an unanswered request, which could
+   * otherwise delete the next object with that key.
+   */
   void deleteObject(String key) {
     for (int attempt = 1; ; attempt++) {
+      // The version is read before the check of the lock, so it is not that of a successor.
+      ObjectInfo object = store.findObject(key).orElse(null);
+      Instant renewalTime = checkHeld();
+      if (object == null) {
+        return;
+      }
+      pendingDeletionCount.incrementAndGet();
       try {
-        store.deleteObjectWithin(key, checkHeld(), timeout);
+        store.deleteObjectWithin(object, renewalTime, timeout);
+        pendingDeletionCount.decrementAndGet();
         return;
       } catch (WaybillException e) {
+        if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+          waitForExpiry(renewalTime, () -> false);
+        }
+        pendingDeletionCount.decrementAndGet();
         checkHeld();
         if (attempt == MAX_DELETION_ATTEMPTS) {
           throw e;
@@ -103,10 +123,13 @@ final class OutputLease implements AutoCloseable {
     }
   }
 
+  /** A lock with a pending deletion is left to expire, so that the successor waits for both. */
   @Override
   public void close() {
     renewer.close();
-    tryWriteToken(RELEASED);
+    if (pendingDeletionCount.get() == 0) {
+      tryWriteToken(RELEASED);
+    }
   }
 
   private boolean isHeld() {
@@ -135,19 +158,22 @@ final class OutputLease implements AutoCloseable {
     }
   }
 
+  private void waitForEarlierDeletions() {
+    listRenewalTimes()
+        .headMap(epoch)
+        .forEach((earlierEpoch, renewalTime) ->
+            waitForExpiry(renewalTime, () -> readToken(earlierEpoch).equals(RELEASED)));
+  }
+
   /**
    * Half a timeout is the margin for a deletion that the store has accepted but not yet applied.
    */
-  private void waitForEarlierDeletions(long intervalNanos) {
-    listRenewalTimes()
-        .headMap(epoch)
-        .forEach((earlierEpoch, renewalTime) -> {
-          Instant expiryTime = renewalTime.plus(timeout).plus(timeout.dividedBy(2));
-          while (!readToken(earlierEpoch).equals(RELEASED) && !checkHeld().isAfter(expiryTime)) {
-            LockSupport.parkNanos(intervalNanos);
-            tryRenewLease();
-          }
-        });
+  private void waitForExpiry(Instant renewalTime, BooleanSupplier isReleased) {
+    Instant expiryTime = renewalTime.plus(timeout).plus(timeout.dividedBy(2));
+    while (!isReleased.getAsBoolean() && !checkHeld().isAfter(expiryTime)) {
+      LockSupport.parkNanos(timeout.toNanos() / RENEWALS_PER_TIMEOUT);
+      tryRenewLease();
+    }
   }
 
   private void tryRenewLease() {

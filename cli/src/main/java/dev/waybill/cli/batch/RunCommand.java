@@ -125,17 +125,15 @@ public final class RunCommand implements Callable<Integer> {
     if (connectionOptions.isTemporary()) {
       return;
     }
-    try (ClusterSession session = connectionOptions.openSession(null)) {
-      OutputDirectory.checkNoOverlap(outputUri, session.client().getClusterInfo().dataRoots());
-    } catch (WaybillException e) {
-      if (!(e instanceof UsageException) && OutputDirectory.wasUsedBefore(outputUri)) {
-        // An earlier run used the directory, and its marker must not stand for this failed one.
-        try (var output = new OutputDirectory(outputUri)) {
-          output.deleteSuccessMarker();
-        }
-      }
-      throw e;
-    }
+    OutputDirectory.checkNoOverlap(
+        outputUri,
+        OutputDirectory.callCluster(
+            outputUri,
+            () -> {
+              try (ClusterSession session = connectionOptions.openSession(null)) {
+                return session.client().getClusterInfo().dataRoots();
+              }
+            }));
   }
 
   private int runBatch(

@@ -16,6 +16,7 @@ import dev.waybill.server.api.RunTimeline;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -119,11 +120,16 @@ public final class RunsCommand {
       @Mixin OutputOptions outputOptions,
       @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id) {
     WaybillClient client = cluster.createClient();
-    RunInfo run = client.getRun(findSubmissions(client, id).getFirst());
     String outputUri = outputOptions.outputUri;
-    if (outputUri != null) {
-      OutputDirectory.checkNoOverlap(outputUri, client.getClusterInfo().dataRoots());
-    }
+    Supplier<RunInfo> runLoader =
+        () -> {
+          if (outputUri != null) {
+            OutputDirectory.checkNoOverlap(outputUri, client.getClusterInfo().dataRoots());
+          }
+          return client.getRun(findSubmissions(client, id).getFirst());
+        };
+    RunInfo run =
+        outputUri == null ? runLoader.get() : OutputDirectory.callCluster(outputUri, runLoader);
     try (OutputDirectory output = outputUri == null ? null : new OutputDirectory(outputUri)) {
       var progress = new ProgressDisplay(Map.of(), run.elapsedTime());
       return new BatchRunner(client, run, output, progress, false)
@@ -143,8 +149,14 @@ public final class RunsCommand {
 
   /** Returns the submissions of the run id {@code id}, newest first, or else {@code id} itself. */
   private static List<SubmissionId> findSubmissions(WaybillClient client, String id) {
-    List<SubmissionId> submissionIds =
-        client.listSubmissions(new RunId(id)).stream().map(RunInfo::submissionId).toList();
+    List<RunInfo> runs = client.listSubmissions(new RunId(id));
+    List<String> userNames = runs.stream().map(run -> run.principal().name()).distinct().toList();
+    if (userNames.size() > 1) {
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The users %s each have the run id '%s'; use a submission id".formatted(userNames, id));
+    }
+    List<SubmissionId> submissionIds = runs.stream().map(RunInfo::submissionId).toList();
     if (submissionIds.isEmpty() && !IdDigests.isValid(id)) {
       throw new WaybillException(
           ErrorCode.RUN_NOT_FOUND,

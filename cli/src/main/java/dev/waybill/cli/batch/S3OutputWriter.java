@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
@@ -151,7 +152,7 @@ final class S3OutputWriter implements BatchOutputWriter {
         };
     Predicate<Path> isHidden = file -> file.getFileName().toString().startsWith("_");
     files.stream().filter(isHidden).forEach(uploader);
-    writeText(markerKey, "A run is replacing this table.");
+    writeText(markerKey, "A run is replacing this table. Attempt: " + UUID.randomUUID());
     files.stream().filter(isHidden.negate()).forEach(uploader);
     oldKeys.add(markerKey);
     oldKeys.sort(Comparator.comparing(key -> key.startsWith(hiddenPrefix)));

@@ -41,8 +41,10 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -211,6 +213,13 @@ public final class WaybillClient implements StatementService {
   @Override
   public List<TableInfo> listTables() {
     return List.of(exchangeJson("GET", "/v1/tables", null, TableInfo[].class));
+  }
+
+  /** Returns the permanent tables that statements have created in the cluster's store. */
+  public Set<String> listBuiltInTableNames() {
+    return Stream.of(exchangeJson("GET", "/v1/tables?built_in=true", null, TableInfo[].class))
+        .map(TableInfo::name)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the view of the first coordinator that answers, which may be a standby. */

@@ -48,19 +48,33 @@ public record ClusterConfig(
 
   ClusterConfig withCatalogs(Map<String, String> newUrls) {
     return new ClusterConfig(
-        FORMAT_VERSION, dataRoots, newUrls, storeUri, workerShape, coordinatorPorts, workerPorts, origin);
+        FORMAT_VERSION,
+        dataRoots,
+        newUrls,
+        storeUri,
+        workerShape,
+        coordinatorPorts,
+        workerPorts,
+        origin);
   }
 
   /** Returns the configuration to write in {@code directory}. */
   ClusterConfig withOrigin(Path directory) {
     return new ClusterConfig(
-        FORMAT_VERSION, dataRoots, catalogUrls, storeUri, workerShape, coordinatorPorts, workerPorts, ClusterOrigin.of(directory, storeUri));
+        FORMAT_VERSION,
+        dataRoots,
+        catalogUrls,
+        storeUri,
+        workerShape,
+        coordinatorPorts,
+        workerPorts,
+        ClusterOrigin.of(directory, storeUri));
   }
 
   /**
-   * Returns the configuration that applies in {@code directory}, where this one was read. A moved or
-   * copied directory uses its own store. A copy also has its own ports, because its clients would
-   * otherwise reach the original, which accepts the copied secret.
+   * Returns the configuration that applies in {@code directory}, where this one was read. A moved
+   * or copied directory uses its own store. A copy also has its own ports, because its clients
+   * would otherwise reach the original, which accepts the copied secret.
    */
   ClusterConfig relocateTo(Path directory) {
     ClusterOrigin source = origin != null ? origin : ClusterOrigin.inferOrigin(directory, storeUri);
@@ -72,8 +86,14 @@ public record ClusterConfig(
     boolean isCopy = LocalCluster.exists(Path.of(source.directory()));
     Set<Integer> usedPorts = collectPorts();
     return new ClusterConfig(
-        FORMAT_VERSION, dataRoots, catalogUrls, newStoreUri, workerShape,
-        isCopy ? coordinatorPorts.stream().map(_ -> allocateCoordinatorPorts(usedPorts)).toList() : coordinatorPorts,
+        FORMAT_VERSION,
+        dataRoots,
+        catalogUrls,
+        newStoreUri,
+        workerShape,
+        isCopy
+            ? coordinatorPorts.stream().map(_ -> allocateCoordinatorPorts(usedPorts)).toList()
+            : coordinatorPorts,
         isCopy ? workerPorts.stream().map(_ -> allocatePort(usedPorts)).toList() : workerPorts,
         null);
   }
@@ -85,7 +105,14 @@ public record ClusterConfig(
       int coordinatorCount,
       WorkerShape workerShape) {
     return new ClusterConfig(
-            FORMAT_VERSION, dataRoots, catalogUrls, storeUri, workerShape, List.of(), List.of(), null)
+            FORMAT_VERSION,
+            dataRoots,
+            catalogUrls,
+            storeUri,
+            workerShape,
+            List.of(),
+            List.of(),
+            null)
         .addProcesses(coordinatorCount, workerShape);
   }
 

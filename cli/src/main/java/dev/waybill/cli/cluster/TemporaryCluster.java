@@ -47,7 +47,8 @@ public final class TemporaryCluster implements AutoCloseable {
             ClusterConfig.create(dataRoots, catalogUrls, store, 1, shape),
             storeUri != null);
     try {
-      if (storeUri != null && ObjectStores.open(storeUri).findObject(StoreKeys.CLUSTER_ID).isPresent()) {
+      if (storeUri != null
+          && ObjectStores.open(storeUri).findObject(StoreKeys.CLUSTER_ID).isPresent()) {
         temporary.cluster.startLeader();
         temporary.cancelAbandonedWork();
       }

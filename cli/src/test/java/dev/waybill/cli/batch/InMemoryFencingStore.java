@@ -157,12 +157,13 @@ record InMemoryFencingStore(
   }
 
   @Override
-  public void deleteObjectWithin(String key, Instant startTime, Duration validity) {
+  public void deleteObjectWithin(ObjectInfo object, Instant startTime, Duration validity) {
     interceptor.run();
     if (clockMillis.get() > startTime.plus(validity).toEpochMilli()) {
       throw createError("The request has expired");
     }
-    objects.remove(key);
+    // Like MinIO, the model ignores the version.
+    objects.remove(object.key());
   }
 
   private Optional<Content> findContent(String key) {

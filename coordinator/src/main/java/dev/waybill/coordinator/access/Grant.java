@@ -17,7 +17,7 @@ public record Grant(Privilege privilege, String target) {
 
   public Grant {
     Objects.requireNonNull(privilege, "privilege");
-    }
+  }
 
   /**
    * Returns the target that is authorized and stored for the text that a grantor typed. The result

@@ -51,6 +51,7 @@ final class OpenApiDescription {
               "after",
               "Returns only the statements that ended after this many, as soon as there is one"),
           Map.entry("brief", "If true, omits the stages of succeeded queries"),
+          Map.entry("built_in", "If true, lists only the tables of the built-in catalog"),
           Map.entry("file", "The index of a result file"),
           Map.entry("offset", "The first byte to return"),
           Map.entry(
@@ -128,7 +129,7 @@ final class OpenApiDescription {
               StatementDescription.class,
               "Returns the columns and parameters of a statement"),
           new Operation(
-              "GET /v1/tables",
+              "GET /v1/tables?built_in",
               "listTables",
               null,
               TableInfo[].class,

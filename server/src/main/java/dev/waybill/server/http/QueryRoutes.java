@@ -3,6 +3,7 @@ package dev.waybill.server.http;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.QueryState;
+import dev.waybill.coordinator.query.TableInfo;
 import dev.waybill.server.TableAccessPolicy;
 import dev.waybill.server.api.Submission;
 import java.io.IOException;
@@ -39,7 +40,19 @@ final class QueryRoutes {
             "POST",
             "/v1/describe",
             call -> call.sendJson(200, call.service().describeStatement(readRequest(call)))),
-        Route.of("GET", "/v1/tables", call -> call.sendJson(200, call.service().listTables())));
+        Route.of("GET", "/v1/tables", this::sendTables));
+  }
+
+  private void sendTables(HttpCall call) throws IOException {
+    boolean isBuiltIn =
+        call.findQueryParameter("built_in").map(Boolean::parseBoolean).orElse(false);
+    call.sendJson(
+        200,
+        isBuiltIn
+            ? call.service().listCreatedTables().stream()
+                .map(name -> new TableInfo(name, false))
+                .toList()
+            : call.service().listTables());
   }
 
   private void submitQuery(HttpCall call) throws IOException {

@@ -16,8 +16,9 @@ public interface FencingStore extends ObjectStore, DatedStore {
   void abortUpload(String key, String uploadId);
 
   /**
-   * Deletes an object with a request that the store refuses once its own clock has passed {@code
-   * startTime} plus {@code validity}.
+   * Deletes one version of an object with a single request, which the store refuses once its own
+   * clock has passed {@code startTime} plus {@code validity}, or if the object has another version.
+   * After STORE_UNAVAILABLE, the request may still take effect.
    */
-  void deleteObjectWithin(String key, Instant startTime, Duration validity);
+  void deleteObjectWithin(ObjectInfo object, Instant startTime, Duration validity);
 }

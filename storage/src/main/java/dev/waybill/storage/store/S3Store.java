@@ -3,6 +3,7 @@ package dev.waybill.storage.store;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_NOT_IMPLEMENTED;
 import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 
 import dev.waybill.common.error.ErrorCode;
@@ -23,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -32,6 +34,7 @@ import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ServiceClientConfiguration;
 import software.amazon.awssdk.services.s3.auth.scheme.S3AuthSchemeProvider;
+import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -278,7 +281,7 @@ final class S3Store implements PagedStore, FencingStore {
 
   /** Only a signature in the query string has an expiry. */
   @Override
-  public void deleteObjectWithin(String key, Instant startTime, Duration validity) {
+  public void deleteObjectWithin(ObjectInfo object, Instant startTime, Duration validity) {
     S3AuthSchemeProvider provider =
         parameters ->
             S3AuthSchemeProvider.defaultProvider().resolveAuthScheme(parameters).stream()
@@ -292,16 +295,34 @@ final class S3Store implements PagedStore, FencingStore {
                 .toList();
     SdkPlugin plugin =
         configuration ->
-            ((S3ServiceClientConfiguration.Builder) configuration).authSchemeProvider(provider);
-    sendRequest(
-        "delete",
-        key,
-        client ->
-            client.deleteObject(request ->
-                request
-                    .bucket(bucket)
-                    .key(resolveKey(key))
-                    .overrideConfiguration(configuration -> configuration.addPlugin(plugin))));
+            ((S3ServiceClientConfiguration.Builder) configuration)
+                .authSchemeProvider(provider)
+                .overrideConfiguration(
+                    configuration.overrideConfiguration().toBuilder()
+                        .retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .build());
+    DeleteObjectRequest request =
+        DeleteObjectRequest.builder()
+            .bucket(bucket)
+            .key(resolveKey(object.key()))
+            .overrideConfiguration(configuration -> configuration.addPlugin(plugin))
+            .build();
+    var _ =
+        trySendRequest(
+            "delete",
+            object.key(),
+            client -> {
+              try {
+                return client.deleteObject(
+                    request.toBuilder().ifMatch("\"" + object.version() + "\"").build());
+              } catch (S3Exception e) {
+                if (e.statusCode() != HTTP_NOT_IMPLEMENTED) {
+                  throw e;
+                }
+                return client.deleteObject(request);
+              }
+            },
+            HTTP_NOT_FOUND);
   }
 
   @Override

@@ -91,12 +91,21 @@ class OrchestrationTest extends RunCommandFixture {
       Polling.waitUntil("the run is logged", () -> Files.exists(output.resolve("a_first.parquet")));
       processIds = run.getHandle().descendants().map(ProcessHandle::pid).toList();
     }
-    Polling.waitUntil("the cluster ends", () -> processIds.stream().noneMatch(ProcessCluster::isRunning));
+    Polling.waitUntil(
+        "the cluster ends", () -> processIds.stream().noneMatch(ProcessCluster::isRunning));
 
     try (CommandProcess next =
         CommandProcess.start(
-            "sql", "--data", TestData.NIGHTLY.getDataDirectory(), "--store", store, "--workers=1",
-            "--worker-threads=1", "--worker-memory=512m", "-c", TestData.ENDLESS_QUERY)) {
+            "sql",
+            "--data",
+            TestData.NIGHTLY.getDataDirectory(),
+            "--store",
+            store,
+            "--workers=1",
+            "--worker-threads=1",
+            "--worker-memory=512m",
+            "-c",
+            TestData.ENDLESS_QUERY)) {
       Supplier<Optional<Path>> directoryFinder =
           () ->
               next.getHandle()
@@ -109,7 +118,10 @@ class OrchestrationTest extends RunCommandFixture {
                   .findAny();
       Polling.waitUntil("a worker starts", () -> directoryFinder.get().isPresent());
 
-      assertThat(LocalCluster.open(directoryFinder.get().orElseThrow()).createClient(Duration.ZERO).listRuns())
+      assertThat(
+              LocalCluster.open(directoryFinder.get().orElseThrow())
+                  .createClient(Duration.ZERO)
+                  .listRuns())
           .map(RunInfo::state)
           .containsExactly(QueryState.CANCELED);
     }

@@ -1,8 +1,11 @@
 package dev.waybill.testing.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waybill.cli.support.DirectoryLock;
 import dev.waybill.testing.CommandProcess;
+import dev.waybill.testing.Polling;
 import dev.waybill.testing.TestData;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,7 +13,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,8 +54,9 @@ class OutputDirectoryTest extends RunCommandFixture {
   }
 
   @Test
-  void retiresDroppedTablesAndTheResultsOfFormerQueries() throws IOException {
-    Files.createFile(output.resolve("a_create.parquet"));
+  void retiresDroppedTablesAndTheResultsOfFormerQueries() {
+    writeQuery("a_create", "SELECT 1");
+    runBatch().assertSuccess();
     writeQuery("a_create", "CREATE TABLE staging AS SELECT 7 AS n");
     writeQuery("b_read", "SELECT n FROM staging");
     writeQuery("c_drop", "DROP TABLE staging");
@@ -130,7 +136,8 @@ class OutputDirectoryTest extends RunCommandFixture {
     writeQuery("first", "SELECT 1");
     for (int ageDays : new int[] {1, 2, 3, 30}) {
       Files.setLastModifiedTime(
-          Files.createDirectories(output.resolve("_store/age-" + ageDays + "/log/entries")),
+          Files.createDirectories(
+              output.resolve("_store/" + new UUID(0, ageDays) + "/log/entries")),
           FileTime.from(Instant.now().minus(Duration.ofDays(ageDays))));
     }
 
@@ -140,6 +147,101 @@ class OutputDirectoryTest extends RunCommandFixture {
 
     assertThat(output.resolve("_store").toFile().list())
         .hasSize(4)
-        .contains("age-1", "age-2", "age-3");
+        .contains(new UUID(0, 1).toString(), new UUID(0, 2).toString(), new UUID(0, 3).toString());
+  }
+
+  @Test
+  void keepsEntriesOfTheStoreDirectoryThatAreNotKnownToBeExpiredStores() throws IOException {
+    writeQuery("first", "SELECT 1");
+    List<Path> directories = new ArrayList<>();
+    for (String path :
+        List.of(
+            new UUID(0, 1) + "/log/entries",
+            new UUID(0, 2) + "/log/entries",
+            new UUID(0, 3) + "/log/entries",
+            new UUID(0, 4) + "/log/snapshots",
+            new UUID(0, 5) + "/notes",
+            "results/query",
+            "lake/log/entries")) {
+      directories.add(Files.createDirectories(output.resolve("_store/" + path)));
+    }
+    Files.setLastModifiedTime(directories.getLast(), FileTime.fromMillis(1000));
+
+    runBatch().assertSuccess();
+
+    assertThat(directories).allMatch(Files::exists);
+  }
+
+  @Test
+  void holdsTheLockOfADirectoryWithoutAManifest() throws IOException {
+    Files.createFile(output.resolve(".lock"));
+    writeQuery("a_first", "SELECT 1");
+    writeQuery("endless", "-- depends_on: a_first\n" + TestData.ENDLESS_QUERY);
+
+    try (CommandProcess run =
+        CommandProcess.start("run", "--cluster", clusterDirectory, "--output", output, queries)) {
+      try {
+        Polling.waitUntil(
+            "a result is saved", () -> Files.exists(output.resolve("a_first.parquet")));
+        assertThatThrownBy(() -> DirectoryLock.acquire(output, "the run").close())
+            .hasMessageContaining("is locked");
+      } finally {
+        run.getHandle().destroy();
+        var _ = run.waitForExit();
+      }
+    }
+  }
+
+  @Test
+  void neitherReplacesNorMovesAUsersFileWithTheNameOfAStatement() throws IOException {
+    writeQuery("query", "SELECT 1");
+    writeQuery("failure", "SELECT missing");
+    writeQuery("write", "CREATE OR REPLACE VIEW constant AS SELECT 1");
+    List<Path> files = new ArrayList<>();
+    for (String name : List.of("query", "failure", "write")) {
+      files.add(Files.writeString(output.resolve(name + ".parquet"), "written by a user"));
+    }
+
+    CommandProcess.Result result = runBatch();
+
+    assertThat(files).allSatisfy(file -> assertThat(file).hasContent("written by a user"));
+    assertThat(result.errorOutput()).contains("query.parquet, which exists and was not written");
+  }
+
+  @Test
+  void removesTheSuccessMarkerWhenWaitingFails() {
+    writeQuery("first", "SELECT 1");
+    runBatch().assertSuccess();
+
+    CommandProcess.Result result =
+        CommandProcess.run(
+            "runs", "wait", "unknown", "--cluster", clusterDirectory, "--output", output);
+
+    assertThat(result.exitStatus()).isOne();
+    assertThat(output.resolve("_SUCCESS")).doesNotExist();
+  }
+
+  @Test
+  void refusesAManifestOfALaterFormat() throws IOException {
+    writeQuery("first", "SELECT 1");
+    Files.writeString(
+        output.resolve(".waybill-batches.json"), "{\"format_version\": 3, \"batches\": []}");
+
+    assertThat(runBatch().errorOutput()).contains("expected format_version 1 to 2");
+  }
+
+  @Test
+  void reportsTheElapsedTimeThatTheCoordinatorMeasured() {
+    writeQuery("first", "SELECT 1");
+    runBatch().assertSuccess();
+
+    assertThat(readReport().queries().getFirst().elapsedSeconds())
+        .isEqualTo(
+            cluster
+                .createClient()
+                .getRun(readReport().submissionId())
+                .statements()
+                .getFirst()
+                .elapsedTime());
   }
 }

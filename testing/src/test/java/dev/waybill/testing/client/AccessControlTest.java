@@ -444,9 +444,11 @@ class AccessControlTest {
           main.*   | main./                        | INVALID_ARGUMENT
           main.*   | main.file://DIRECTORY/uploads | INVALID_ARGUMENT
           """)
-  void grantsExactlyTheTargetThatItAuthorizes(String grantorTarget, String target, String expected) {
+  void grantsExactlyTheTargetThatItAuthorizes(
+      String grantorTarget, String target, String expected) {
     String grantee = "grantee" + TOKENS.size();
-    AccessClient grantor = addUser("grantor" + TOKENS.size(), Privilege.ADMIN, grantorTarget).getAccess();
+    AccessClient grantor =
+        addUser("grantor" + TOKENS.size(), Privilege.ADMIN, grantorTarget).getAccess();
     WaybillClient client = addUser(grantee, Privilege.READ, "other");
     administrator.getAccess().changeGrant(grantee, null, "other");
     String targetText = target.replace("DIRECTORY", directory.toString());
@@ -457,7 +459,8 @@ class AccessControlTest {
     } else {
       assertThatCode(grant).doesNotThrowAnyException();
       assertThat(client.getAccess().listUsers().getFirst().grants())
-          .containsExactly(new Grant(Privilege.READ, expected.replace("DIRECTORY", directory.toString())));
+          .containsExactly(
+              new Grant(Privilege.READ, expected.replace("DIRECTORY", directory.toString())));
     }
 
     BiConsumer<QueryRequest, Boolean> verifier =
@@ -473,12 +476,15 @@ class AccessControlTest {
           createQuery("FROM " + prefix + "salaries", Map.of()),
           List.of("salaries", "main.*").contains(expected));
       verifier.accept(
-          createQuery("FROM \"" + prefix + "Team.ledger\"", Map.of()), expected.startsWith("team."));
+          createQuery("FROM \"" + prefix + "Team.ledger\"", Map.of()),
+          expected.startsWith("team."));
     }
     for (String scheme : List.of("", "file:", "file://", "FILE://")) {
       for (String path : List.of("uploads/own", "uploads//./own", "uploads/../data/salaries")) {
         verifier.accept(
-            createQuery("FROM added", Map.of("added", "%s%s/%s.parquet".formatted(scheme, directory, path))),
+            createQuery(
+                "FROM added",
+                Map.of("added", "%s%s/%s.parquet".formatted(scheme, directory, path))),
             expected.contains("uploads") && path.endsWith("own"));
       }
     }
@@ -490,7 +496,9 @@ class AccessControlTest {
       executeRun(createClient(user), TestRuns.createRequest("ambiguous", "s0: SELECT 1"));
     }
 
-    assertThat(CommandProcess.run("runs", "cancel", "ambiguous", "--cluster", cluster.getDirectory()).errorOutput())
+    assertThat(
+            CommandProcess.run("runs", "cancel", "ambiguous", "--cluster", cluster.getDirectory())
+                .errorOutput())
         .contains("use a submission id");
   }
 

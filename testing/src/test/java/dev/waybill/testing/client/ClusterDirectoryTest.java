@@ -39,7 +39,8 @@ class ClusterDirectoryTest {
     ClusterConfig config = LocalCluster.open(copy).getConfig();
 
     assertThat(config.storeUri()).isEqualTo(copy + "/store");
-    assertThat(config.coordinatorPorts()).doesNotContainAnyElementsOf(originalConfig.coordinatorPorts());
+    assertThat(config.coordinatorPorts())
+        .doesNotContainAnyElementsOf(originalConfig.coordinatorPorts());
     assertThat(config.workerPorts()).doesNotContainAnyElementsOf(originalConfig.workerPorts());
   }
 

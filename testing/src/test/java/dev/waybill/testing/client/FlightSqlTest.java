@@ -271,7 +271,8 @@ class FlightSqlTest {
         Statement statement = connection.createStatement()) {
       statement.executeUpdate("CREATE TABLE versions (id INTEGER, version INTEGER)");
 
-      assertThat(statement.executeUpdate("INSERT INTO versions VALUES (1, 0), (2, 0), (3, 0)")).isEqualTo(3);
+      assertThat(statement.executeUpdate("INSERT INTO versions VALUES (1, 0), (2, 0), (3, 0)"))
+          .isEqualTo(3);
       try (PreparedStatement update =
           connection.prepareStatement("UPDATE versions SET version = 1 WHERE id < ?")) {
         update.setInt(1, 1);

@@ -93,12 +93,14 @@ class S3StoreTest extends ObjectStoreContract {
     store.putObject("a b", new byte[1]);
     Instant startTime = Instant.now().minusSeconds(60);
 
-    assertThatThrownBy(
-            () -> fencingStore.deleteObjectWithin("a b", startTime, Duration.ofSeconds(10)))
+    assertThatThrownBy(() ->
+            fencingStore.deleteObjectWithin(
+                fencingStore.getObjectInfo("a b"), startTime, Duration.ofSeconds(10)))
         .hasMessageContaining("expired");
     assertThat(store.findObject("a b")).isPresent();
 
-    fencingStore.deleteObjectWithin("a b", startTime, Duration.ofDays(1));
+    fencingStore.deleteObjectWithin(
+        fencingStore.getObjectInfo("a b"), startTime, Duration.ofDays(1));
     assertThat(store.findObject("a b")).isEmpty();
   }
 
