@@ -14,16 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the scheduler to the log's writer thread. */
 final class AsyncRecordLog implements RecordLog, AutoCloseable {
-  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration STORE_TIMEOUT = Duration.ofSeconds(60);
 
   private final GroupCommitLog log;
   private final Executor eventLoop;
-  private final Consumer<String> failureListener;
+  private final Consumer<WaybillException> failureListener;
 
   /** The callbacks of the queued records. Only the scheduler's thread uses them. */
   private final Deque<Runnable> callbacks = new ArrayDeque<>();
 
-  AsyncRecordLog(FencedLog fencedLog, Executor eventLoop, Consumer<String> failureListener) {
+  AsyncRecordLog(
+      FencedLog fencedLog, Executor eventLoop, Consumer<WaybillException> failureListener) {
     log = new GroupCommitLog(fencedLog, STORE_TIMEOUT);
     this.eventLoop = eventLoop;
     this.failureListener = failureListener;
@@ -54,7 +55,7 @@ final class AsyncRecordLog implements RecordLog, AutoCloseable {
 
   private void reportFailure(@Nullable Throwable failure) {
     if (failure != null) {
-      failureListener.accept(WaybillException.from(failure).getMessage());
+      failureListener.accept(WaybillException.from(failure));
     }
   }
 

@@ -12,6 +12,7 @@ import dev.waybill.protocol.StoreKeys;
 import dev.waybill.protocol.transport.ControlServer;
 import dev.waybill.storage.iceberg.IcebergCatalogs;
 import dev.waybill.storage.store.BackgroundReads;
+import dev.waybill.storage.store.MountGuard;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.table.FileCatalog;
@@ -33,7 +34,7 @@ public final class CoordinatorServer implements AutoCloseable {
   private static final int STORE_THREAD_COUNT = 4;
 
   /** Planning recurses over the syntax tree. Untouched stack pages are not resident. */
-  private static final long PLANNER_STACK_BYTES = 64 << 20;
+  static final long PLANNER_STACK_BYTES = 64 << 20;
 
   private final ExecutorService plannerPool =
       Executors.newFixedThreadPool(
@@ -46,6 +47,10 @@ public final class CoordinatorServer implements AutoCloseable {
   private final ExecutorService storePool =
       Executors.newFixedThreadPool(
           STORE_THREAD_COUNT, Thread.ofPlatform().name("store-", 0).daemon().factory());
+  private final ExecutorService lookupPool =
+      Executors.newFixedThreadPool(
+          STORE_THREAD_COUNT, Thread.ofPlatform().name("lookup-", 0).daemon().factory());
+  private final MountGuard mountGuard;
   private final Leadership leadership;
   private final ControlServer controlServer;
   private final QueryService queryService;
@@ -65,10 +70,12 @@ public final class CoordinatorServer implements AutoCloseable {
     files.warmUpStores();
     plannerPool.execute(planner::warmUpPlanner);
     var resources =
-        new LeaderTerm.Resources(config, store, clusterId, planner, plannerPool, storePool);
+        new LeaderTerm.Resources(
+            config, store, clusterId, planner, plannerPool, storePool, lookupPool);
     leadership = new Leadership(resources);
     queryService = new LocalQueryService(leadership, planner, resources, Principal.ADMINISTRATOR);
     controlServer = new ControlServer(config.controlAddress(), config.security(), leadership);
+    mountGuard = MountGuard.open(store, StoreKeys.CLUSTER_ID, clusterId);
     leadership.startPolling();
   }
 
@@ -93,11 +100,15 @@ public final class CoordinatorServer implements AutoCloseable {
     controlServer.close();
     plannerPool.shutdownNow();
     storePool.shutdownNow();
+    lookupPool.shutdownNow();
     storePool.close();
+    lookupPool.close();
+    mountGuard.close();
   }
 
   /** Returns the cluster id. Waits while the store is unavailable; any other error is final. */
   static String awaitStore(ObjectStore store) {
+    boolean hasFreedSpace = false;
     for (long delayMillis = MIN_STORE_RETRY_MILLIS;
         ;
         delayMillis = Math.min(2 * delayMillis, MAX_STORE_RETRY_MILLIS)) {
@@ -106,6 +117,11 @@ public final class CoordinatorServer implements AutoCloseable {
         FencedLog.checkFormatVersion(store);
         return initializeClusterId(store);
       } catch (WaybillException e) {
+        if (e.getCode() == ErrorCode.DISK_FULL && !hasFreedSpace) {
+          hasFreedSpace = true;
+          new FullStoreRecovery(store).freeSpace();
+          continue;
+        }
         if (e.getCode() != ErrorCode.STORE_UNAVAILABLE || Thread.currentThread().isInterrupted()) {
           throw e;
         }
@@ -119,7 +135,7 @@ public final class CoordinatorServer implements AutoCloseable {
   private Rights getRights(Principal principal) {
     return principal.equals(Principal.ADMINISTRATOR)
         ? Rights.ADMINISTRATOR
-        : leadership.getServingTerm().getAccessPolicy().getRights(principal);
+        : leadership.getCurrentTerm().getAccessPolicy().getRights(principal);
   }
 
   private Optional<byte[]> sendIndexRequest(byte[] request) {

@@ -4,6 +4,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.log.FencedLog;
 import dev.waybill.coordinator.planning.Planner;
+import dev.waybill.coordinator.planning.RestoredPlans;
 import dev.waybill.coordinator.run.LeaderCrashes;
 import dev.waybill.coordinator.scheduler.Scheduler;
 import dev.waybill.coordinator.scheduler.context.SchedulerEnvironment;
@@ -14,8 +15,10 @@ import dev.waybill.protocol.transport.Connection;
 import dev.waybill.protocol.transport.ConnectionListener;
 import dev.waybill.storage.store.BackgroundReads;
 import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectStores;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -53,6 +56,11 @@ final class LeaderTerm implements ConnectionListener {
   private static final Duration LOG_INTERVAL_PER_QUERY = Duration.ofMillis(1);
 
   private static final int MAX_PACING_QUERY_COUNT = 120;
+  private static final Duration RESTORATION_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The directories in which only a leader writes, and repeats a write that fails. */
+  private static final List<String> ARCHIVE_DIRECTORIES =
+      List.of("queries", "runs", "run-ids", "audit");
 
   /** The parts of a coordinator that outlive its terms. */
   record Resources(
@@ -61,7 +69,8 @@ final class LeaderTerm implements ConnectionListener {
       String clusterId,
       Planner planner,
       Executor plannerPool,
-      Executor storePool) {}
+      Executor storePool,
+      Executor lookupPool) {}
 
   private final BlockingQueue<Consumer<Scheduler>> events = new LinkedBlockingQueue<>();
   private final Semaphore framePermits = new Semaphore(MAX_QUEUED_FRAMES);
@@ -70,6 +79,7 @@ final class LeaderTerm implements ConnectionListener {
   private volatile @Nullable FencedLog servingLog;
   private volatile @Nullable AccessPolicy accessPolicy;
   private volatile boolean hasUnrecordedCrash;
+  private volatile boolean isStoreFull;
 
   private LeaderTerm() {}
 
@@ -87,6 +97,11 @@ final class LeaderTerm implements ConnectionListener {
   /** Returns whether this term's scheduler failed, or an earlier crash is not yet in the log. */
   boolean hasUnrecordedCrash() {
     return hasUnrecordedCrash;
+  }
+
+  /** Returns whether this term ended because the store had no space for the log. */
+  boolean isStoreFull() {
+    return isStoreFull;
   }
 
   /** Returns whether recovery is complete and the term has not ended. */
@@ -189,23 +204,32 @@ final class LeaderTerm implements ConnectionListener {
         LeaderCrashes.recordCrash(fencedLog, state);
         hasUnrecordedCrash = false;
       }
+      deleteUnfinishedWrites(resources);
       Executor eventLoop = action -> addEvent(_ -> action.run());
-      try (var log = new AsyncRecordLog(fencedLog, eventLoop, this::endTerm)) {
+      try (var log = new AsyncRecordLog(fencedLog, eventLoop, this::handleLogFailure)) {
         var environment =
             new SchedulerEnvironment(
                 fencedLog.getEpoch(),
                 resources.config().buildId(),
                 resources.clusterId(),
+                fencedLog.getStoreToken(),
                 Runtime.getRuntime().maxMemory() / 2,
                 InstantSource.system(),
                 log,
+                resources.store(),
                 new QueryArchive(resources.store()),
                 resources.planner(),
                 eventLoop,
                 resources.plannerPool(),
                 resources.storePool(),
+                resources.lookupPool(),
                 () -> resignToStandby(hasStandby));
-        var scheduler = new Scheduler(resources.config().schedulerOptions(), environment, state);
+        var scheduler =
+            new Scheduler(
+                resources.config().schedulerOptions(),
+                environment,
+                state,
+                restorePlans(resources, state));
         LOGGER.info(
             "Leading epoch {} with {} unfinished queries",
             fencedLog.getEpoch(),
@@ -218,6 +242,7 @@ final class LeaderTerm implements ConnectionListener {
         throw e;
       }
     } catch (WaybillException e) {
+      isStoreFull = e.getCode() == ErrorCode.DISK_FULL;
       LOGGER.error(
           "Leadership failed: {}{}",
           e.getMessage(),
@@ -228,6 +253,43 @@ final class LeaderTerm implements ConnectionListener {
       endTerm("the scheduler stopped");
       events.clear();
     }
+  }
+
+  private void handleLogFailure(WaybillException error) {
+    isStoreFull = error.getCode() == ErrorCode.DISK_FULL;
+    endTerm(error.getMessage());
+  }
+
+  /** Deletes the temporary files that a power loss left in a directory store. */
+  private static void deleteUnfinishedWrites(Resources resources) {
+    ObjectStore store = resources.store();
+    if (ObjectStores.isRemote(store.getUri())) {
+      return;
+    }
+    store.deleteUnfinishedWrites("log");
+    resources
+        .storePool()
+        .execute(() -> {
+          try {
+            ARCHIVE_DIRECTORIES.forEach(store::deleteUnfinishedWrites);
+          } catch (WaybillException e) {
+            LOGGER.warn("Deleting temporary files failed: {}", e.getMessage());
+          }
+        });
+  }
+
+  /** Each plan has its own thread, so that an unreachable table delays no other plan. */
+  private static RestoredPlans restorePlans(Resources resources, DurableState state) {
+    return RestoredPlans.restorePlans(
+        state,
+        resources.planner(),
+        resources.config().buildId(),
+        Thread.ofPlatform()
+                .name("plan-restorer")
+                .stackSize(CoordinatorServer.PLANNER_STACK_BYTES)
+                .daemon()
+            ::start,
+        RESTORATION_TIMEOUT);
   }
 
   private boolean resignToStandby(BooleanSupplier hasStandby) {

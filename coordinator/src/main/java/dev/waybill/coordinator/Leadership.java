@@ -30,6 +30,7 @@ final class Leadership implements ConnectionListener, AutoCloseable {
 
   private static final int MAX_COORDINATOR_COUNT = 16;
   private static final Duration HEDGE_DELAY = Duration.ofMillis(700);
+  private static final Duration RESERVE_CHECK_INTERVAL = Duration.ofSeconds(10);
 
   /** Without a standby, clients gain nothing from an early refusal. */
   private static final Duration SERVING_TIMEOUT_WITHOUT_STANDBY = Duration.ofSeconds(10);
@@ -37,6 +38,7 @@ final class Leadership implements ConnectionListener, AutoCloseable {
   private final LeaderTerm.Resources resources;
   private final LeaderLease lease;
   private final StandbyBeacon beacon;
+  private final FullStoreRecovery fullStoreRecovery;
   private final Set<String> coordinatorUrls =
       Collections.newSetFromMap(
           CacheBuilder.newBuilder()
@@ -55,8 +57,17 @@ final class Leadership implements ConnectionListener, AutoCloseable {
   private volatile @Nullable String leaderUrl;
   private volatile long servingDeadlineNanos;
 
+  /** The start of the last successful poll of the lease. */
+  private long lastPollNanos = System.nanoTime();
+
+  private long nextReserveCheckNanos = System.nanoTime();
+
+  /** Whether a full store has prevented every poll for the log's store timeout. */
+  private boolean isStoreFull;
+
   Leadership(LeaderTerm.Resources resources) {
     this.resources = resources;
+    fullStoreRecovery = new FullStoreRecovery(resources.store());
     var store = new HedgedStore(resources.store(), HEDGE_DELAY);
     lease =
         new LeaderLease(
@@ -81,8 +92,8 @@ final class Leadership implements ConnectionListener, AutoCloseable {
     return term;
   }
 
-  /** Throws NOT_LEADER on a standby, and while the lease has expired, so that clients move on. */
-  LeaderTerm getServingTerm() {
+  /** Throws NOT_LEADER on a standby. */
+  LeaderTerm getCurrentTerm() {
     LeaderTerm current = term;
     if (current == null) {
       throw new WaybillException(
@@ -90,6 +101,12 @@ final class Leadership implements ConnectionListener, AutoCloseable {
           "This coordinator is a standby; the leader is "
               + Objects.requireNonNullElse(leaderUrl, "unknown"));
     }
+    return current;
+  }
+
+  /** Throws NOT_LEADER on a standby, and while the lease has expired, so that clients move on. */
+  LeaderTerm getServingTerm() {
+    LeaderTerm current = getCurrentTerm();
     if (System.nanoTime() - servingDeadlineNanos > 0) {
       throw new WaybillException(
           ErrorCode.NOT_LEADER,
@@ -153,7 +170,9 @@ final class Leadership implements ConnectionListener, AutoCloseable {
   private void pollLease() {
     try {
       long startNanos = System.nanoTime();
+      freeSpaceIfStoreIsFull();
       updateTerm();
+      lastPollNanos = startNanos;
       servingDeadlineNanos =
           startNanos
               + (beacon.hasStandby()
@@ -162,9 +181,29 @@ final class Leadership implements ConnectionListener, AutoCloseable {
                   .toNanos();
       leaderUrl = lease.getLeaderAddress().orElse(null);
       lease.getLeaderAddress().ifPresent(coordinatorUrls::add);
+      if (term != null && startNanos - nextReserveCheckNanos >= 0) {
+        nextReserveCheckNanos = startNanos + RESERVE_CHECK_INTERVAL.toNanos();
+        resources.storePool().execute(fullStoreRecovery::createReserve);
+      }
       beacon.pollBeacon(term != null);
     } catch (RuntimeException e) {
       LOGGER.warn("Polling the lease failed: {}", e.getMessage());
+      isStoreFull =
+          WaybillException.from(e).getCode() == ErrorCode.DISK_FULL
+              && System.nanoTime() - lastPollNanos > AsyncRecordLog.STORE_TIMEOUT.toNanos();
+    }
+  }
+
+  private void freeSpaceIfStoreIsFull() {
+    LeaderTerm current = term;
+    if (isStoreFull || (current != null && current.isStoreFull())) {
+      isStoreFull = false;
+      lastPollNanos = System.nanoTime();
+      if (current != null) {
+        // Workers then abandon the tasks that would fill the freed space.
+        stopTerm(current, "the store is full");
+      }
+      fullStoreRecovery.freeSpace();
     }
   }
 

@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -120,5 +121,24 @@ class CoordinatorServerTest {
             })
         .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_LEADER)
         .hasMessageContaining("cannot renew");
+  }
+
+  @Test
+  void deletesTheTemporaryFilesOfAPowerLoss() throws IOException, InterruptedException {
+    server.close();
+    List<Path> files = new ArrayList<>();
+    for (String directory : List.of("log/entries", "queries")) {
+      files.add(
+          Files.createFile(
+              Files.createDirectories(storeDirectory.resolve(directory))
+                  .resolve(".waybill-tmp-1")));
+    }
+
+    startServer();
+
+    assertThat(files.getFirst()).doesNotExist();
+    while (Files.exists(files.getLast())) {
+      Thread.sleep(10);
+    }
   }
 }

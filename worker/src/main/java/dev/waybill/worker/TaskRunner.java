@@ -2,6 +2,7 @@ package dev.waybill.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.metadata.FetchActivity;
 import dev.waybill.metadata.LocationTable;
@@ -11,6 +12,7 @@ import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.protocol.AttemptId;
 import dev.waybill.protocol.StoreKeys;
+import dev.waybill.protocol.message.StoreToken;
 import dev.waybill.protocol.worker.PartitionTotals;
 import dev.waybill.protocol.worker.ResourceUsage;
 import dev.waybill.protocol.worker.StageContext;
@@ -20,6 +22,8 @@ import dev.waybill.protocol.worker.WorkerBackend;
 import dev.waybill.protocol.worker.WorkerSession;
 import dev.waybill.shuffle.ShuffleService;
 import dev.waybill.shuffle.output.OutputSet;
+import dev.waybill.storage.store.MountGuard;
+import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.table.MetadataRequests;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -28,10 +32,12 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +67,8 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
   /** The queued and running attempts, whose number the leader bounds. */
   private final Map<AttemptId, TaskAttempt> attempts = new ConcurrentHashMap<>();
 
+  private volatile @Nullable MountGuard mountGuard;
+
   TaskRunner(TaskEnvironment environment, int threadCount) {
     this.environment = environment;
     this.threadCount = threadCount;
@@ -84,11 +92,23 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
 
   @Override
   public String readClusterId() {
+    ObjectStore store = environment.store();
+    String clusterId =
+        store.readObject(StoreKeys.CLUSTER_ID).map(bytes -> new String(bytes, UTF_8)).orElse("");
+    if (!clusterId.isEmpty() && mountGuard == null) {
+      mountGuard = MountGuard.open(store, StoreKeys.CLUSTER_ID, clusterId);
+    }
+    return clusterId;
+  }
+
+  @Override
+  public boolean hasStoreToken(StoreToken token) {
     return environment
         .store()
-        .readObject(StoreKeys.CLUSTER_ID)
-        .map(bytes -> new String(bytes, UTF_8))
-        .orElse("");
+        .readObject(token.getKey())
+        .map(ByteString::copyFrom)
+        .filter(token.getContent()::equals)
+        .isPresent();
   }
 
   @Override
@@ -209,6 +229,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    Optional.ofNullable(mountGuard).ifPresent(MountGuard::close);
   }
 
   private List<TaskThreads.Task> createAttempts(

@@ -211,6 +211,19 @@ public record QuerySettings(Map<String, String> overrides) {
     overrides.forEach(QuerySettings::validateValue);
   }
 
+  /** Omits the entries that the constructor refuses, for code that must not fail on logged ones. */
+  public static QuerySettings ofValidEntries(Map<String, String> entries) {
+    Map<String, String> validEntries = new TreeMap<>(entries);
+    entries.forEach((key, text) -> {
+      try {
+        validateValue(key, text);
+      } catch (WaybillException _) {
+        validEntries.remove(key);
+      }
+    });
+    return new QuerySettings(validEntries);
+  }
+
   public static List<Setting<?>> listSettings() {
     return List.copyOf(SETTINGS.values());
   }

@@ -1,20 +1,32 @@
 package dev.waybill.coordinator.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.protocol.message.StoreToken;
+import dev.waybill.storage.store.BackgroundReads;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The single-writer log of one leader, with blocking operations and no background thread or clock.
@@ -23,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The store holds three sequences of numbered objects:
  *
  * <ul>
- *   <li>{@code log/epochs/E}: a leader claims epoch E before it reads the log. Never deleted.
+ *   <li>{@code log/epochs/E}: a leader claims epoch E before it reads the log, with a token that no
+ *       earlier copy of the store has. Never deleted.
  *   <li>{@code log/entries/N}: the records of one append, created with put-if-absent.
  *   <li>{@code log/snapshots/N}: the state after entry N. Recovery ignores entries up to N.
  * </ul>
@@ -32,14 +45,23 @@ import org.jspecify.annotations.Nullable;
  * then create. So after each write, and before it acknowledges or deletes anything, a leader checks
  * that the next epoch is unclaimed. If it is, every later leader will see that write.
  *
+ * <p>The first entry of an epoch, its fence, may skip indexes, at which only unacknowledged entries
+ * can arrive. So a key that the store has locked for an interrupted append delays no failover.
+ *
  * <p>A store that is not durable can lose its last writes when it restarts, and a client's retries
  * can hide that restart. So a leader also checks that its previous entry still exists.
  */
 public final class FencedLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FencedLog.class);
   private static final int SNAPSHOT_ENTRY_COUNT = 256;
   private static final long SNAPSHOT_ENTRY_BYTES = 16 << 20;
   private static final int MAX_CONCURRENT_READS = 16;
+  private static final int MAX_SKIPPED_FENCE_COUNT = 2;
+  private static final long FENCE_TIMEOUT_MILLIS = 3000;
 
+  private record StoredSnapshot(long index, byte[] content) {}
+
+  private final byte[] epochToken;
   private final NumberedObjects epochs;
   private final NumberedObjects entries;
   private final NumberedObjects snapshots;
@@ -51,10 +73,8 @@ public final class FencedLog {
   private long entryBytesSinceSnapshot;
   private byte @Nullable [] unresolvedEntry;
 
-  /** The index of the last snapshot that the store acknowledged. */
-  private volatile long storedSnapshotIndex;
-
-  private boolean isSnapshotLost;
+  /** The last snapshot that the store acknowledged, which is retained to restore it. */
+  private volatile @Nullable StoredSnapshot storedSnapshot;
 
   /** Whether a store operation failed since the whole log was last verified. */
   private boolean requiresFullVerification;
@@ -62,14 +82,15 @@ public final class FencedLog {
   /** A writable log, its latest snapshot if there is one, and the records after that snapshot. */
   public record Recovery(FencedLog log, Optional<byte[]> snapshot, List<byte[]> records) {}
 
-  private FencedLog(ObjectStore store) {
+  private FencedLog(ObjectStore store, String epochToken) {
+    this.epochToken = epochToken.getBytes(UTF_8);
     epochs = new NumberedObjects(store, "log/epochs");
     entries = openEntries(store);
     snapshots = openSnapshots(store);
     retainedEntries = new RetainedEntries(entries);
     // A claim with an ambiguous outcome is abandoned: only a definite creation proves ownership.
     long candidateEpoch = epochs.findLastNumber() + 1;
-    while (!epochs.putIfAbsent(candidateEpoch, new byte[0])) {
+    while (!epochs.putIfAbsent(candidateEpoch, this.epochToken)) {
       candidateEpoch++;
     }
     epoch = candidateEpoch;
@@ -82,12 +103,22 @@ public final class FencedLog {
    * @throws LogFencedException if another coordinator claimed a later epoch meanwhile
    */
   public static Recovery recoverLog(ObjectStore store) {
-    var log = new FencedLog(store);
+    var log = new FencedLog(store, UUID.randomUUID().toString());
     Optional<byte[]> snapshot = log.readLatestSnapshot();
-    List<byte[]> records = log.replayAndFence();
+    List<byte[]> records = log.replayAndFence(_ -> List.of());
     log.entryBytesSinceSnapshot = records.stream().mapToLong(record -> record.length).sum();
-    log.verifyLeadership();
     return new Recovery(log, snapshot, records);
+  }
+
+  /**
+   * Fences every leader, and appends the records that {@code recordFactory} derives from the log.
+   * It needs free space only for that one entry.
+   */
+  public static void appendAsFence(
+      ObjectStore store, Function<Recovery, List<byte[]>> recordFactory) {
+    var log = new FencedLog(store, "");
+    Optional<byte[]> snapshot = log.readLatestSnapshot();
+    log.replayAndFence(records -> recordFactory.apply(new Recovery(log, snapshot, records)));
   }
 
   /** Throws if a later build has led {@code store}. Other failures are left to the recovery. */
@@ -108,6 +139,14 @@ public final class FencedLog {
   /** Returns this leader's epoch, which is positive and greater than that of every earlier one. */
   public long getEpoch() {
     return epoch;
+  }
+
+  /** Returns the object by which another process can tell this log's store from a copy. */
+  public StoreToken getStoreToken() {
+    return StoreToken.newBuilder()
+        .setKey(epochs.getKey(epoch))
+        .setContent(ByteString.copyFrom(epochToken))
+        .build();
   }
 
   /**
@@ -144,10 +183,9 @@ public final class FencedLog {
   public void verifyStoredLog() {
     boolean hasFailed = requiresFullVerification;
     requiresFullVerification = true;
-    retainedEntries.removeEntriesUpTo(storedSnapshotIndex);
     List<Boolean> checks =
         mapRequests(
-                Stream.<BooleanSupplier>of(this::isLeader, retainedEntries::isLastEntryStored),
+                Stream.<BooleanSupplier>of(this::isLeader, this::isLastWriteStored),
                 BooleanSupplier::getAsBoolean)
             .toList();
     if (!checks.getFirst()) {
@@ -161,8 +199,7 @@ public final class FencedLog {
 
   /** Returns whether enough was appended since the last snapshot to justify another. */
   public boolean isSnapshotDue() {
-    return isSnapshotLost
-        || lastIndex - snapshotIndex >= SNAPSHOT_ENTRY_COUNT
+    return lastIndex - snapshotIndex >= SNAPSHOT_ENTRY_COUNT
         || entryBytesSinceSnapshot >= Math.max(SNAPSHOT_ENTRY_BYTES, snapshotBytes);
   }
 
@@ -182,12 +219,12 @@ public final class FencedLog {
     requireNoUnresolvedEntry();
     long index = lastIndex;
     snapshotIndex = index;
-    isSnapshotLost = false;
     snapshotBytes = state.length;
     entryBytesSinceSnapshot = 0;
+    var snapshot = new StoredSnapshot(index, new LogObject(epoch, index, List.of(state)).encode());
     return () -> {
-      snapshots.putObject(index, new LogObject(epoch, index, List.of(state)).encode());
-      storedSnapshotIndex = index;
+      snapshots.putObject(index, snapshot.content());
+      storedSnapshot = snapshot;
       // A later leader that missed this snapshot is reading the entries that it replaces.
       verifyLeadership();
       entries.deleteBelow(index + 1);
@@ -205,7 +242,7 @@ public final class FencedLog {
 
   /** Fences every leader, and makes {@code state} replace all entries up to {@code index}. */
   static void replaceLog(ObjectStore store, long index, byte[] state) {
-    var log = new FencedLog(store);
+    var log = new FencedLog(store, "");
     if (log.entries.findLastNumber() >= index) {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT,
@@ -218,11 +255,32 @@ public final class FencedLog {
     return !epochs.containsObject(epoch + 1);
   }
 
+  /** A store that restarts loses its latest writes, so one request reveals a loss. */
+  private boolean isLastWriteStored() {
+    StoredSnapshot snapshot = storedSnapshot;
+    long storedIndex = snapshot == null ? 0 : snapshot.index();
+    retainedEntries.removeEntriesUpTo(storedIndex);
+    return (lastIndex == storedIndex ? snapshots : entries).containsObject(lastIndex);
+  }
+
   private void restoreLog() {
-    boolean _ = epochs.putIfAbsent(epoch, new byte[0]);
-    long expectedSnapshotIndex = storedSnapshotIndex;
-    isSnapshotLost = snapshots.findLastNumber() < expectedSnapshotIndex;
-    retainedEntries.removeEntriesUpTo(expectedSnapshotIndex);
+    if (!epochs.putIdempotently(epoch, epochToken)) {
+      if (epochs.hasSize(epoch, epochToken.length)) {
+        // The store lost this claim, and another leader has repeated it.
+        throw new LogFencedException(epoch);
+      }
+      epochs.putObject(epoch, epochToken);
+    }
+    StoredSnapshot snapshot = storedSnapshot;
+    if (snapshot != null) {
+      retainedEntries.removeEntriesUpTo(snapshot.index());
+      if (!snapshots.hasSize(snapshot.index(), snapshot.content().length)) {
+        LOGGER.error(
+            "The store lost the acknowledged log snapshot {}, so it is not durable. Restoring the snapshot",
+            snapshots.getUri(snapshot.index()));
+        snapshots.putObject(snapshot.index(), snapshot.content());
+      }
+    }
     if (!retainedEntries.restoreEntries()) {
       throw new LogFencedException(epoch);
     }
@@ -240,36 +298,85 @@ public final class FencedLog {
   private Optional<byte[]> readLatestSnapshot() {
     snapshotIndex = snapshots.findLastNumber();
     lastIndex = snapshotIndex;
-    storedSnapshotIndex = snapshotIndex;
     if (snapshotIndex == 0) {
       return Optional.empty();
     }
-    byte[] state = readRequiredObject(snapshots, snapshotIndex).records().getFirst();
+    LogObject snapshot = readRequiredObject(snapshots, snapshotIndex);
+    storedSnapshot = new StoredSnapshot(snapshotIndex, snapshot.encode());
+    byte[] state = snapshot.records().getFirst();
     snapshotBytes = state.length;
     return Optional.of(state);
   }
 
   /**
-   * Reads entries until an empty entry of this epoch is the last. It occupies the only index at
+   * Reads entries until a fence of this epoch is the last. It occupies or skips every index at
    * which an unacknowledged append of an earlier leader could still arrive.
    */
-  private List<byte[]> replayAndFence() {
-    lastIndex = Math.max(snapshotIndex, entries.findLastNumber());
-    List<LogObject> objects =
-        mapRequests(
-                LongStream.rangeClosed(snapshotIndex + 1, lastIndex).boxed(),
-                index -> readRequiredObject(entries, index))
-            .collect(Collectors.toCollection(ArrayList::new));
-    LogObject fence;
-    do {
-      fence = new LogObject(epoch, ++lastIndex, List.of());
-      objects.add(
-          entries.putIfAbsent(lastIndex, fence.encode())
-              ? fence
-              : readRequiredObject(entries, lastIndex));
-    } while (!objects.getLast().equals(fence));
-    objects.forEach(entry -> retainedEntries.addEntry(entry.index(), entry.encode()));
-    return LogObject.concatenateRecords(objects);
+  private List<byte[]> replayAndFence(UnaryOperator<List<byte[]>> fenceRecordFactory) {
+    NavigableMap<Long, LogObject> entriesByIndex = new TreeMap<>();
+    mapRequests(
+            entries.listNumbers().filter(index -> index > snapshotIndex).boxed(),
+            index -> readRequiredObject(entries, index))
+        .forEach(entry -> entriesByIndex.put(entry.index(), entry));
+    lastIndex = entriesByIndex.isEmpty() ? snapshotIndex : entriesByIndex.lastKey();
+    for (int skippedCount = 0; ; ) {
+      List<LogObject> chain = readChain(entriesByIndex);
+      List<byte[]> records = LogObject.concatenateRecords(chain);
+      List<byte[]> fenceRecords = fenceRecordFactory.apply(records);
+      long previousIndex = chain.isEmpty() ? snapshotIndex : chain.getLast().index();
+      lastIndex++;
+      byte[] fence =
+          new LogObject(
+                  epoch, Math.toIntExact(lastIndex - previousIndex - 1), lastIndex, fenceRecords)
+              .encode();
+      // A skipping fence can arrive after the snapshot of a later leader, so it has no records.
+      Optional<Boolean> isWritten =
+          fenceRecords.isEmpty() && skippedCount < MAX_SKIPPED_FENCE_COUNT
+              ? tryWriteFence(lastIndex, fence)
+              : Optional.of(entries.putIdempotently(lastIndex, fence));
+      if (isWritten.isEmpty()) {
+        skippedCount++;
+      } else if (isWritten.get()) {
+        chain.forEach(entry -> retainedEntries.addEntry(entry.index(), entry.encode()));
+        retainedEntries.addEntry(lastIndex, fence);
+        verifyLeadership();
+        return records;
+      } else {
+        entriesByIndex.put(lastIndex, readRequiredObject(entries, lastIndex));
+      }
+    }
+  }
+
+  /** Returns the last of {@code entriesByIndex} and its predecessors, oldest first. */
+  private List<LogObject> readChain(Map<Long, LogObject> entriesByIndex) {
+    List<LogObject> chain = new ArrayList<>();
+    long index =
+        entriesByIndex.values().stream()
+            .max(LogObject.WRITE_ORDER)
+            .map(LogObject::index)
+            .orElse(0L);
+    while (index > snapshotIndex) {
+      chain.add(entriesByIndex.computeIfAbsent(index, key -> readRequiredObject(entries, key)));
+      index = chain.getLast().getPreviousIndex();
+    }
+    return chain.reversed();
+  }
+
+  /** Returns whether the entry {@code index} is {@code fence}, or empty if that is unknown. */
+  private Optional<Boolean> tryWriteFence(long index, byte[] fence) {
+    Supplier<Optional<Boolean>> write = () -> Optional.of(entries.putIdempotently(index, fence));
+    try {
+      return ObjectStores.isRemote(entries.store().getUri())
+          ? BackgroundReads.awaitResult(
+              BackgroundReads.startRead(write)
+                  .completeOnTimeout(Optional.empty(), FENCE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+          : write.get();
+    } catch (WaybillException e) {
+      if (e.getCode() != ErrorCode.STORE_UNAVAILABLE) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   /** Overlaps the requests to a remote store, whose round trips would otherwise add up. */

@@ -4,6 +4,7 @@ import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.ByteReader;
 import dev.waybill.storage.store.ObjectStore;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -116,7 +117,8 @@ public final class LeaderLease {
         ? Optional.of(address)
         : Optional.ofNullable(observedHolder)
             .filter(holder -> holder.counter() != RELEASED_COUNTER)
-            .map(Holder::address);
+            .map(Holder::address)
+            .filter(url -> !url.isEmpty());
   }
 
   private @Nullable Holder observeHolder(long term) {
@@ -144,14 +146,16 @@ public final class LeaderLease {
     return output.toByteArray();
   }
 
-  private Holder decodeHolder(long term, byte[] bytes) {
-    var input = new ByteReader(bytes);
-    int formatVersion = input.readInt();
-    if (formatVersion != FORMAT_VERSION) {
-      throw LogObject.createCorruptionError(
-          terms.getUri(term),
-          "has format version %d; expected %d".formatted(formatVersion, FORMAT_VERSION));
+  /** An undecodable lease has a holder without an address, and expires unless its bytes change. */
+  private static Holder decodeHolder(long term, byte[] bytes) {
+    var unknownHolder = new Holder(term, HexFormat.of().formatHex(bytes), "", RELEASED_COUNTER + 1);
+    try {
+      var input = new ByteReader(bytes);
+      return input.readInt() == FORMAT_VERSION
+          ? new Holder(term, input.readString(), input.readString(), input.readLong())
+          : unknownHolder;
+    } catch (RuntimeException _) {
+      return unknownHolder;
     }
-    return new Holder(term, input.readString(), input.readString(), input.readLong());
   }
 }

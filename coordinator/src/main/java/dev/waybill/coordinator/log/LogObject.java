@@ -5,22 +5,55 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.ByteReader;
 import dev.waybill.common.io.LittleEndian;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** A stored log entry or snapshot: format version, epoch, index, records and a CRC-32C. */
-record LogObject(long epoch, long index, List<byte[]> records) {
+/**
+ * A stored log entry or snapshot: format version, epoch, skipped count, index, records and a
+ * CRC-32C.
+ *
+ * @param skippedCount the number of indexes directly before this entry that are not part of the log
+ */
+record LogObject(long epoch, int skippedCount, long index, List<byte[]> records) {
   private static final int FORMAT_VERSION = 3;
 
+  private static final int FIXED_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
+
+  /** The greatest entry in this order is the end of the log. */
+  static final Comparator<LogObject> WRITE_ORDER =
+      Comparator.comparingLong(LogObject::epoch).thenComparingLong(LogObject::index);
+
+  LogObject(long epoch, long index, List<byte[]> records) {
+    this(epoch, 0, index, records);
+  }
+
   byte[] encode() {
-    var output = new ByteOutput();
-    output.writeInt(FORMAT_VERSION);
-    output.writeLong(epoch);
-    output.writeLong(index);
-    records.forEach(output::writeSizedBytes);
-    output.writeInt(computeChecksum(output.getArray(), output.getSize()));
-    return output.toByteArray();
+    // A snapshot is too large for the copies of a growing buffer.
+    List<byte[]> parts = new ArrayList<>();
+    for (byte[] record : records) {
+      var length = new ByteOutput();
+      length.writeVarLong(record.length);
+      parts.add(length.toByteArray());
+      parts.add(record);
+    }
+    ByteBuffer output =
+        ByteBuffer.allocate(FIXED_BYTES + parts.stream().mapToInt(part -> part.length).sum())
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putInt(FORMAT_VERSION)
+            .putInt(Math.toIntExact(epoch))
+            .putInt(skippedCount)
+            .putLong(index);
+    parts.forEach(output::put);
+    return output.putInt(computeChecksum(output.array(), output.position())).array();
+  }
+
+  /** Returns the index of the entry that precedes this one in the log. */
+  long getPreviousIndex() {
+    return index - 1 - skippedCount;
   }
 
   static LogObject decode(byte[] bytes, long expectedIndex, String uri) {
@@ -35,7 +68,8 @@ record LogObject(long epoch, long index, List<byte[]> records) {
           "Log object %s has format version %d, which requires a later Waybill; this build reads up to %d"
               .formatted(uri, formatVersion, FORMAT_VERSION));
     }
-    long epoch = input.readLong();
+    long epoch = input.readInt();
+    int skippedCount = input.readInt();
     long index = input.readLong();
     if (index != expectedIndex) {
       throw createCorruptionError(uri, "has index %d; expected %d".formatted(index, expectedIndex));
@@ -44,7 +78,7 @@ record LogObject(long epoch, long index, List<byte[]> records) {
     while (input.getRemainingBytes() > 0) {
       records.add(input.readSizedBytes());
     }
-    return new LogObject(epoch, index, records);
+    return new LogObject(epoch, skippedCount, index, records);
   }
 
   /**

@@ -19,6 +19,13 @@ record NumberedObjects(ObjectStore store, String directory) {
     return store.findObject(getKey(number)).isPresent();
   }
 
+  boolean hasSize(long number, long sizeBytes) {
+    return store
+        .findObject(getKey(number))
+        .filter(object -> object.size() == sizeBytes)
+        .isPresent();
+  }
+
   Optional<byte[]> readObject(long number) {
     return store.readObject(getKey(number));
   }
@@ -62,7 +69,7 @@ record NumberedObjects(ObjectStore store, String directory) {
         .mapToLong(Long::parseLong);
   }
 
-  private String getKey(long number) {
+  String getKey(long number) {
     String digits = Long.toString(number);
     return directory + "/" + "0".repeat(DIGIT_COUNT - digits.length()) + digits;
   }

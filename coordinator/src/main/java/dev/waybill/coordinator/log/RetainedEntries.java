@@ -28,11 +28,6 @@ final class RetainedEntries {
     contentsByIndex.headMap(index, true).clear();
   }
 
-  /** A store that restarts loses its latest writes, so one request reveals a loss. */
-  boolean isLastEntryStored() {
-    return contentsByIndex.isEmpty() || entries.containsObject(contentsByIndex.lastKey());
-  }
-
   /** Writes the missing and damaged entries again. Returns false if another leader replaced one. */
   boolean restoreEntries() {
     return contentsByIndex.entrySet().stream()

@@ -5,8 +5,17 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** What is readable of a log that may have missing or corrupt objects. Reading changes nothing. */
 public final class SalvagedLog {
@@ -21,27 +30,14 @@ public final class SalvagedLog {
     this.store = store;
     NumberedObjects snapshots = FencedLog.openSnapshots(store);
     for (long index : snapshots.listNumbers().sorted().boxed().toList().reversed()) {
-      Optional<LogObject> object = readObject(snapshots, index);
+      Optional<LogObject> object = readObject(snapshots, index, losses::add);
       if (object.isPresent()) {
         snapshot = object.get().records().getFirst();
         lastIndex = index;
         break;
       }
     }
-    NumberedObjects entries = FencedLog.openEntries(store);
-    for (long index :
-        entries.listNumbers().filter(number -> number > lastIndex).sorted().toArray()) {
-      if (index > lastIndex + 1) {
-        losses.add(
-            "Log object %s is missing%s"
-                .formatted(
-                    entries.getUri(lastIndex + 1),
-                    index > lastIndex + 2 ? ", and so are the entries up to " + (index - 1) : ""));
-      }
-      readObject(entries, index)
-          .ifPresent(entry -> (losses.isEmpty() ? entriesBeforeLoss : entriesAfterLoss).add(entry));
-      lastIndex = index;
-    }
+    readEntries(FencedLog.openEntries(store));
     lastIndex = Math.max(lastIndex, snapshots.findLastNumber());
     if (lastIndex == 0) {
       throw new WaybillException(
@@ -73,7 +69,53 @@ public final class SalvagedLog {
     FencedLog.replaceLog(store, lastIndex + 1, state);
   }
 
-  private Optional<LogObject> readObject(NumberedObjects objects, long index) {
+  private void readEntries(NumberedObjects entries) {
+    NavigableMap<Long, LogObject> readableEntries = new TreeMap<>();
+    Map<Long, String> errorsByIndex = new HashMap<>();
+    NavigableSet<Long> indexes =
+        entries
+            .listNumbers()
+            .filter(number -> number > lastIndex)
+            .boxed()
+            .collect(Collectors.toCollection(TreeSet::new));
+    for (long index : indexes) {
+      readObject(entries, index, error -> errorsByIndex.put(index, error))
+          .ifPresent(entry -> readableEntries.put(index, entry));
+    }
+    long endIndex = indexes.isEmpty() ? lastIndex : indexes.getLast();
+    readableEntries.values().stream()
+        .max(LogObject.WRITE_ORDER)
+        .ifPresent(
+            last -> indexes.removeAll(readableEntries.tailMap(last.index(), false).keySet()));
+    for (LogObject entry : readableEntries.descendingMap().values()) {
+      if (indexes.contains(entry.index())) {
+        indexes.subSet(entry.getPreviousIndex() + 1, entry.index()).clear();
+      }
+    }
+    for (long index : indexes) {
+      LogObject entry = readableEntries.get(index);
+      long previousIndex = entry == null ? index - 1 : entry.getPreviousIndex();
+      if (previousIndex > lastIndex) {
+        losses.add(
+            "Log object %s is missing%s"
+                .formatted(
+                    entries.getUri(lastIndex + 1),
+                    previousIndex > lastIndex + 1
+                        ? ", and so are the entries up to " + previousIndex
+                        : ""));
+      }
+      if (entry == null) {
+        losses.add(Objects.requireNonNull(errorsByIndex.get(index)));
+      } else {
+        (losses.isEmpty() ? entriesBeforeLoss : entriesAfterLoss).add(entry);
+      }
+      lastIndex = index;
+    }
+    lastIndex = endIndex;
+  }
+
+  private static Optional<LogObject> readObject(
+      NumberedObjects objects, long index, Consumer<String> errorListener) {
     try {
       return Optional.of(
           LogObject.decode(
@@ -82,7 +124,7 @@ public final class SalvagedLog {
       if (e.getCode() != ErrorCode.CORRUPT_FILE) {
         throw e;
       }
-      losses.add(e.getMessage());
+      errorListener.accept(e.getMessage());
       return Optional.empty();
     }
   }

@@ -5,6 +5,7 @@ import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.id.RunId;
 import dev.waybill.common.setting.DialectOptions;
+import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.ParameterValue;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.RunRequest;
@@ -150,7 +151,9 @@ public final class RunRecords {
     Map<String, String> settings = new TreeMap<>(run.getSettingsMap());
     settings.putAll(statement.getSettingsMap());
     settings.keySet().removeIf(key -> !key.startsWith("sql."));
-    return DialectOptions.of(settings).equals(DialectOptions.DEFAULT) ? "" : settings.toString();
+    return DialectOptions.of(QuerySettings.ofValidEntries(settings)).equals(DialectOptions.DEFAULT)
+        ? ""
+        : settings.toString();
   }
 
   private static String computeDigest(String sql, Map<String, ParameterValue> sortedParameters) {

@@ -70,7 +70,7 @@ final class SharingPlanner {
     this.queries = queries;
     this.run = run;
     this.admissionRequest = admissionRequest;
-    settings = new QuerySettings(run.logged.getRecord().getSettingsMap());
+    settings = QuerySettings.ofValidEntries(run.logged.getRecord().getSettingsMap());
   }
 
   /** Returns whether {@code statement} may be admitted under the run's concurrency. */

@@ -69,7 +69,7 @@ final class StatementPlanner {
   }
 
   boolean allowsBuckets() {
-    var settings = new QuerySettings(run.getRecord().getSettingsMap());
+    var settings = QuerySettings.ofValidEntries(run.getRecord().getSettingsMap());
     return settings.get(QuerySettings.REUSE_ENABLED)
         && settings.get(QuerySettings.REUSE_BUCKETS) != QuerySettings.Policy.NEVER;
   }
@@ -172,7 +172,7 @@ final class StatementPlanner {
     return plan;
   }
 
-  private SourceSnapshots getSnapshots() {
+  SourceSnapshots getSnapshots() {
     if (snapshots == null) {
       snapshots = new SourceSnapshots(context, run);
     }

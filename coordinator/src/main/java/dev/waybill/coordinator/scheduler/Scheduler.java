@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.waybill.coordinator.cluster.ClusterEvent;
 import dev.waybill.coordinator.cluster.ClusterStatus;
 import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.planning.RestoredPlans;
 import dev.waybill.coordinator.run.RunRequests;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.context.SchedulerEnvironment;
@@ -88,7 +89,11 @@ public final class Scheduler implements ConnectionListener {
   private final Set<Connection> unflushedConnections = new LinkedHashSet<>();
 
   /** Resumes the workers and queries of {@code state}, of which it takes ownership. */
-  public Scheduler(SchedulerOptions options, SchedulerEnvironment environment, DurableState state) {
+  public Scheduler(
+      SchedulerOptions options,
+      SchedulerEnvironment environment,
+      DurableState state,
+      RestoredPlans plans) {
     context = new SchedulerContext(options, environment, state);
     workers = new WorkerRegistry(context, new MembershipListener());
     launcher = new TaskLauncher(context, pool);
@@ -119,7 +124,7 @@ public final class Scheduler implements ConnectionListener {
     clientRequests = new ClientRequests(context, queries, history, cleaner);
 
     audit = new AuditRecorder(context);
-    queries.restoreQueries();
+    queries.restoreQueries(plans);
   }
 
   public ClientRequests getClientRequests() {
@@ -156,7 +161,9 @@ public final class Scheduler implements ConnectionListener {
     connection.send(
         CoordinatorMessage.newBuilder()
             .setLeaderAnnouncement(
-                LeaderAnnouncement.newBuilder().setEpoch(context.environment.epoch()))
+                LeaderAnnouncement.newBuilder()
+                    .setEpoch(context.environment.epoch())
+                    .setStoreToken(context.environment.storeToken()))
             .build()
             .toByteArray());
     unflushedConnections.add(connection);

@@ -133,7 +133,10 @@ public final class DurableState {
       case QUERY_SUBMITTED ->
           unfinishedQueries.put(
               new QueryId(record.getQuerySubmitted().getQueryId()),
-              new LoggedQuery(runs.assignToRun(record.getQuerySubmitted()), null, new TreeMap<>()));
+              new LoggedQuery(
+                  runs.assignToRun(RemovedSettings.migrateSubmission(record.getQuerySubmitted())),
+                  null,
+                  new TreeMap<>()));
       case INPUT_SNAPSHOT ->
           inputSnapshots.put(
               record.getInputSnapshot().getDigest(), record.getInputSnapshot().getContent());
@@ -149,7 +152,7 @@ public final class DurableState {
       }
       case DELETED_TABLE_QUERY_ID ->
           removeDroppedTable(new QueryId(record.getDeletedTableQueryId()));
-      case RUN_SUBMITTED -> runs.addRun(record.getRunSubmitted());
+      case RUN_SUBMITTED -> runs.addRun(RemovedSettings.migrateRun(record.getRunSubmitted()));
       case RUN_TABLE_RESOLVED -> runs.applyTable(record.getRunTableResolved());
       case STATEMENT_FINISHED ->
           runs.applyOutcome(record.getStatementFinished().toBuilder(), catalog);

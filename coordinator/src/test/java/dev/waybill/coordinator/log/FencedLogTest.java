@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The state in these tests is the concatenation of all records, each of which is one letter. */
 class FencedLogTest {
@@ -62,16 +64,63 @@ class FencedLogTest {
     assertThat(getState(FencedLog.recoverLog(store))).isEqualTo("sab");
   }
 
-  @Test
-  void requestsASnapshotIfTheStoreLostTheLastOne() {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a"})
+  void restoresALostSnapshotWithoutAnAppend(String laterRecords) {
     FencedLog log = FencedLog.recoverLog(store).log();
     log.writeSnapshot("s".getBytes(UTF_8));
-    appendText(log, "a");
+    laterRecords.chars().forEach(letter -> appendText(log, Character.toString(letter)));
     store.objects.clear();
 
     log.verifyStoredLog();
 
-    assertThat(log.isSnapshotDue()).isTrue();
+    assertThat(getState(FencedLog.recoverLog(store))).isEqualTo("s" + laterRecords);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsAnEntryThatAnInterruptedAppendHasLocked(boolean arrivesLater) {
+    FencedLog oldLog = FencedLog.recoverLog(store).log();
+    appendText(oldLog, "a");
+    appendText(oldLog, "x");
+    String lockedKey = store.listObjects("log/entries").getLast().key();
+    byte[] interruptedEntry = store.objects.remove(lockedKey);
+    store.lockedKeys.add(lockedKey);
+
+    appendText(FencedLog.recoverLog(store).log(), "b");
+    if (arrivesLater) {
+      store.lockedKeys.clear();
+      store.objects.put(lockedKey, interruptedEntry);
+    }
+
+    assertThat(getState(FencedLog.recoverLog(store))).isEqualTo("ab");
+    var salvaged = new SalvagedLog(store);
+    assertThat(salvaged.getLosses()).isEmpty();
+    assertThat(salvaged.getRecordsBeforeLoss()).containsExactly(new byte[] {'a'}, new byte[] {'b'});
+  }
+
+  @Test
+  void keepsAcknowledgedRecordsWhereverASkippingLeaderPausesForASuccessor() {
+    for (int stepIndex = 0; stepIndex < MAX_STEP_COUNT; stepIndex++) {
+      var sharedStore = new InterceptedStore();
+      var pausedStore = new InterceptedStore(sharedStore);
+      List<String> acknowledgedStates = new ArrayList<>(List.of("a"));
+      appendText(FencedLog.recoverLog(sharedStore).log(), "a");
+      Stream.of(3, 4).map("log/entries/%018d"::formatted).forEach(pausedStore.lockedKeys::add);
+      pausedStore.runAtStep(
+          stepIndex,
+          () -> {
+            FencedLog.Recovery recovery = FencedLog.recoverLog(sharedStore);
+            appendText(recovery.log(), "x");
+            acknowledgedStates.add(getState(recovery) + "x");
+            pausedStore.lockedKeys.clear();
+          });
+
+      runLeader(pausedStore, "cd", acknowledgedStates);
+
+      String finalState = getState(FencedLog.recoverLog(sharedStore));
+      assertThat(acknowledgedStates).as("step %d", stepIndex).allMatch(finalState::startsWith);
+    }
   }
 
   @Test

@@ -6,9 +6,11 @@ import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectReader;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectWriter;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -18,6 +20,9 @@ import java.util.function.Supplier;
 final class InterceptedStore implements ObjectStore {
   final NavigableMap<String, byte[]> objects;
   volatile Runnable hook = () -> {};
+
+  /** The keys whose reads and conditional writes time out. */
+  final Set<String> lockedKeys = new HashSet<>();
 
   InterceptedStore() {
     objects = new ConcurrentSkipListMap<>();
@@ -55,6 +60,7 @@ final class InterceptedStore implements ObjectStore {
 
   @Override
   public Optional<byte[]> readObject(String key) {
+    failIfLocked(key);
     return Optional.ofNullable(interceptOperation(() -> objects.get(key)));
   }
 
@@ -65,6 +71,7 @@ final class InterceptedStore implements ObjectStore {
 
   @Override
   public boolean putIfAbsent(String key, byte[] content) {
+    failIfLocked(key);
     return interceptOperation(() -> objects.putIfAbsent(key, content)) == null;
   }
 
@@ -93,6 +100,12 @@ final class InterceptedStore implements ObjectStore {
   @Override
   public List<String> listChildren(String directory) {
     throw new UnsupportedOperationException();
+  }
+
+  private void failIfLocked(String key) {
+    if (lockedKeys.contains(key)) {
+      failRequest();
+    }
   }
 
   private <T> T interceptOperation(Supplier<T> operation) {

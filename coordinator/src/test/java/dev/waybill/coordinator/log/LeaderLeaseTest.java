@@ -3,12 +3,15 @@ package dev.waybill.coordinator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderLeaseTest {
   private static final long TIMEOUT_NANOS = LeaderLease.DEFAULT_TIMEOUT.toNanos();
@@ -80,6 +83,17 @@ class LeaderLeaseTest {
 
     assertThat(standby.tryAcquire()).isFalse();
     stallEnd.complete(null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 20})
+  void expiresATruncatedLease(int length) {
+    store.objects.replaceAll((_, content) -> Arrays.copyOf(content, length));
+
+    assertThat(standby.tryAcquire()).isFalse();
+    assertThat(standby.getLeaderAddress()).isEmpty();
+    clock.addAndGet(TIMEOUT_NANOS);
+    assertThat(standby.tryAcquire()).isTrue();
   }
 
   private LeaderLease createLease(String address) {

@@ -3,14 +3,17 @@ package dev.waybill.coordinator.simulation;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.log.FencedLog;
 import dev.waybill.coordinator.log.LeaderLease;
+import dev.waybill.coordinator.planning.RestoredPlans;
 import dev.waybill.coordinator.run.LeaderCrashes;
 import dev.waybill.coordinator.scheduler.Scheduler;
 import dev.waybill.coordinator.scheduler.SchedulerInvariants;
 import dev.waybill.coordinator.scheduler.context.SchedulerEnvironment;
 import dev.waybill.coordinator.state.DurableState;
 import dev.waybill.coordinator.state.QueryArchive;
+import dev.waybill.protocol.message.StoreToken;
 import dev.waybill.protocol.transport.Connection;
 import dev.waybill.protocol.transport.ConnectionListener;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -155,16 +158,21 @@ final class SimulatedCoordinator implements ConnectionListener {
                 termEpoch,
                 buildId,
                 SimulatedCluster.CLUSTER_ID,
+                StoreToken.getDefaultInstance(),
                 SimulatedCluster.MAX_METADATA_BYTES,
                 () -> Instant.ofEpochMilli(events.getNowMillis() + clockSkewMillis),
                 log,
+                cluster.store,
                 new QueryArchive(cluster.store),
                 cluster.planner,
                 eventLoop,
                 backgroundPool,
                 backgroundPool,
+                backgroundPool,
                 this::resignToStandby),
-            state);
+            state,
+            RestoredPlans.restorePlans(
+                state, cluster.planner, buildId, Runnable::run, Duration.ZERO));
     connections.forEach(connection -> deliverEvent(leader -> leader.onConnected(connection)));
   }
 

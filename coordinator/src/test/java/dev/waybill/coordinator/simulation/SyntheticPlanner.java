@@ -37,6 +37,7 @@ final class SyntheticPlanner implements Planner {
 
   FileCatalog sourceTables = new FileCatalog(List.of());
   Consumer<SyntheticQuery> planningListener = _ -> {};
+  Consumer<String> restorationListener = _ -> {};
 
   private final Map<String, SyntheticQuery> queriesByText = new HashMap<>();
   private final ObjectStore store;
@@ -90,6 +91,7 @@ final class SyntheticPlanner implements Planner {
 
   @Override
   public InputTable restoreInput(ByteString content, String digest) {
+    restorationListener.accept(digest);
     return new InputTable(
         new FileCatalog(List.of()).restoreSnapshot(content.toByteArray()), content, digest);
   }

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Names, commits and reports the files that one attempt writes for a table. */
 final class AttemptFiles implements AutoCloseable {
@@ -29,6 +30,7 @@ final class AttemptFiles implements AutoCloseable {
   private final Set<TableFileWriter> openFiles = new HashSet<>();
   private final Deque<CompletableFuture<?>> pendingCommits = new ArrayDeque<>();
   private int fileCount;
+  private boolean isFinished = true;
   private long unreportedUpdateCount;
   private long unreportedDeletionCount;
 
@@ -42,7 +44,8 @@ final class AttemptFiles implements AutoCloseable {
   }
 
   TableFileWriter createFile(FileSchema schema) {
-    String name = "%s.%05d.parquet".formatted(context.getFileTarget().attemptName(), fileCount++);
+    String name = getFileName(fileCount++);
+    isFinished = false;
     var file =
         new TableFileWriter(directory, name, schema, context.getFileTarget().rowGroupBytes());
     openFiles.add(file);
@@ -80,8 +83,14 @@ final class AttemptFiles implements AutoCloseable {
     unreportedUpdateCount = 0;
   }
 
+  /** Waits until all files are durable. Closing then keeps them. */
+  void finishFiles() {
+    awaitCommits(0);
+    isFinished = true;
+  }
+
   /** Waits until at most {@code pendingCount} files are not yet durable. */
-  void awaitCommits(int pendingCount) {
+  private void awaitCommits(int pendingCount) {
     while (pendingCommits.size() > pendingCount) {
       BackgroundReads.awaitResult(pendingCommits.remove());
     }
@@ -90,5 +99,20 @@ final class AttemptFiles implements AutoCloseable {
   @Override
   public void close() {
     openFiles.forEach(TableFileWriter::close);
+    if (!isFinished) {
+      // The next attempt needs the space. If a deletion fails, the query's cleanup repeats it.
+      var _ =
+          CompletableFuture.allOf(pendingCommits.toArray(CompletableFuture<?>[]::new))
+              .exceptionally(_ -> null)
+              .thenRunAsync(this::deleteFiles, Thread.ofVirtual()::start);
+    }
+  }
+
+  private void deleteFiles() {
+    IntStream.range(0, fileCount).mapToObj(this::getFileName).forEach(directory::deleteObject);
+  }
+
+  private String getFileName(int fileIndex) {
+    return "%s.%05d.parquet".formatted(context.getFileTarget().attemptName(), fileIndex);
   }
 }

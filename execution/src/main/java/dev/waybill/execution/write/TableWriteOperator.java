@@ -64,7 +64,7 @@ public final class TableWriteOperator implements Operator {
     }
     if (mustFlush) {
       deletions.finishFiles();
-      files.awaitCommits(0);
+      files.finishFiles();
     }
   }
 

@@ -6,6 +6,7 @@ import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.message.StoreToken;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -24,6 +25,11 @@ public interface WorkerBackend {
 
   /** Reads {@code StoreKeys.CLUSTER_ID} from the store; returns "" if absent. May block. */
   String readClusterId();
+
+  /** Returns whether the store has the object {@code token}. May block. */
+  default boolean hasStoreToken(StoreToken token) {
+    return true;
+  }
 
   /**
    * Queues {@code tasks}. Tasks start in arrival order, one per slot, except that the first task of

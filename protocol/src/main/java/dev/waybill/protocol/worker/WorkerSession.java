@@ -12,8 +12,10 @@ import dev.waybill.protocol.MetadataMessages;
 import dev.waybill.protocol.message.CoordinatorMessage;
 import dev.waybill.protocol.message.Heartbeat;
 import dev.waybill.protocol.message.HeartbeatReply;
+import dev.waybill.protocol.message.LeaderAnnouncement;
 import dev.waybill.protocol.message.Registration;
 import dev.waybill.protocol.message.RegistrationReply;
+import dev.waybill.protocol.message.StoreToken;
 import dev.waybill.protocol.message.WorkerMessage;
 import dev.waybill.protocol.transport.Connection;
 import dev.waybill.protocol.transport.ConnectionListener;
@@ -79,6 +81,7 @@ public final class WorkerSession implements ConnectionListener {
   private long highestEpoch;
   private int workerId;
   private String clusterId = "";
+  private @Nullable StoreToken verifiedToken;
   private boolean isDraining;
 
   public WorkerSession(WorkerProperties properties, WorkerBackend backend, Executor controlThread) {
@@ -151,8 +154,7 @@ public final class WorkerSession implements ConnectionListener {
       current.receivedDigest.addFrame(frame);
     } else if (message.hasLeaderAnnouncement()
         && message.getLeaderAnnouncement().getEpoch() >= highestEpoch) {
-      highestEpoch = message.getLeaderAnnouncement().getEpoch();
-      registerWithLeader(connection);
+      registerWithLeader(connection, message.getLeaderAnnouncement());
     } else {
       connection.close();
     }
@@ -167,11 +169,21 @@ public final class WorkerSession implements ConnectionListener {
     }
   }
 
-  private void registerWithLeader(Connection connection) {
-    disconnectLeader();
+  private void registerWithLeader(Connection connection, LeaderAnnouncement announcement) {
     if (clusterId.isEmpty()) {
       clusterId = backend.readClusterId();
     }
+    StoreToken token = announcement.getStoreToken();
+    boolean hasStoreToken = token.equals(verifiedToken) || backend.hasStoreToken(token);
+    if (hasStoreToken) {
+      verifiedToken = token;
+    } else if (taskCommands != null) {
+      LOGGER.warn("Ignoring a coordinator that leads on another store");
+      connection.close();
+      return;
+    }
+    disconnectLeader();
+    highestEpoch = announcement.getEpoch();
     leader = new LeaderConnection(connection);
     leader.send(
         WorkerMessage.newBuilder()
@@ -187,6 +199,7 @@ public final class WorkerSession implements ConnectionListener {
                     .setBuildId(properties.buildId())
                     .setEnvironment(EnvironmentFingerprint.getCurrent().getDescription())
                     .setClusterId(clusterId)
+                    .setLacksStoreToken(!hasStoreToken)
                     .setMemoryBytes(properties.memoryBytes())
                     .setCacheId(properties.cacheId())
                     .setCacheBytes(properties.cacheBytes())

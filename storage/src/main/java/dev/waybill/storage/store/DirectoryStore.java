@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -55,14 +56,23 @@ final class DirectoryStore implements DatedStore {
 
   @Override
   public Optional<ObjectInfo> findObject(String key) {
-    return readStatus(resolvePath(key))
+    return confirmAbsence(resolvePath(key), DirectoryStore::readStatus)
         .filter(FileStatus::isRegularFile)
         .map(status -> new ObjectInfo(key, status.size(), status.version()));
   }
 
   @Override
   public Optional<byte[]> readObject(String key) {
-    Path path = resolvePath(key);
+    return confirmAbsence(resolvePath(key), this::readFile);
+  }
+
+  /** Repeats a {@code read} that found nothing, because the store may just have been remounted. */
+  private static <T> Optional<T> confirmAbsence(Path path, Function<Path, Optional<T>> read) {
+    return read.apply(path)
+        .or(() -> MountGuard.verifyMount(path) ? read.apply(path) : Optional.empty());
+  }
+
+  private Optional<byte[]> readFile(Path path) {
     try (FileChannel channel = openFile(path)) {
       byte[] content = new byte[Math.toIntExact(channel.size())];
       readChannel(channel, path, 0, content, 0, content.length);
@@ -157,7 +167,7 @@ final class DirectoryStore implements DatedStore {
 
   @Override
   public void deleteObject(String key) {
-    Path path = resolvePath(key);
+    Path path = resolveWritablePath(key);
     try {
       Files.deleteIfExists(path);
     } catch (IOException e) {
@@ -167,12 +177,12 @@ final class DirectoryStore implements DatedStore {
 
   @Override
   public void deleteDirectory(String directory) {
-    deleteRecursively(resolvePath(directory));
+    deleteRecursively(resolveWritablePath(directory));
   }
 
   @Override
   public void deleteUnfinishedWrites(String directory) {
-    visitChildren(resolvePath(directory), DirectoryStore::deleteTemporaryFiles);
+    visitChildren(resolveWritablePath(directory), DirectoryStore::deleteTemporaryFiles);
   }
 
   private static void deleteTemporaryFiles(Path path) {
@@ -198,6 +208,12 @@ final class DirectoryStore implements DatedStore {
 
   private FileChannel openFile(Path path) throws IOException {
     return isConfined ? ConfinedPaths.openFile(path) : FileChannel.open(path);
+  }
+
+  private Path resolveWritablePath(String key) {
+    Path path = resolvePath(key);
+    MountGuard.verifyMount(path);
+    return path;
   }
 
   private Path resolvePath(String key) {
@@ -233,7 +249,9 @@ final class DirectoryStore implements DatedStore {
 
   private static List<DirectoryEntry> readEntries(Path directory) {
     List<DirectoryEntry> entries = new ArrayList<>();
+    MountGuard.verifyMount(directory);
     visitChildren(directory, child -> readEntry(child).ifPresent(entries::add));
+    MountGuard.verifyMount(directory);
     entries.sort((left, right) -> ObjectStores.compareKeys(left.name(), right.name()));
     return entries;
   }
@@ -351,7 +369,7 @@ final class DirectoryStore implements DatedStore {
 
     FileWriter(String key) {
       this.key = key;
-      path = resolvePath(key);
+      path = resolveWritablePath(key);
       temporaryPath = path.resolveSibling(TEMPORARY_PREFIX + UUID.randomUUID());
       try {
         createRootDirectory(root);
@@ -387,6 +405,8 @@ final class DirectoryStore implements DatedStore {
         channel.close();
         Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
         syncAncestors(path);
+        // The lookup fails if the file was written below the mount point instead of in the store.
+        MountGuard.verifyMount(path);
         return getObjectInfo(key);
       } catch (IOException e) {
         throw translateFailure("commit", path, e);
@@ -402,6 +422,9 @@ final class DirectoryStore implements DatedStore {
         Files.deleteIfExists(temporaryPath);
         // An existing link may come from a try that failed before it synchronized the directory.
         syncAncestors(path);
+        if (MountGuard.verifyMount(path)) {
+          var _ = getObjectInfo(key);
+        }
         return isCreated;
       } catch (IOException e) {
         throw translateFailure("commit", path, e);

@@ -5,10 +5,13 @@ import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.ByteReader;
 import dev.waybill.common.io.TableHandle;
 import dev.waybill.common.type.Field;
+import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.StringVector;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.storage.store.BackgroundReads;
 import dev.waybill.storage.store.BackgroundThreads;
+import dev.waybill.storage.store.WeightedCache;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -17,8 +20,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -39,16 +44,31 @@ final class SampledStatistics implements TableStatistics {
   private static final int MAX_FILE_COUNT = 16;
   private static final double MAX_ROW_COUNT_CHANGE = 0.02;
   private static final int MAX_FIELDS_PER_REQUEST = 16;
+  private static final int CACHE_ENTRY_BYTES = 1024;
 
   /** Sampling a smaller table costs less than a request to a worker and a write to the store. */
   static final long MIN_DELEGATED_BYTES = 1 << 20;
 
+  /** The sampled rows of a text column have up to 1 MiB, so only so many load at once. */
+  private static final int MAX_LOADING_TEXT_COLUMN_COUNT = 2 * MAX_FIELDS_PER_REQUEST;
+
+  /** The sampled rows of all snapshots. Evicted rows are loaded again. */
+  private static final WeightedCache<RowsKey, Batch> SAMPLED_ROWS =
+      new WeightedCache<>(
+          Runtime.getRuntime().maxMemory() / 16, SampledStatistics::estimateRetainedBytes);
+
+  private record RowsKey(UUID statisticsId, Field field) {}
+
+  private record LoadedColumn(ColumnStatistics statistics, boolean hasRows) {}
+
+  private final UUID id = UUID.randomUUID();
+  private final Semaphore loadPermits = new Semaphore(MAX_LOADING_TEXT_COLUMN_COUNT);
   private final TableHandle table;
   private final String tableUri;
   private final TableSchema schema;
   private final FileList files;
   private final IndexServices services;
-  private final Map<String, CompletableFuture<ColumnSample>> samples =
+  private final Map<String, CompletableFuture<LoadedColumn>> samples =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Object sampleFilesLock = new Object();
   private @Nullable List<DataFile> sampleFiles;
@@ -73,13 +93,12 @@ final class SampledStatistics implements TableStatistics {
     missingFields.stream()
         .gather(Gatherers.windowFixed(MAX_FIELDS_PER_REQUEST))
         .forEach(fields -> {
-          CompletableFuture<Map<Field, ColumnSample>> loaded =
-              BackgroundReads.startRead(() -> loadSamples(fields));
+          CompletableFuture<Map<Field, LoadedColumn>> loaded =
+              BackgroundReads.startRead(() -> loadColumns(fields));
           fields.forEach(field ->
               samples.put(
                   field.name(),
-                  loaded.thenApply(result ->
-                      completeSample(field, result.getOrDefault(field, createDefaultSample())))));
+                  loaded.thenApply(columns -> Objects.requireNonNull(columns.get(field)))));
         });
   }
 
@@ -92,8 +111,8 @@ final class SampledStatistics implements TableStatistics {
   public Optional<Batch> getSampleRows(List<String> columnNames) {
     List<Batch> columns =
         columnNames.stream()
-            .flatMap(
-                name -> Stream.ofNullable(BackgroundReads.awaitResult(startSample(name)).rows()))
+            .filter(name -> BackgroundReads.awaitResult(startSample(name)).hasRows())
+            .flatMap(name -> Stream.ofNullable(findRows(getField(name))))
             .toList();
     // A column that was sampled after one of the files had changed can have fewer rows.
     if (columns.size() < columnNames.size()
@@ -106,7 +125,51 @@ final class SampledStatistics implements TableStatistics {
             columns.stream().map(column -> column.getColumn(0)).toArray(Vector[]::new)));
   }
 
-  private synchronized Future<ColumnSample> startSample(String columnName) {
+  private Map<Field, LoadedColumn> loadColumns(List<Field> fields) {
+    int textColumnCount =
+        (int)
+            fields.stream()
+                .filter(field -> field.type().getPhysicalType() == PhysicalType.BYTES)
+                .count();
+    loadPermits.acquireUninterruptibly(textColumnCount);
+    try {
+      Map<Field, ColumnSample> loaded = loadSamples(fields);
+      Map<Field, LoadedColumn> columns = new HashMap<>();
+      for (Field field : fields) {
+        ColumnSample sample =
+            completeSample(field, loaded.getOrDefault(field, createDefaultSample()));
+        columns.put(field, new LoadedColumn(sample.statistics(), cacheRows(field, sample) != null));
+      }
+      return columns;
+    } finally {
+      loadPermits.release(textColumnCount);
+    }
+  }
+
+  private @Nullable Batch findRows(Field field) {
+    Batch rows = SAMPLED_ROWS.get(new RowsKey(id, field));
+    return rows != null
+        ? rows
+        : cacheRows(field, loadSamples(List.of(field)).getOrDefault(field, createDefaultSample()));
+  }
+
+  private @Nullable Batch cacheRows(Field field, ColumnSample sample) {
+    Batch rows = sample.rows();
+    if (rows != null) {
+      SAMPLED_ROWS.put(new RowsKey(id, field), rows);
+    }
+    return rows;
+  }
+
+  private static long estimateRetainedBytes(Batch rows) {
+    long textBytes =
+        rows.getColumn(0) instanceof StringVector strings
+            ? IntStream.range(0, rows.rowCount()).mapToLong(strings::getLength).sum()
+            : 0;
+    return CACHE_ENTRY_BYTES + 2L * Long.BYTES * rows.rowCount() + textBytes;
+  }
+
+  private synchronized Future<LoadedColumn> startSample(String columnName) {
     prefetchColumns(List.of(columnName));
     return Objects.requireNonNull(samples.get(columnName));
   }

@@ -106,6 +106,31 @@ class CoordinatorSurvivalTest {
         .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
   }
 
+  @Test
+  void boundsTheSamplesOfReplacedTables() {
+    String columns = repeatTerm("repeat(md5((id + %1$d)::VARCHAR), 12) AS c%1$d", ", ");
+    runQuery("CREATE TABLE notes AS SELECT id, " + columns + " FROM t WHERE id < 2000")
+        .requireResult();
+
+    for (int index = 0; index < 14; index++) {
+      assertThat(runQuery("CREATE OR REPLACE TABLE notes AS FROM notes WHERE id >= 0").error())
+          .isNull();
+    }
+  }
+
+  @Test
+  void refusesViewsBeyondASixteenthOfTheHeap() {
+    String template =
+        "CREATE OR REPLACE VIEW v%d AS SELECT 1 /* " + "x".repeat(3_900_000) + " */ AS i";
+    IntStream.range(0, 5).forEach(index -> runQuery(template.formatted(index)).requireResult());
+
+    assertThat(runQuery(template.formatted(5)).error())
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+    assertThat(runQuery(template.formatted(0)).error()).as("a replacement").isNull();
+    IntStream.range(0, 5).forEach(index -> runQuery("DROP VIEW v" + index).requireResult());
+    assertThat(runQuery(template.formatted(5)).error()).isNull();
+  }
+
   private static String repeatTerm(String template, String delimiter) {
     return IntStream.range(0, 30)
         .mapToObj(template::formatted)

@@ -37,7 +37,7 @@ public final class SchedulerContext {
             environment.archive(),
             environment.eventLoop(),
             environment.plannerPool(),
-            environment.storePool());
+            environment.lookupPool());
   }
 
   /**

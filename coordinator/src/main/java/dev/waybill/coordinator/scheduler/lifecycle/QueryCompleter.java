@@ -1,24 +1,32 @@
 package dev.waybill.coordinator.scheduler.lifecycle;
 
+import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.planning.ExecutablePlan;
+import dev.waybill.coordinator.record.CatalogChange;
+import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.execution.QueryExecution;
 import dev.waybill.coordinator.scheduler.stage.ColumnCastException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /** Turns the end of a query's execution into its success, commit, restart or failure. */
-record QueryCompleter(SchedulerContext context, QueryManager queries) {
+record QueryCompleter(
+    SchedulerContext context, QueryManager queries, ResultVerifier resultVerifier) {
+  /** Views get a sixteenth of the heap, because the log holds several copies of the state. */
+  private static final int METADATA_BYTES_PER_VIEW_BYTE = 8;
+
   void updateQuery(ActiveQuery query, QueryExecution execution) {
     QuerySummary outcome = null;
     try {
       execution.update();
       SavedResult result = execution.findResult();
-      if (result != null && verifyInputs(query, execution.getPlan())) {
+      if (result != null && verifyFiles(query, execution.getPlan(), result)) {
         if (execution.getPlan().record().hasWrite()) {
           execution.stop();
           queries.commits.startCommit(query, execution.getPlan().record(), result);
@@ -40,10 +48,13 @@ record QueryCompleter(SchedulerContext context, QueryManager queries) {
   }
 
   /** Starts the check if necessary. Returns whether it has ended, or throws its error. */
-  private boolean verifyInputs(ActiveQuery query, ExecutablePlan plan) {
+  private boolean verifyFiles(ActiveQuery query, ExecutablePlan plan, SavedResult result) {
     CompletableFuture<?> verification = query.inputVerification;
     if (verification == null) {
-      verification = context.environment.planner().verifyInputs(plan);
+      verification =
+          CompletableFuture.allOf(
+              context.environment.planner().verifyInputs(plan),
+              resultVerifier.verifyFiles(query, result));
       query.inputVerification = verification;
       if (!verification.isDone()) {
         context.runContext.addCallbacks(verification, _ -> {}, _ -> {});
@@ -64,9 +75,37 @@ record QueryCompleter(SchedulerContext context, QueryManager queries) {
             .putAllContentIdsByInput(plan.getContentIdsByInputMap());
     if (plan.hasCatalogChange()
         && context.state.getCatalog().validateChange(plan.getCatalogChange(), query.submission)) {
+      checkViewLimit(plan.getCatalogChange());
       outcome.setCatalogChange(plan.getCatalogChange());
     }
     return outcome.build();
+  }
+
+  /** A store that exceeds the limit still accepts every change that does not enlarge its views. */
+  private void checkViewLimit(CatalogChange change) {
+    Map<String, CatalogEntry> entries = context.state.getCatalog().entries();
+    long addedBytes =
+        (long) change.getViewTextBytes().size()
+            - entries
+                .getOrDefault(change.getName(), CatalogEntry.getDefaultInstance())
+                .getViewTextBytes()
+                .size();
+    if (addedBytes <= 0) {
+      return;
+    }
+    long totalBytes =
+        addedBytes
+            + entries.values().stream()
+                .filter(CatalogEntry::hasViewText)
+                .mapToLong(CatalogEntry::getSerializedSize)
+                .sum();
+    long maxBytes = context.environment.maxMetadataBytes() / METADATA_BYTES_PER_VIEW_BYTE;
+    if (totalBytes > maxBytes) {
+      throw new WaybillException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "With %s, all views would have %d bytes; the limit is %d. Drop views, or give the coordinator more memory"
+              .formatted(change.getName(), totalBytes, maxBytes));
+    }
   }
 
   private void failWithPosition(ActiveQuery query, ColumnCastException error) {

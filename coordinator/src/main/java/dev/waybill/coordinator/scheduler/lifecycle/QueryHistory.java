@@ -56,7 +56,7 @@ public final class QueryHistory {
       onResult.accept(Optional.of(summary));
     } else {
       context.runInBackground(
-          context.environment.storePool(),
+          context.environment.lookupPool(),
           () -> context.environment.archive().readSummary(queryId),
           onResult,
           onFailure);

@@ -8,7 +8,7 @@ import dev.waybill.common.id.QueryId;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.ExecutablePlan;
-import dev.waybill.coordinator.planning.InputTable;
+import dev.waybill.coordinator.planning.RestoredPlans;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.QuerySummary;
@@ -24,7 +24,6 @@ import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.protocol.StoreKeys;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -63,6 +62,7 @@ public final class QueryManager {
 
   private final QueryTimeouts timeouts;
   private final QueryCompleter completer;
+  private final ResultVerifier resultVerifier;
 
   public QueryManager(
       SchedulerContext context,
@@ -78,7 +78,8 @@ public final class QueryManager {
 
     this.completionListener = completionListener;
     preparer = new QueryPreparer(context, this, stages);
-    completer = new QueryCompleter(context, this);
+    resultVerifier = new ResultVerifier(context);
+    completer = new QueryCompleter(context, this, resultVerifier);
     commits = new TableCommits(context, this);
     var runner = new QueryManagerRunner(context, this, history, workers, stages);
     runs = new RunManager(context.runContext, runner);
@@ -87,16 +88,23 @@ public final class QueryManager {
   }
 
   /** Resumes the logged queries. One whose plan is absent or unusable starts from the beginning. */
-  public void restoreQueries() {
-    Map<String, InputTable> tablesByDigest = new HashMap<>();
+  public void restoreQueries(RestoredPlans plans) {
     for (DurableState.LoggedQuery logged : List.copyOf(context.state.getUnfinishedQueries())) {
       ActiveQuery query = enqueueQuery(logged.submission());
       query.submissionDurable.complete(null);
+      // The age under earlier leaders compares two wall clocks, so it counts for at most half.
+      query.startTickMillis -=
+          Math.clamp(
+              context.getWallClockMillis() - query.submission.getTimeMillis(),
+              0,
+              query.timeoutMillis / 2);
       if (commits.restoreCommit(query, logged)) {
         continue;
       }
       try {
-        preparer.restoreExecution(query, logged, tablesByDigest);
+        plans
+            .takePlan(query.submission)
+            .ifPresent(plan -> preparer.restoreExecution(query, logged, plan));
       } catch (RuntimeException e) {
         LOGGER.warn("Query {} restarts from the beginning", query.getId(), e);
       }
@@ -105,8 +113,6 @@ public final class QueryManager {
 
   void submitQuery(Submission submission) {
     ActiveQuery query = enqueueQuery(submission);
-    query.timeoutMillis =
-        new QuerySettings(submission.getSettingsMap()).get(QuerySettings.QUERY_TIMEOUT).toMillis();
     context.appendRecord(
         LogRecord.newBuilder().setQuerySubmitted(submission),
         () -> query.submissionDurable.complete(null));
@@ -189,6 +195,7 @@ public final class QueryManager {
 
   public void enforceTimeouts() {
     timeouts.enforceTimeouts(queries.values());
+    resultVerifier.repeatFailedListings();
   }
 
   void failQuery(QueryId queryId, WaybillException error) {
@@ -214,6 +221,10 @@ public final class QueryManager {
   private ActiveQuery enqueueQuery(Submission submission) {
     var query = new ActiveQuery(submission);
     query.startTickMillis = context.getTickMillis();
+    query.timeoutMillis =
+        QuerySettings.ofValidEntries(submission.getSettingsMap())
+            .get(QuerySettings.QUERY_TIMEOUT)
+            .toMillis();
     queries.put(query.getId(), query);
     queuedQueriesByPool.put(query.poolName, query);
 

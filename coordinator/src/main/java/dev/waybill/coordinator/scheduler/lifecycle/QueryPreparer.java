@@ -2,9 +2,7 @@ package dev.waybill.coordinator.scheduler.lifecycle;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
-import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.planning.ExecutablePlan;
-import dev.waybill.coordinator.planning.InputTable;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
@@ -12,8 +10,6 @@ import dev.waybill.coordinator.scheduler.execution.QueryExecution;
 import dev.waybill.coordinator.scheduler.execution.StageScheduler;
 import dev.waybill.coordinator.scheduler.stage.FailureKind;
 import dev.waybill.coordinator.state.DurableState;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -23,38 +19,10 @@ import org.slf4j.LoggerFactory;
 record QueryPreparer(SchedulerContext context, QueryManager queries, StageScheduler stages) {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryPreparer.class);
 
-  void restoreExecution(
-      ActiveQuery query, DurableState.LoggedQuery logged, Map<String, InputTable> tablesByDigest) {
-    var settings = new QuerySettings(query.submission.getSettingsMap());
-    query.timeoutMillis = settings.get(QuerySettings.QUERY_TIMEOUT).toMillis();
-    // The age under earlier leaders compares two wall clocks, so it counts for at most half.
-    query.startTickMillis -=
-        Math.clamp(
-            context.getWallClockMillis() - query.submission.getTimeMillis(),
-            0,
-            query.timeoutMillis / 2);
-    if (logged.plan() == null
-        || !logged.plan().getBuildId().equals(context.environment.buildId())) {
-      return;
-    }
-    ExecutablePlan plan =
-        ExecutablePlan.restore(
-            logged.plan(),
-            digest ->
-                tablesByDigest.computeIfAbsent(
-                    digest,
-                    _ ->
-                        context
-                            .environment
-                            .planner()
-                            .restoreInput(
-                                Objects.requireNonNull(
-                                    context.state.getInputSnapshots().get(digest)),
-                                digest)),
-            settings);
+  void restoreExecution(ActiveQuery query, DurableState.LoggedQuery logged, ExecutablePlan plan) {
     query.execution = stages.resumeQuery(query.getId(), plan, logged.sealedStages());
     query.execution.hasDependents = queries.runs.hasDependents(query.submission);
-    query.plannedInputs.complete(logged.plan().getContentIdsByInputMap());
+    query.plannedInputs.complete(plan.record().getContentIdsByInputMap());
     queries.admitQuery(query, QueryState.RUNNING);
   }
 

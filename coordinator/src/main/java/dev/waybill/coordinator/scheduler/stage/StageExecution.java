@@ -273,7 +273,9 @@ public final class StageExecution {
       rowLimit.addOutput(taskIndex, success.getOutputRowCount());
     }
     advance();
+    // The attempts of a canceled or paused query end only after the current batch of events.
     if (rowLimit == null
+        && !activeConsumers.isEmpty()
         && !outputs.isComplete()
         && !outputs.hasPublishedVersion()
         && checkpoints.claimCheckpoint(context.getTickMillis())) {

@@ -317,6 +317,10 @@ public final class WorkerRegistry {
       return "The worker's store is not the coordinator's: its cluster id is '%s'; expected '%s'"
           .formatted(registration.getClusterId(), context.environment.clusterId());
     }
+    if (registration.getLacksStoreToken()) {
+      return "The worker's store is not the coordinator's, but a copy: its object %s is missing or different"
+          .formatted(context.environment.storeToken().getKey());
+    }
     return registration.getWorker().getSlotCount() > 0 ? null : "The worker has no task slots";
   }
 

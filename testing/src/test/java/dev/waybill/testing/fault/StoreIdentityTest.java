@@ -1,0 +1,190 @@
+package dev.waybill.testing.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.id.QueryId;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.CoordinatorConfig;
+import dev.waybill.coordinator.CoordinatorServer;
+import dev.waybill.coordinator.QueryService;
+import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
+import dev.waybill.protocol.StoreKeys;
+import dev.waybill.protocol.transport.TransportSecurity;
+import dev.waybill.storage.store.ObjectInfo;
+import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.testing.Polling;
+import dev.waybill.testing.ResultFiles;
+import dev.waybill.worker.WorkerConfig;
+import dev.waybill.worker.WorkerServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each process reaches the store through a symbolic link, which stands for its host's mount. */
+@Timeout(300)
+class StoreIdentityTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final TransportSecurity SECURITY = TransportSecurity.createPlaintext("secret");
+
+  @TempDir Path directory;
+  private final List<WorkerServer> workers = new ArrayList<>();
+  private CoordinatorServer coordinator;
+  private QueryService service;
+
+  @BeforeEach
+  void startCoordinator() throws IOException {
+    coordinator =
+        CoordinatorServer.start(
+            new CoordinatorConfig(
+                mountDirectory("coordinator-mount", "store"),
+                List.of(),
+                Map.of(),
+                /* allowsExternalFiles= */ false,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                "test",
+                SECURITY,
+                "build",
+                SchedulerOptions.DEFAULTS));
+    service = coordinator.getQueryService();
+    Polling.waitUntil("the coordinator leads", () -> service.getClusterStatus().isLeader());
+  }
+
+  @AfterEach
+  void stopCluster() {
+    coordinator.close();
+    workers.forEach(WorkerServer::close);
+  }
+
+  @Test
+  void treatsAnUnmountedStoreAsUnavailable() throws IOException {
+    ObjectStore store = service.getStore();
+    mountDirectory("coordinator-mount", "empty");
+
+    Stream.<ThrowingCallable>of(
+            () -> store.putIfAbsent("log/entries/1", new byte[1]),
+            () -> store.readObject("queries/1"),
+            () -> store.findObject("log/epochs/2"),
+            () -> store.listObjects("run-ids/1"),
+            () -> store.deleteDirectory("results/1"),
+            () -> ObjectStores.open(store.resolveUri("results/1")).putObject("a", new byte[1]))
+        .forEach(operation ->
+            assertThatThrownBy(operation)
+                .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE));
+
+    mountDirectory("coordinator-mount", "store");
+    startWorker("store");
+    assertThat(readRows(submitQuery("SELECT 'a'"))).containsExactly(List.of("a"));
+  }
+
+  @Test
+  void writesNothingToTheStoreOfAnotherCluster() throws IOException {
+    Files.writeString(
+        Files.createDirectory(directory.resolve("other")).resolve(StoreKeys.CLUSTER_ID), "other");
+    mountDirectory("coordinator-mount", "other");
+
+    assertThatThrownBy(() -> service.getStore().putObject("log/snapshots/1", new byte[1]))
+        .hasMessageContaining("another cluster");
+  }
+
+  @Test
+  void repeatsATaskWhoseWorkerHasLostTheMount() throws IOException {
+    startWorker("store");
+    mountDirectory("worker-mount", "empty");
+    QueryId queryId = submitQuery("SELECT 'b'");
+    Polling.waitUntil(
+        "an attempt ends",
+        () ->
+            service.getMetrics().get(Metric.TASKS_FAILED) > 0
+                || service.getQuery(queryId).state().isTerminal());
+    mountDirectory("worker-mount", "store");
+
+    assertThat(directory.resolve("empty")).isEmptyDirectory();
+    assertThat(readRows(queryId)).containsExactly(List.of("b"));
+  }
+
+  @Test
+  void refusesAWorkerOnACopyFromAnEarlierEpoch() throws IOException {
+    coordinator.close();
+    copyIdentity("copy");
+    startCoordinator();
+
+    assertThat(startWorker("copy").getRefusal().getNow("accepted")).contains("a copy");
+  }
+
+  @Test
+  void acknowledgesNoResultOfAWorkerOnACopyFromThisEpoch() throws IOException {
+    copyIdentity("copy");
+    startWorker("copy");
+
+    assertThat(service.awaitQuery(submitQuery("SELECT 3"), TIMEOUT).error())
+        .hasFieldOrPropertyWithValue("code", ErrorCode.IO_ERROR);
+  }
+
+  private void copyIdentity(String targetName) {
+    ObjectStore source = service.getStore();
+    ObjectStore target = ObjectStores.open(directory.resolve(targetName).toString());
+    Stream.concat(
+            Stream.of(StoreKeys.CLUSTER_ID),
+            source.listObjects("log/epochs").stream().map(ObjectInfo::key))
+        .forEach(key -> target.putObject(key, source.readObject(key).orElseThrow()));
+  }
+
+  private String mountDirectory(String linkName, String targetName) throws IOException {
+    Path link =
+        Files.createSymbolicLink(
+            directory.resolve("new-link"), Files.createDirectories(directory.resolve(targetName)));
+    return Files.move(link, directory.resolve(linkName), StandardCopyOption.ATOMIC_MOVE).toString();
+  }
+
+  private WorkerServer startWorker(String storeName) throws IOException {
+    var worker =
+        WorkerServer.start(
+            new WorkerConfig(
+                List.of(coordinator.getControlAddress()),
+                mountDirectory("worker-mount", storeName),
+                List.of(directory.resolve("worker")),
+                "127.0.0.1",
+                "127.0.0.1",
+                0,
+                1,
+                512L << 20,
+                WorkerConfig.NO_DISK_LIMIT,
+                0,
+                SECURITY,
+                "build",
+                null));
+    workers.add(worker);
+    Polling.waitUntil("the registration ends", worker.getRegistration()::isDone);
+    return worker;
+  }
+
+  private QueryId submitQuery(String sql) {
+    return service.submitQuery(QueryRequest.of(sql, QuerySettings.DEFAULTS)).queryId();
+  }
+
+  private List<List<Object>> readRows(QueryId queryId) {
+    return ResultFiles.readRows(
+        service.awaitQuery(queryId, TIMEOUT).requireResult().files().stream()
+            .map(file -> directory.resolve("store").resolve(file.key()))
+            .toList());
+  }
+}
