@@ -23,6 +23,7 @@ final class ActiveRun {
   final StatementPlanner planner;
   final SharingPlanner sharing;
   final SharedPass pass;
+  final CommittedWrites commits = new CommittedWrites();
   final long sizeBytes;
   final CompletableFuture<Void> submissionDurable = new CompletableFuture<>();
 
@@ -100,8 +101,15 @@ final class ActiveRun {
     return writersByTable.getOrDefault(name, List.of());
   }
 
-  List<ActiveStatement> getRenames(String sourceName) {
-    return renamesBySource.getOrDefault(sourceName, List.of());
+  /** Returns the writers of {@code name}, and the statements that rename it or drop its schema. */
+  Stream<ActiveStatement> streamChanges(String name) {
+    Stream<ActiveStatement> schemaDrops =
+        getWriters(name.substring(0, name.indexOf('.') + 1) + "*").stream()
+            .filter(writer -> InputVersions.dropsSchemaOf(writer.record, name));
+    return Stream.concat(
+        Stream.concat(
+            getWriters(name).stream(), renamesBySource.getOrDefault(name, List.of()).stream()),
+        schemaDrops);
   }
 
   /** Makes {@code statement} READY, detached from any query of another submission. */
@@ -121,6 +129,10 @@ final class ActiveRun {
     ActiveStatement statement = statements.get(outcome.getStatementIndex());
     setPhase(statement, Phase.FINISHED);
     statement.outcome = outcome;
+    if (outcome.hasWrittenVersion()) {
+      statement.writtenVersion =
+          WrittenVersions.selectVersion(outcome, InputVersions.findPreviousVersion(statement));
+    }
     planner.discardPlan(statement);
     pass.removeStatement(statement);
     if (!outcome.hasFailure()) {

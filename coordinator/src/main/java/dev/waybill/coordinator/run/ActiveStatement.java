@@ -2,13 +2,19 @@ package dev.waybill.coordinator.run;
 
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
+import dev.waybill.coordinator.record.CatalogVersion;
+import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.record.StatementOutcome;
 import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.record.TableWrite;
+import dev.waybill.coordinator.state.LoggedRun;
+import dev.waybill.coordinator.state.QueryRecords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A statement of an {@link ActiveRun}. */
@@ -43,6 +49,18 @@ final class ActiveStatement {
   @Nullable QueryId queryId;
   @Nullable StatementOutcome outcome;
 
+  /** What the dependents of a successful write read. */
+  @Nullable CatalogVersion writtenVersion;
+
+  /** The latest committed write of the run key, once {@link CommittedWrites} has loaded it. */
+  @Nullable QuerySummary lastCommit;
+
+  /** Whether {@link RepetitionRules} refused the statement under this leader. */
+  boolean isRefused;
+
+  /** Present once a connected statement is about to repeat a write. */
+  @Nullable RepetitionPreview preview;
+
   ActiveStatement(ActiveRun run, RunRecord runRecord, int index) {
     this.run = run;
     this.index = index;
@@ -57,8 +75,33 @@ final class ActiveStatement {
 
   /** Returns the id of the query number {@code generation} of this statement's run key. */
   QueryId deriveQueryId(int generation) {
-    return new QueryId(
-        getPrincipal().deriveId("run key " + record.getRunKey(), Integer.toString(generation)));
+    return QueryRecords.deriveKeyedId(getPrincipal(), record.getRunKey(), generation);
+  }
+
+  /** Returns {@link #submission} with what identifies a write in later repetitions. */
+  Submission.Builder createSubmission(String clusterId) {
+    RunRecord runRecord = run.logged.getRecord();
+    return record.hasWrite()
+        ? submission.toBuilder()
+            .setRunOwnerId(getPrincipal().deriveId(clusterId, runRecord.getRunId()))
+            .setOrderKey(LoggedRun.getOrderKey(runRecord))
+        : submission.toBuilder();
+  }
+
+  /** Returns the direct dependencies in the order of the run. */
+  Stream<ActiveStatement> streamDependencies() {
+    return record.getDependencyIndexesList().stream().sorted().map(run.statements::get);
+  }
+
+  /** Returns false if {@code committedQueries} have no input that could have changed. */
+  boolean requiresComparison(List<QuerySummary> committedQueries) {
+    return committedQueries.stream()
+        .anyMatch(query ->
+            !record.hasWrite()
+                || query.getContentIdsByInputCount() > 0
+                || (query.hasCatalogChange()
+                    && record.getSourceName().isEmpty()
+                    && record.getWrite().getKind() == TableWrite.Kind.CREATE));
   }
 
   /** Returns the label of this statement in logs. */

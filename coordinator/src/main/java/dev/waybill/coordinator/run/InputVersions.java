@@ -7,12 +7,16 @@ import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.record.TableState;
+import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.DurableState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * The versions of the created tables and views that one statement reads: those that its
@@ -31,31 +35,69 @@ record InputVersions(Map<String, CatalogVersion> versionsByName) {
 
   /** The versions are final once every dependency of {@code statement} has ended. */
   static InputVersions of(ActiveStatement statement) {
-    Map<String, CatalogVersion> versions = new TreeMap<>();
-    RunRecord run = statement.run.logged.getRecord();
-    for (String name : statement.record.getReadNamesList()) {
-      versions.put(
-          name, run.getInitialVersionsOrDefault(name, CatalogVersion.getDefaultInstance()));
-    }
-    for (int dependencyIndex :
-        statement.record.getDependencyIndexesList().stream().sorted().toList()) {
-      ActiveStatement dependency = statement.run.statements.get(dependencyIndex);
-      versions.replace(dependency.record.getSourceName(), CatalogVersion.getDefaultInstance());
-      if (dependency.outcome != null && dependency.outcome.hasWrittenVersion()) {
-        versions.replace(
-            dependency.record.getWrite().getName(), dependency.outcome.getWrittenVersion());
-      }
-    }
+    return of(statement, InputVersions::findWrittenVersion);
+  }
+
+  /** {@code versionFinder} returns what a dependency has written, or is expected to write. */
+  static InputVersions of(
+      ActiveStatement statement,
+      Function<ActiveStatement, Optional<CatalogVersion>> versionFinder) {
+    Map<String, CatalogVersion> versions =
+        findVersions(statement, statement.record.getReadNamesList(), versionFinder);
     versions.remove(statement.record.getWrite().getName());
     return new InputVersions(versions);
   }
 
-  /** Returns the inputs whose version no longer exists, so that only a saved result is valid. */
-  List<String> getSupersededNames() {
-    return versionsByName.entrySet().stream()
-        .filter(entry -> entry.getValue().getIsSuperseded())
-        .map(Map.Entry::getKey)
-        .toList();
+  /** Returns the version of its own target that precedes {@code statement} in the run. */
+  static CatalogVersion findPreviousVersion(ActiveStatement statement) {
+    return findPreviousVersion(statement, InputVersions::findWrittenVersion);
+  }
+
+  static CatalogVersion findPreviousVersion(
+      ActiveStatement statement,
+      Function<ActiveStatement, Optional<CatalogVersion>> versionFinder) {
+    String name = statement.record.getWrite().getName();
+    return Objects.requireNonNull(findVersions(statement, List.of(name), versionFinder).get(name));
+  }
+
+  static boolean dropsSchemaOf(RunStatement statement, String name) {
+    TableWrite write = statement.getWrite();
+    return write.getKind() == TableWrite.Kind.DROP
+        && Catalog.isSchema(write.getName())
+        && Catalog.isInSchema(name, write.getName());
+  }
+
+  private static Optional<CatalogVersion> findWrittenVersion(ActiveStatement statement) {
+    return Optional.ofNullable(statement.writtenVersion);
+  }
+
+  private static Map<String, CatalogVersion> findVersions(
+      ActiveStatement statement,
+      List<String> names,
+      Function<ActiveStatement, Optional<CatalogVersion>> versionFinder) {
+    Map<String, CatalogVersion> versions = new TreeMap<>();
+    RunRecord run = statement.run.logged.getRecord();
+    CatalogVersion absent = CatalogVersion.getDefaultInstance();
+    for (String name : names) {
+      versions.put(
+          name,
+          run.getInitialVersionsOrDefault(name, absent).toBuilder().setIsObserved(true).build());
+    }
+    statement
+        .streamDependencies()
+        .forEach(dependency ->
+            versionFinder
+                .apply(dependency)
+                .ifPresent(written -> {
+                  RunStatement record = dependency.record;
+                  if (Catalog.isSchema(record.getWrite().getName())) {
+                    versions.replaceAll(
+                        (name, version) -> dropsSchemaOf(record, name) ? absent : version);
+                  }
+                  versions.replace(record.getSourceName(), absent);
+                  versions.replace(record.getWrite().getName(), written);
+                }));
+    return versions;
   }
 
   boolean containsTable(QueryId queryId) {
@@ -63,7 +105,7 @@ record InputVersions(Map<String, CatalogVersion> versionsByName) {
         .anyMatch(version -> version.getTableQueryId().equals(queryId.value()));
   }
 
-  /** Returns the current catalog with these versions, except the superseded ones. */
+  /** Returns the current catalog with these versions, except superseded and pending ones. */
   Catalog createCatalog(DurableState state) {
     Map<String, CatalogEntry> entries = new HashMap<>(state.getCatalog().entries());
     versionsByName.forEach((name, version) -> {
@@ -72,7 +114,19 @@ record InputVersions(Map<String, CatalogVersion> versionsByName) {
             entries.put(
                 name,
                 CatalogEntry.newBuilder().setName(name).setViewText(version.getViewText()).build());
-        case TABLE_QUERY_ID -> entries.put(name, getTable(name, version, state));
+        case TABLE_QUERY_ID -> {
+          if (!PendingVersions.isPending(version)) {
+            entries.put(name, getTable(name, version, state));
+          }
+        }
+        case IS_DROPPED ->
+            entries.put(
+                name,
+                CatalogEntry.newBuilder()
+                    .setName(name)
+                    .setTable(SavedResult.getDefaultInstance())
+                    .setState(TableState.newBuilder().setAssumedMetadata(""))
+                    .build());
         case DEFINITION_NOT_SET -> entries.remove(name);
         case IS_SUPERSEDED -> {}
       }

@@ -2,9 +2,11 @@ package dev.waybill.coordinator.run;
 
 import dev.waybill.common.id.Principal;
 import dev.waybill.coordinator.record.CatalogEntry;
+import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.run.ActiveStatement.Phase;
 import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.coordinator.state.QueryRecords;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +37,18 @@ final class OverlappingSubmissions {
         new Key(statement),
         (_, statements) ->
             statements.remove(statement) && statements.isEmpty() ? null : statements);
+  }
+
+  /**
+   * Passes the write of a query that has just ended to the unfinished statements of its run key.
+   */
+  void recordCommit(ActiveStatement owner, QuerySummary summary) {
+    if (QueryRecords.isCommittedWrite(summary)) {
+      QuerySummary commit = CommittedWrites.trimSummary(summary);
+      statementsByKey.getOrDefault(new Key(owner), List.of()).stream()
+          .filter(statement -> statement.record.hasWrite())
+          .forEach(statement -> statement.lastCommit = commit);
+    }
   }
 
   /**

@@ -1,210 +1,341 @@
 package dev.waybill.coordinator.run;
 
 import dev.waybill.common.error.ErrorCode;
-import dev.waybill.common.id.RunId;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.record.CatalogChange;
-import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.RepeatedWrite;
 import dev.waybill.coordinator.record.RunStatement;
+import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryRecords;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a statement that an earlier submission of its run committed runs again.
- *
- * <p>A query or a CREATE runs again if its text, its parameters or its inputs changed, or if a
- * rerun names it or a dependency. A modification runs again after the run has created its table
- * again, or if a rerun names it and it is out of date. No write runs again if that would discard
- * what another run wrote, and no statement runs again on a {@linkplain SupersededInputs superseded
- * input}. A write that is out of date and does not run again fails, unless the submission keeps
- * writes.
+ * Decides whether a statement with a run key executes, reuses an earlier query or is refused, by
+ * the rules of "Repeated runs" in docs/guarantees.md. It has no effects, so that {@link
+ * RepetitionPreview} can evaluate it for a whole submission before any write repeats.
  */
 final class RepetitionRules {
   sealed interface Decision {}
 
-  record Execute() implements Decision {}
+  /**
+   * Starts a query.
+   *
+   * @param repetition what the commit must verify, or null unless a write repeats
+   * @param isChanged whether the text or an input differs from that of the repeated write
+   */
+  record Execute(@Nullable RepeatedWrite repetition, boolean isChanged) implements Decision {}
 
   record Reuse(QuerySummary summary, List<String> changedInputs) implements Decision {}
 
-  record Refuse(ErrorCode code, String message) implements Decision {}
+  record Refuse(WaybillException error) implements Decision {
+    Refuse(ErrorCode code, String message) {
+      this(new WaybillException(code, message));
+    }
+  }
 
   private final ActiveStatement statement;
-  private final @Nullable Map<String, String> contentIdsByInput;
-  private final @Nullable CatalogEntry target;
-  private final Set<String> supersededNames;
+  private final RunStatement record;
+  private final InputComparison inputs;
+  private final WriteTarget target;
+  private final @Nullable ActiveStatement unrepeatableWrite;
 
-  /** {@code contentIdsByInput} are those of the statement's plan, or null if planning failed. */
+  /** {@code unrepeatableWrite} would be undone by this CREATE, but cannot execute again. */
   RepetitionRules(
       ActiveStatement statement,
-      @Nullable Map<String, String> contentIdsByInput,
-      Set<String> supersededNames,
-      Catalog catalog) {
+      InputComparison inputs,
+      WriteTarget target,
+      @Nullable ActiveStatement unrepeatableWrite) {
     this.statement = statement;
-    this.contentIdsByInput = contentIdsByInput;
-    target = catalog.entries().get(statement.record.getWrite().getName());
-    this.supersededNames = supersededNames;
+    this.inputs = inputs;
+    this.target = target;
+    this.unrepeatableWrite = unrepeatableWrite;
+    record = statement.record;
   }
 
   Decision decideRepetition(List<QuerySummary> committedQueries) {
-    if (statement.record.hasWrite() && !committedQueries.isEmpty()) {
-      return decideWrite(committedQueries.getFirst());
+    if (!record.hasWrite()) {
+      return decideQuery(committedQueries);
     }
-    if (isRerunRequired()) {
-      return decideExecution();
+    return committedQueries.isEmpty()
+        ? decideFirstWrite(null)
+        : decideWrite(committedQueries.getFirst());
+  }
+
+  private Decision decideQuery(List<QuerySummary> results) {
+    if (isNamedForRerun()
+        || (inputs.isReadable() && (isDependentOfRerun() || inputs.planningError() != null))) {
+      return executeIfReadable(null, /* isChanged= */ false);
     }
-    return committedQueries.stream()
-        .filter(summary -> isUpToDate(summary) || isUnverifiable(summary))
+    return Stream.concat(
+            results.stream().filter(this::isUpToDate),
+            results.stream()
+                .filter(result ->
+                    (keepsWrites() || hasVersion1(result))
+                        && !inputs.isReadable()
+                        && hasSameText(result)))
         .findFirst()
-        .<Decision>map(summary -> new Reuse(summary, listReportedInputs(summary)))
-        .orElseGet(this::decideExecution);
+        .<Decision>map(result -> new Reuse(result, listReportedInputs(result)))
+        .orElseGet(() -> executeIfReadable(null, /* isChanged= */ false));
+  }
+
+  /** A write that is added before a committed RENAME would drop or miss the published table. */
+  private Decision decideFirstWrite(@Nullable RepeatedWrite repetition) {
+    Optional<ActiveStatement> nameChange =
+        target.findLaterNameChange().filter(_ -> target.isRemovedByStatement());
+    if (nameChange.isPresent() && !record.getKeepsExisting() && (target.exists() || !isDrop())) {
+      return new Refuse(
+          ErrorCode.WRITE_ALREADY_COMMITTED,
+          "The statement precedes %s, which this run already committed and cannot repeat. Use another run id"
+              .formatted(nameChange.get().record.getName()));
+    }
+    return executeIfReadable(repetition, /* isChanged= */ false);
   }
 
   private Decision decideWrite(QuerySummary committed) {
-    TableWrite write = statement.record.getWrite();
+    Submission earlier = committed.getSubmission();
     CatalogChange change = committed.getCatalogChange();
-    boolean isModification =
-        write.getKind() == TableWrite.Kind.MODIFY
-            || write.getKind() == TableWrite.Kind.MODIFY_IN_PLACE
-            || !change.getBaseQueryId().isEmpty();
-    // A tombstone before format version 4 has neither the write nor the digest.
-    if ((committed.getSubmission().hasWrite() || !committed.getIsDeleted())
-        && !committed
-            .getSubmission()
-            .getScriptDigest()
-            .equals(statement.record.getScriptDigest())) {
+    // Neither a tombstone before format version 4 nor a restored write has the digest.
+    if (earlier.hasWrite() && !earlier.getScriptDigest().equals(record.getScriptDigest())) {
       return new Refuse(
           ErrorCode.WRITE_ALREADY_COMMITTED,
           "This run already committed a write of the file, whose list of writes has since changed. Restore the list, or use another run id");
-    }
-    if (committed.getIsCommitUnknown()) {
+    } else if (committed.getIsCommitUnknown()) {
       return decideUnknownCommit(committed);
+    } else if (!committed.hasCatalogChange()) {
+      return decideSkippedWrite(committed);
     }
-    if (!committed.hasCatalogChange()) {
-      // IF EXISTS or IF NOT EXISTS skipped it. A skipped DROP must not drop a later table, and a
-      // skipped CREATE must not restore one that the run has since dropped or renamed.
-      boolean staysSkipped =
-          write.getKind() == TableWrite.Kind.DROP
-              || statement.record.getIsWrittenOnce()
-              || isDroppedByRun(write.getName());
-      return staysSkipped && (hasSameText(committed) || write.getKind() == TableWrite.Kind.DROP)
-          ? new Reuse(committed, List.of())
-          : decideExecution();
+    boolean isModification = !target.isRemovedByStatement() || !change.getBaseQueryId().isEmpty();
+    if (!change.getName().equals(target.getName())
+        || !change.getSourceName().equals(record.getSourceName())
+        || change.getIsDrop() != isDrop()) {
+      return isModification ? repeatIfNamed(committed) : repeatWrite(committed);
+    } else if (!record.getSourceName().isEmpty()) {
+      return isNamedForRerun() && target.hasRecreatedSource(committed)
+          ? repeatWrite(committed)
+          : retainWrite(committed);
+    } else if (target.isUndone(committed)) {
+      return repeatWrite(committed);
+    } else if (target.isCreatedOutsideRun(committed) && !record.getIsWrittenOnce()) {
+      boolean isOverridden = keepsWrites() || (isNamedForRerun() && isChanged(committed));
+      return isModification && isOverridden
+          ? repeatIfNamed(committed)
+          : new Refuse(Catalog.createForeignTableError(target.getName()));
+    } else if (isDrop()) {
+      return new Reuse(committed, List.of());
+    } else if (isModification) {
+      return canOverwriteAgain(committed) ? repeatWrite(committed) : repeatIfNamed(committed);
     }
-    if (statement.record.getIsWrittenOnce()) {
-      // The name may now belong to another table, so the catalog does not show whether the write is
-      // in effect.
-      return decideModification(committed);
-    }
-    if (!change.getName().equals(write.getName())) {
-      return isModification ? decideModification(committed) : decideExecution();
-    }
-    if (change.getIsDrop() && write.getKind() == TableWrite.Kind.DROP) {
-      // A DROP before the run's own CREATE is done. One after it follows each rerun of the CREATE.
-      String runKey = statement.record.getRunKey();
-      return target == null
-              || (RunId.isSameRun(runKey, target.getOriginRunKey())
-                  && !RunId.isSameRun(runKey, change.getDroppedRunKey()))
-          ? new Reuse(committed, List.of())
-          : decideReplacement();
-    }
-    boolean isRepeatable = !isModification && supersededNames.isEmpty();
-    if (target == null && !isRepeatable && isDroppedByRun(write.getName())) {
-      return decideModification(committed);
-    }
-    if (target == null || !Catalog.listVersions(target).contains(Catalog.getCreatorId(committed))) {
-      boolean isOverridden = keepsWrites() || (isNamedForRerun() && !isUpToDate(committed));
-      return isModification && isOverridden && target != null && !isWrittenOnlyByRun(target)
-          ? decideModification(committed)
-          : decideReplacement();
-    }
-    if (isModification) {
-      return canOverwriteAgain(committed) ? decideExecution() : decideModification(committed);
-    }
-    if (!isWrittenOnlyByRun(target)) {
-      return decideModifiedCreation(committed);
-    }
-    return isRerunRequired() || (isRepeatable && !isUpToDate(committed))
-        ? decideExecution()
-        : retainWrite(committed);
-  }
-
-  /** A modification reads the current version of its table, so it keeps later writes. */
-  private Decision decideModification(QuerySummary committed) {
-    return isNamedForRerun() && !isUpToDate(committed) ? decideExecution() : retainWrite(committed);
-  }
-
-  /** The commit of a repeated overwrite verifies that no later write changed its partitions. */
-  private boolean canOverwriteAgain(QuerySummary committed) {
-    return committed.getCatalogChange().getIsBlindOverwrite()
-        && !keepsWrites()
-        && supersededNames.isEmpty()
-        && hasSameText(committed)
-        && !findChangedInputs(committed).orElse(List.of()).isEmpty();
+    return decideCreation(committed);
   }
 
   private Decision decideUnknownCommit(QuerySummary attempted) {
+    Submission attempt = attempted.getSubmission();
     if (isNamedForRerun()) {
-      return decideExecution();
+      return decideFirstWrite(attempt.hasRepeatedWrite() ? attempt.getRepeatedWrite() : null);
+    } else if (target.isUndone(attempted)) {
+      return repeatWrite(attempted);
     }
     return keepsWrites()
         ? new Reuse(attempted.toBuilder().clearFailure().build(), List.of())
         : new Refuse(
             ErrorCode.COMMIT_STATE_UNKNOWN,
             "It is unknown whether query %s of this run wrote %s. Check the table, then use --keep-writes if it did, or --rerun %s if it did not"
-                .formatted(
-                    QueryRecords.getQueryId(attempted),
-                    statement.record.getWrite().getName(),
-                    statement.record.getName()));
+                .formatted(QueryRecords.getQueryId(attempted), target.getName(), record.getName()));
   }
 
-  /** Decides for a CREATE whose table another run has since modified. */
-  private Decision decideModifiedCreation(QuerySummary committed) {
-    if (isNamedForRerun()) {
-      return new Refuse(
-          ErrorCode.WRITE_ALREADY_COMMITTED,
-          "Another run has since modified %s, and --rerun %s would discard its writes. Use another run id to replace the table"
-              .formatted(committed.getCatalogChange().getName(), statement.record.getName()));
+  /**
+   * A skipped DROP must not drop a later table, and a skipped CREATE must not restore one that the
+   * run has since dropped or renamed.
+   */
+  private Decision decideSkippedWrite(QuerySummary skipped) {
+    Submission earlier = skipped.getSubmission();
+    boolean isSameWrite = !earlier.hasWrite() || earlier.getWrite().equals(record.getWrite());
+    if (!isSameWrite || !(isDrop() || record.getKeepsExisting())) {
+      return repeatWrite(skipped);
+    } else if (isDrop()
+        || record.getIsWrittenOnce()
+        || target.isRemovedLater()
+        || !canRepeat(skipped)) {
+      return new Reuse(skipped, List.of());
     }
-    // IF NOT EXISTS would now skip the statement, whatever its inputs are.
-    return committed.getCatalogChange().getIsConditional() && hasSameText(committed)
-        ? new Reuse(committed, List.of())
+    // Only planning reveals whether a table of an external catalog still exists.
+    return target.exists() ? new Execute(null, /* isChanged= */ false) : repeatWrite(skipped);
+  }
+
+  private Decision decideCreation(QuerySummary committed) {
+    boolean isInEffect = target.containsWrite(committed);
+    if (isInEffect && !target.isWrittenOnlyByRun()) {
+      if (isNamedForRerun()) {
+        return repeatWrite(committed);
+      }
+      // IF NOT EXISTS would now skip the statement, whatever its inputs are.
+      return committed.getCatalogChange().getIsConditional() && hasSameText(committed)
+          ? new Reuse(committed, List.of())
+          : retainWrite(committed);
+    }
+    boolean isGone = !target.exists() && !(record.getIsWrittenOnce() && target.isRemovedLater());
+    if (record.getIsWrittenOnce() && !(isGone && canRepeat(committed))) {
+      return repeatIfNamed(committed);
+    }
+    boolean isOutdated = isGone || isDependentOfRerun() || isChanged(committed);
+    return isNamedForRerun() || (isOutdated && canRepeat(committed))
+        ? repeatWrite(committed)
         : retainWrite(committed);
   }
 
-  /** Decides for a write whose effect is gone. */
-  private Decision decideReplacement() {
-    return target == null || isWrittenOnlyByRun(target)
-        ? decideExecution()
-        : new Refuse(
-            ErrorCode.TABLE_ALREADY_EXISTS,
-            "This run already committed the statement, and %s was since created outside the run. Drop it, or use another run id. CREATE TEMPORARY TABLE and CREATE TEMPORARY VIEW keep staging data private to a run id"
-                .formatted(target.getName()));
+  /** The commit of a repeated overwrite verifies that no later write changed its partitions. */
+  private boolean canOverwriteAgain(QuerySummary committed) {
+    return committed.getCatalogChange().getIsBlindOverwrite()
+        && !keepsWrites()
+        && hasSameText(committed)
+        && isChanged(committed)
+        && !record.getIsWrittenOnce()
+        && canRepeat(committed)
+        && target.listLaterRowChanges().isEmpty();
   }
 
-  /** Decides for a write that is in effect and must not run again. */
+  private Decision repeatIfNamed(QuerySummary committed) {
+    return isNamedForRerun() && (isChanged(committed) || target.isOverwrittenSince(committed))
+        ? repeatWrite(committed)
+        : retainWrite(committed);
+  }
+
+  /** The only path on which a committed write executes again. */
+  private Decision repeatWrite(QuerySummary committed) {
+    if (discardsForeignWrites(committed)) {
+      return target.isCreatedOutsideRun(committed)
+          ? new Refuse(Catalog.createForeignTableError(target.getName()))
+          : new Refuse(
+              ErrorCode.WRITE_ALREADY_COMMITTED,
+              "Another run has since modified %s, and repeating %s would discard its writes. Use another run id to replace the table"
+                  .formatted(target.getName(), record.getName()));
+    }
+    Optional<String> obstacle = findObstacle(committed);
+    if (obstacle.isPresent()) {
+      return new Refuse(
+          ErrorCode.WRITE_ALREADY_COMMITTED,
+          "This run already wrote %s, and cannot do so again, because %s. Use another run id, or --keep-writes without --rerun %s"
+              .formatted(target.getName(), obstacle.get(), record.getName()));
+    }
+    return executeIfReadable(describeRepetition(committed), isChanged(committed));
+  }
+
+  private RepeatedWrite describeRepetition(QuerySummary committed) {
+    boolean isUndone = target.isUndone(committed);
+    RepeatedWrite.Builder repetition =
+        RepeatedWrite.newBuilder()
+            .setSnapshotId(committed.getCatalogChange().getState().getSnapshotId())
+            .setIsTableRecreated(isUndone)
+            .setDiscardsOwnWrites(isNamedForRerun())
+            .putAllContentIdsByInput(Catalog.getDefiningInputIds(committed));
+    RepeatedWrite previous = committed.getSubmission().getRepeatedWrite();
+    if (!isUndone
+        && committed.getSubmission().hasRepeatedWrite()
+        && !previous.getIsTableRecreated()) {
+      repetition.setFirstSnapshotId(
+          previous.hasFirstSnapshotId() ? previous.getFirstSnapshotId() : previous.getSnapshotId());
+    }
+    return repetition.build();
+  }
+
+  private Decision executeIfReadable(@Nullable RepeatedWrite repetition, boolean isChanged) {
+    return inputs.isReadable()
+        ? new Execute(repetition, isChanged)
+        : new Refuse(
+            ErrorCode.TABLE_NOT_FOUND,
+            "The version of %s that the statement reads in this run has since been replaced. Use another run id to read the current one%s"
+                .formatted(
+                    String.join(", ", inputs.superseded().listNames()),
+                    record.hasWrite()
+                        ? ""
+                        : ", or --keep-writes to accept a saved result of the same text"));
+  }
+
+  /** Decides for a write that must not run again. */
   private Decision retainWrite(QuerySummary committed) {
-    List<String> changedInputs = findChangedInputs(committed).orElse(List.of());
-    if (keepsWrites() || (hasSameText(committed) && changedInputs.isEmpty())) {
+    if (keepsWrites() || (hasSameText(committed) && listOutdatedInputs(committed).isEmpty())) {
       return new Reuse(committed, listReportedInputs(committed));
+    }
+    WaybillException error = inputs.planningError();
+    String names = String.join(", ", listOutdatedInputs(committed));
+    String difference;
+    if (!hasSameText(committed)) {
+      difference = "with another text or other parameters";
+    } else if (error == null || isChanged(committed)) {
+      difference = "and these inputs have since changed: " + names;
+    } else {
+      difference =
+          "and these inputs may have changed: %s. They cannot be compared: %s"
+              .formatted(names, error.getMessage());
     }
     return new Refuse(
         ErrorCode.WRITE_ALREADY_COMMITTED,
-        "This run already wrote %s as query %s, %s. Use --keep-writes to accept that write, or --rerun %s to run the statement again"
+        "This run already wrote %s as query %s, %s. Use --keep-writes to accept that write, or %s"
             .formatted(
                 committed.getCatalogChange().getName(),
                 QueryRecords.getQueryId(committed),
-                hasSameText(committed)
-                    ? "and these inputs have since changed: " + String.join(", ", changedInputs)
-                    : "with another text or other parameters",
-                statement.record.getName()));
+                difference,
+                describeRemedy(committed)));
+  }
+
+  private String describeRemedy(QuerySummary committed) {
+    if (!isChanged(committed) || !canRepeat(committed) || discardsForeignWrites(committed)) {
+      return "another run id"
+          + findObstacle(committed).map(". It cannot run again, because "::concat).orElse("");
+    }
+    List<ActiveStatement> rowChanges =
+        committed.getCatalogChange().getIsBlindOverwrite()
+            ? target.listLaterRowChanges()
+            : List.of();
+    return "--rerun %s to run the statement again%s"
+        .formatted(
+            record.getName(),
+            rowChanges.isEmpty()
+                ? ""
+                : rowChanges.stream()
+                    .map(later -> later.record.getName())
+                    .collect(
+                        Collectors.joining(
+                            ", ",
+                            ". These later modifications apply to its new rows only if --rerun names them too: ",
+                            "")));
+  }
+
+  private boolean canRepeat(QuerySummary committed) {
+    return inputs.isReadable() && findObstacle(committed).isEmpty();
+  }
+
+  /** Returns why the run's other writes prevent a repetition of {@code committed}. */
+  private Optional<String> findObstacle(QuerySummary committed) {
+    if (target.isRemovedByStatement()) {
+      Optional<ActiveStatement> laterWrite =
+          Optional.ofNullable(unrepeatableWrite).or(target::findLaterNameChange);
+      if (laterWrite.isPresent()) {
+        return Optional.of(
+            "its later statement %s cannot repeat".formatted(laterWrite.get().record.getName()));
+      }
+    }
+    return Optional.of("the run has since renamed, replaced or dropped that table")
+        .filter(_ -> target.isDisplacedByRun(committed));
+  }
+
+  /** IF NOT EXISTS replaces only the table that the statement itself created. */
+  private boolean discardsForeignWrites(QuerySummary committed) {
+    return target.isRemovedByStatement()
+        && target.exists()
+        && !target.isWrittenOnlyByRun()
+        && (!record.getKeepsExisting() || target.containsWrite(committed));
+  }
+
+  private boolean isDrop() {
+    return record.getWrite().getKind() == TableWrite.Kind.DROP;
   }
 
   private boolean keepsWrites() {
@@ -212,74 +343,48 @@ final class RepetitionRules {
   }
 
   private boolean isNamedForRerun() {
-    return statement.record.getRerun() == RunStatement.Rerun.NAMED;
+    return record.getRerun() == RunStatement.Rerun.NAMED;
   }
 
-  /** A dependent that cannot run again is decided as if no rerun was requested. */
-  private boolean isRerunRequired() {
-    return isNamedForRerun()
-        || (statement.record.getRerun() == RunStatement.Rerun.DEPENDENT
-            && supersededNames.isEmpty());
-  }
-
-  private Decision decideExecution() {
-    return supersededNames.isEmpty()
-        ? new Execute()
-        : new Refuse(
-            ErrorCode.TABLE_NOT_FOUND,
-            "The version of %s that the statement reads in this run has since been replaced. Use another run id to read the current one"
-                .formatted(String.join(", ", supersededNames)));
-  }
-
-  private boolean isWrittenOnlyByRun(CatalogEntry entry) {
-    return Catalog.isWrittenOnlyByRun(
-        entry, statement.record.getRunKey(), statement.getPrincipal());
-  }
-
-  private boolean isDroppedByRun(String name) {
-    return statement.run.getWriters(name).getLast().record.getWrite().getKind()
-        == TableWrite.Kind.DROP;
+  private boolean isDependentOfRerun() {
+    return record.getRerun() == RunStatement.Rerun.DEPENDENT;
   }
 
   private boolean hasSameText(QuerySummary committed) {
     return RunRecords.hasSameText(committed.getSubmission(), statement);
   }
 
+  /**
+   * Returns whether a difference is proven. A query of format version 1 has no input ids, and
+   * precedes every rerun.
+   */
+  private boolean isChanged(QuerySummary committed) {
+    return !hasSameText(committed)
+        || hasVersion1(committed)
+        || target.hasRecreatedSource(committed)
+        || inputs.compareInputs(committed).containsValue(InputComparison.Difference.CHANGED);
+  }
+
+  private static boolean hasVersion1(QuerySummary committed) {
+    return committed.getSubmission().getPrincipal().isEmpty();
+  }
+
   private boolean isUpToDate(QuerySummary committed) {
-    return hasSameText(committed) && findChangedInputs(committed).filter(List::isEmpty).isPresent();
+    return !isChanged(committed) && inputs.compareInputs(committed).isEmpty();
   }
 
-  /** Returns whether a result can be neither compared with its inputs nor computed again. */
-  private boolean isUnverifiable(QuerySummary committed) {
-    return !supersededNames.isEmpty()
-        && hasSameText(committed)
-        && findChangedInputs(committed).isEmpty();
+  /** Returns the inputs that have changed or cannot be compared. */
+  private List<String> listOutdatedInputs(QuerySummary committed) {
+    return target.hasRecreatedSource(committed)
+        ? List.of(record.getSourceName())
+        : List.copyOf(inputs.compareInputs(committed).keySet());
   }
 
-  /** Returns the inputs that changed or, if they cannot be compared, those that may have. */
   private List<String> listReportedInputs(QuerySummary committed) {
-    return findChangedInputs(committed)
-        .orElseGet(() ->
-            committed.getContentIdsByInputMap().keySet().stream()
-                .filter(name -> !supersededNames.contains(name))
-                .sorted()
-                .toList());
-  }
-
-  /** Returns empty if that is unknown: planning failed, or the query has format version 1. */
-  private Optional<List<String>> findChangedInputs(QuerySummary committed) {
-    Map<String, String> currentIds = contentIdsByInput;
-    if (currentIds == null || committed.getSubmission().getPrincipal().isEmpty()) {
-      return Optional.empty();
-    }
-    Map<String, String> committedIds = committed.getContentIdsByInputMap();
-    return Optional.of(
-        Stream.concat(currentIds.keySet().stream(), committedIds.keySet().stream())
-            .filter(name ->
-                !supersededNames.contains(name)
-                    && !Objects.equals(currentIds.get(name), committedIds.get(name)))
-            .distinct()
-            .sorted()
-            .toList());
+    return Stream.concat(
+            listOutdatedInputs(committed).stream(),
+            Stream.of(target.getName()).filter(_ -> target.isOverwrittenSince(committed)))
+        .sorted()
+        .toList();
   }
 }

@@ -11,17 +11,17 @@ import dev.waybill.coordinator.query.TableInfo;
 import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.record.TableWrite;
+import dev.waybill.coordinator.run.RunViews.ViewReads;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.coordinator.state.TemporaryNames;
+import dev.waybill.sql.frontend.ModificationKind;
 import dev.waybill.sql.frontend.SqlFrontend;
 import dev.waybill.sql.frontend.StatementNames;
 import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.sql.frontend.parser.ViewDefinition;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,8 @@ import org.jspecify.annotations.Nullable;
 public final class RunAnalyzer {
   private static final int MAX_REFERENCE_COUNT = 1_000_000;
 
-  private record ViewReads(Set<String> names, DialectOptions dialect) {}
+  /** Bounds how often the order of a run may change the view definitions that it reads. */
+  private static final int MAX_ORDERING_COUNT = 16;
 
   private final Catalog catalog;
   private final Map<String, String> storedViews;
@@ -52,10 +54,8 @@ public final class RunAnalyzer {
   private final Executor parserPool;
   private final Set<String> existingNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
-  /** The unresolved names that each view reads directly. A view of the run hides the stored one. */
-  private final Map<String, ViewReads> readNamesByView = new HashMap<>();
-
   private boolean hasListedTables;
+  private boolean isRepeatable;
   private int referenceCount;
 
   /** {@code parserPool} needs the deep stacks of the planner's threads. Use an instance once. */
@@ -69,17 +69,34 @@ public final class RunAnalyzer {
   /** Throws INVALID_RUN if the statements have no valid order. */
   public RunRecord analyzeRun(RunRequest request, Principal principal) {
     existingNames.addAll(request.extraTables().keySet());
+    isRepeatable = request.runId() != null;
     RunRecord.Builder run = RunRecords.encodeRun(request, principal, false);
     List<Scripts.Part> parts = Scripts.splitFiles(request);
-    List<List<RunStatement.Builder>> scripts =
-        Scripts.groupByFile(parts, analyzeStatements(parts, new TemporaryScope(run, catalog)));
+    var scope = new TemporaryScope(run, catalog);
+    var views = new RunViews(parts, catalog.entries().keySet(), this::parseStoredView);
+    List<StatementNames> allNames = declareStatements(parts, scope, views);
+    for (int attempt = 0; attempt < MAX_ORDERING_COUNT; attempt++) {
+      List<RunStatement> statements =
+          sortStatements(
+              request, Scripts.groupByFile(parts, encodeStatements(parts, allNames, scope, views)));
+      if (!views.correctChoices(statements)) {
+        return run.addAllStatements(statements).build();
+      }
+    }
+    throw new WaybillException(
+        ErrorCode.INVALID_RUN,
+        "The order of the statements depends on which definition of a view they read. Add depends_on comments");
+  }
+
+  private static List<RunStatement> sortStatements(
+      RunRequest request, List<List<RunStatement.Builder>> scripts) {
     RunId runId = request.runId();
     if (runId != null) {
       scripts.forEach(script -> Scripts.assignRunKeys(runId, script));
     }
     var graph = new DependencyGraph(scripts);
     request.repetition().rerunNames().forEach(graph::requestRerun);
-    return run.addAllStatements(graph.sortStatements()).build();
+    return graph.sortStatements();
   }
 
   /** Returns the run whose only statement is {@code query}. */
@@ -87,18 +104,21 @@ public final class RunAnalyzer {
     existingNames.addAll(query.extraTables().keySet());
     RunRecord.Builder run = RunRecords.encodeQuery(query, principal).toBuilder();
     var statement = new RunRequest.Statement(query.name(), query.sql(), null);
+    List<Scripts.Part> parts =
+        List.of(Scripts.Part.of(statement, DialectOptions.of(run.getSettingsMap())));
+    var scope = new TemporaryScope(run, catalog);
+    var views = new RunViews(parts, catalog.entries().keySet(), this::parseStoredView);
     return run.setStatements(
             0,
-            analyzeStatements(
-                    List.of(Scripts.Part.of(statement, DialectOptions.of(run.getSettingsMap()))),
-                    new TemporaryScope(run, catalog))
+            encodeStatements(parts, declareStatements(parts, scope, views), scope, views)
                 .getFirst()
                 .setRunKey(query.runKey()))
         .build();
   }
 
-  private List<RunStatement.Builder> analyzeStatements(
-      List<Scripts.Part> statements, TemporaryScope scope) {
+  /** Parses {@code statements}, and adds what they create to {@code scope} and {@code views}. */
+  private List<StatementNames> declareStatements(
+      List<Scripts.Part> statements, TemporaryScope scope, RunViews views) {
     List<StatementNames> allNames =
         statements.stream()
             .map(statement -> startParsing(statement.source().sql(), statement.dialect()))
@@ -114,36 +134,44 @@ public final class RunAnalyzer {
       startIndex += script.size();
     }
     scope.addCreations(allNames);
-    Set<String> droppedNames = new HashSet<>();
     for (int index = 0; index < allNames.size(); index++) {
       StatementNames parsed = allNames.get(index);
       DialectOptions dialect = statements.get(index).dialect();
       StatementNames names =
           parsed.resolveNames(new NameResolver(scope, parsed, dialect)::resolveName);
-      if (names.createdName() != null
-          && !(names.keepsExisting()
-              && storedViews.containsKey(names.createdName())
-              && !droppedNames.contains(names.createdName()))) {
-        readNamesByView.put(
-            names.createdName(),
-            new ViewReads(names.createsView() ? parsed.readNames() : Set.of(), dialect));
-      }
-      Optional.ofNullable(names.droppedName()).ifPresent(droppedNames::add);
+      views.addStatement(index, names, new ViewReads(parsed.readNames(), dialect));
     }
+    return allNames;
+  }
+
+  private List<RunStatement.Builder> encodeStatements(
+      List<Scripts.Part> statements,
+      List<StatementNames> allNames,
+      TemporaryScope scope,
+      RunViews views) {
+    referenceCount = 0;
     return IntStream.range(0, statements.size())
-        .mapToObj(index -> encodeStatement(statements.get(index), allNames.get(index), scope))
+        .mapToObj(index ->
+            encodeStatement(
+                statements.get(index),
+                allNames.get(index),
+                scope,
+                name -> views.findDefinition(index, name)))
         .toList();
   }
 
   private RunStatement.Builder encodeStatement(
-      Scripts.Part part, StatementNames parsed, TemporaryScope scope) {
+      Scripts.Part part,
+      StatementNames parsed,
+      TemporaryScope scope,
+      Function<String, Optional<ViewReads>> viewFinder) {
     RunRequest.Statement source = part.source();
     var resolver = new NameResolver(scope, parsed, part.dialect());
     StatementNames names = parsed.resolveNames(resolver::resolveName);
     if (names.createsView()) {
       resolver.checkView(Objects.requireNonNull(names.createdName()), names.readNames());
     }
-    Set<String> readNames = expandViews(names.readNames(), resolver);
+    Set<String> readNames = expandViews(names.readNames(), resolver, viewFinder);
     var statement =
         RunStatement.newBuilder()
             .setName(source.name())
@@ -165,9 +193,19 @@ public final class RunAnalyzer {
       statement.setWrite(
           TableWrite.newBuilder().setName(names.droppedName()).setKind(TableWrite.Kind.DROP));
     } else if (names.modifiedName() != null) {
+      ModificationKind kind =
+          isRepeatable
+              ? CompletableFuture.supplyAsync(
+                      () -> ModificationKind.parseStatement(source.sql(), part.dialect()),
+                      parserPool)
+                  .exceptionally(_ -> ModificationKind.OTHER)
+                  .join()
+              : ModificationKind.OTHER;
       statement.setWrite(
           TableWrite.newBuilder()
               .setName(names.modifiedName())
+              .setChangesSelectedRows(kind == ModificationKind.ROW_CHANGE)
+              .setKeepsRows(kind == ModificationKind.MAINTENANCE)
               .setKind(TableWrite.Kind.MODIFY_IN_PLACE));
     } else if (names.createdName() != null) {
       statement.setWrite(
@@ -189,11 +227,15 @@ public final class RunAnalyzer {
     return statement;
   }
 
-  private Set<String> expandViews(Set<String> directNames, NameResolver resolver) {
+  private Set<String> expandViews(
+      Set<String> directNames,
+      NameResolver resolver,
+      Function<String, Optional<ViewReads>> viewFinder) {
     Set<String> readNames = new LinkedHashSet<>(directNames);
     for (var pendingNames = new ArrayDeque<>(directNames); !pendingNames.isEmpty(); ) {
       String viewName = pendingNames.remove();
-      ViewReads view = readNamesByView.computeIfAbsent(viewName, this::parseStoredView);
+      ViewReads view =
+          viewFinder.apply(viewName).orElse(new ViewReads(Set.of(), DialectOptions.DEFAULT));
       List<String> viewReadNames =
           view.names().stream().map(name -> resolver.resolveName(name, view.dialect())).toList();
       resolver.checkView(viewName, viewReadNames);
@@ -209,14 +251,12 @@ public final class RunAnalyzer {
     return readNames;
   }
 
-  private ViewReads parseStoredView(String name) {
-    String text = storedViews.get(name);
-    if (text == null) {
-      return new ViewReads(Set.of(), DialectOptions.DEFAULT);
-    }
-    ViewDefinition view = ViewDefinition.decodeText(text);
-    return new ViewReads(
-        startParsing(view.queryText(), view.dialect()).join().readNames(), view.dialect());
+  private Optional<ViewReads> parseStoredView(String name) {
+    return Optional.ofNullable(storedViews.get(name))
+        .map(ViewDefinition::decodeText)
+        .map(view ->
+            new ViewReads(
+                startParsing(view.queryText(), view.dialect()).join().readNames(), view.dialect()));
   }
 
   /** Lists the tables only for a run that qualifies a name with the default schema. */

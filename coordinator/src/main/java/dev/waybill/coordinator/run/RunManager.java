@@ -138,6 +138,7 @@ public final class RunManager {
    */
   public void onQueryFinished(QuerySummary summary, CompletableFuture<?> completion) {
     ActiveStatement owner = getStatement(summary.getSubmission());
+    overlaps.recordCommit(owner, summary);
     applyOutcome(owner.run, owner.run.logged.getOutcomes().getLast());
     var _ = completion.thenRun(() -> onOutcomeDurable(owner.run));
     for (ActiveStatement statement :
@@ -255,6 +256,19 @@ public final class RunManager {
         LogRecord.newBuilder().setStatementFinished(outcome),
         () -> onOutcomeDurable(statement.run));
     applyOutcome(statement.run, statement.run.logged.getOutcomes().getLast());
+  }
+
+  /**
+   * Fails those of {@code errorsByStatement} that have not started a query, and their dependents.
+   */
+  void refuseStatements(Map<ActiveStatement, WaybillException> errorsByStatement) {
+    errorsByStatement.forEach((statement, error) -> {
+      if (statement.phase != Phase.RUNNING && statement.phase != Phase.FINISHED) {
+        finishStatement(
+            statement, StatementOutcome.newBuilder().setFailure(QueryRecords.encodeFailure(error)));
+      }
+    });
+    errorsByStatement.keySet().forEach(this::cancelDependents);
   }
 
   /** Completes after {@code count} calls of {@link #runMaintenance}. */

@@ -176,12 +176,16 @@ public final class RunRequests {
   }
 
   private CompletableFuture<Boolean> wasSubmitted(RunRecord run) {
-    CompletableFuture<Boolean> isArchived =
-        context.callStore(
-            () -> context.archive().readRun(new SubmissionId(run.getSubmissionId())).isPresent());
-    return run.getIsSingleQuery()
-        ? isArchived.thenCombine(isKnownQuery(RunRecords.deriveQueryId(run, 0)), Boolean::logicalOr)
-        : isArchived;
+    // An earlier single query with this request id may or may not have had a run key.
+    QueryId queryId = RunRecords.deriveQueryId(run, 0);
+    if (run.getIsSingleQuery()
+        && (queries.findUnfinishedQuery(queryId) != null
+            || context.state().getFinishedQueries().containsKey(queryId))) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return context.callStore(() ->
+        (run.getIsSingleQuery() && context.archive().readSummary(queryId).isPresent())
+            || context.archive().readRun(new SubmissionId(run.getSubmissionId())).isPresent());
   }
 
   private CompletableFuture<Boolean> isKnownQuery(QueryId queryId) {

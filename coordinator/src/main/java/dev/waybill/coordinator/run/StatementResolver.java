@@ -3,16 +3,17 @@ package dev.waybill.coordinator.run;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
-import dev.waybill.coordinator.record.StatementOutcome;
+import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.run.QueryRunner.UnfinishedQuery;
-import dev.waybill.coordinator.state.LoggedRun;
+import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.coordinator.state.InputIdentity;
 import dev.waybill.coordinator.state.QueryRecords;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes an admitted statement through the phase RESOLVING. It ends that phase by reusing a
@@ -26,7 +27,6 @@ final class StatementResolver {
   private final QueryRunner queries;
   private final RunManager runs;
   private final ActiveStatement statement;
-  private Set<String> supersededNames = Set.of();
   private int lookupFailureCount;
 
   StatementResolver(
@@ -44,17 +44,19 @@ final class StatementResolver {
       startQuery(getUnkeyedQueryId(), statement.submission.toBuilder());
     } else {
       addCallbacks(
-          SupersededInputs.findNames(context, queries, statement)
-              .thenCompose(names -> {
-                supersededNames = names;
-                return new StatementHistory(context.state(), queries, statement).findQueries();
-              }),
+          statement
+              .run
+              .commits
+              .loadCommits(context, queries, statement)
+              .thenCompose(
+                  _ -> new StatementHistory(context.state(), queries, statement).findQueries()),
           this::planInputs,
           this::handleLookupFailure);
     }
   }
 
   private void handleLookupFailure(WaybillException error) {
+    boolean _ = statement.run.planner.refreshInput(statement, error);
     statement.run.planner.discardPlan(statement);
     if (error.getCode().isRetryable() && ++lookupFailureCount < MAX_LOOKUP_FAILURE_COUNT) {
       addCallbacks(
@@ -67,31 +69,28 @@ final class StatementResolver {
   }
 
   private void planInputs(StatementHistory.Queries history) {
-    if (history.unfinishedQuery() == null && history.committedQueries().isEmpty()) {
-      applyRules(history, null);
+    var comparer =
+        new InputComparer(
+            context, queries, statement, InputVersions.of(statement), history.committedQueries());
+    if (history.unfinishedQuery() == null
+        && !statement.requiresComparison(history.committedQueries())) {
+      applyRules(history, comparer.skipPlanning());
       return;
     }
     addCallbacks(
-        statement.run.planner.preparePlan(statement),
-        plan -> compareInputs(history, plan.record().getContentIdsByInputMap()),
-        error -> {
-          if (error.getCode() == ErrorCode.STORE_UNAVAILABLE) {
-            handleLookupFailure(error);
-          } else {
-            // If the statement must run, its query reports the planning error.
-            compareInputs(history, null);
-          }
-        });
+        comparer.compareAtAdmission(),
+        inputs -> compareInputs(history, inputs),
+        this::handleLookupFailure);
   }
 
-  private void compareInputs(
-      StatementHistory.Queries history, @Nullable Map<String, String> contentIds) {
+  private void compareInputs(StatementHistory.Queries history, InputComparison inputs) {
     UnfinishedQuery query = history.unfinishedQuery();
-    if (query != null || contentIds == null || !queries.canStartQuery(statement.submission)) {
+    PlanRecord plan = inputs.plan();
+    if (query != null || plan == null || !queries.canStartQuery(statement.submission)) {
       statement.run.planner.discardPlan(statement);
     }
     if (query == null) {
-      applyRules(history, contentIds);
+      applyRules(history, inputs);
       return;
     }
     Runnable resolveAfterQuery =
@@ -101,51 +100,78 @@ final class StatementResolver {
         plannedIds -> {
           var queryId = new QueryId(query.submission().getQueryId());
           boolean isEqual =
-              plannedIds.equals(contentIds)
+              plan != null
+                  && plannedIds.keySet().equals(plan.getContentIdsByInputMap().keySet())
+                  && plannedIds.entrySet().stream()
+                      .allMatch(entry ->
+                          InputIdentity.areEquivalent(
+                              entry.getValue(), plan.getContentIdsByInputOrThrow(entry.getKey())))
                   && RunRecords.hasSameText(query.submission(), statement);
           if (isEqual && context.state().isUnfinished(queryId)) {
             runs.attachToQuery(statement, queryId);
           } else if (isEqual || statement.record.hasWrite()) {
             resolveAfterQuery.run();
           } else {
-            applyRules(history, contentIds);
+            applyRules(history, inputs);
           }
         },
         _ -> resolveAfterQuery.run());
   }
 
-  private void applyRules(
-      StatementHistory.Queries history, @Nullable Map<String, String> contentIds) {
-    QueryId queryId = statement.deriveQueryId(history.generationCount());
+  private void applyRules(StatementHistory.Queries history, InputComparison inputs) {
+    Catalog catalog = context.state().getCatalog();
+    RepetitionPreview preview = statement.preview;
     var rules =
-        new RepetitionRules(statement, contentIds, supersededNames, context.state().getCatalog());
+        new RepetitionRules(
+            statement,
+            inputs,
+            new WriteTarget(statement, catalog),
+            preview == null ? null : preview.findUnrepeatableWrite(statement));
     switch (rules.decideRepetition(history.committedQueries())) {
-      case RepetitionRules.Execute _ -> {
-        Submission.Builder submission = statement.submission.toBuilder();
-        if (statement.record.hasWrite()) {
-          submission.setRunOwnerId(
-              statement
-                  .getPrincipal()
-                  .deriveId(queries.getClusterId(), statement.run.logged.getRecord().getRunId()));
+      case RepetitionRules.Execute(var repetition, _) -> {
+        Submission.Builder submission = statement.createSubmission(queries.getClusterId());
+        Optional.ofNullable(repetition).ifPresent(submission::setRepeatedWrite);
+        if (repetition == null || checkConnectedStatements()) {
+          startQuery(statement.deriveQueryId(history.generationCount()), submission);
         }
-        history.committedQueries().stream()
-            .findFirst()
-            .filter(_ -> statement.record.hasWrite())
-            .flatMap(write ->
-                WrittenVersions.describeRepetition(statement, write, context.state().getCatalog()))
-            .ifPresent(submission::setRepeatedWrite);
-        startQuery(queryId, submission);
       }
-      case RepetitionRules.Refuse(var code, var message) ->
-          failStatement(new WaybillException(code, message));
-      case RepetitionRules.Reuse(var summary, var changedInputs) -> {
-        StatementOutcome.Builder outcome =
-            LoggedRun.createOutcome(summary).setIsReused(true).addAllChangedInputs(changedInputs);
-        WrittenVersions.findReusedVersion(statement, summary, context.state().getCatalog())
-            .ifPresent(outcome::setWrittenVersion);
-        runs.finishStatement(statement, outcome);
+      case RepetitionRules.Refuse(var error) -> {
+        statement.isRefused = true;
+        failStatement(error);
       }
+      case RepetitionRules.Reuse(var summary, var changedInputs) ->
+          runs.finishStatement(
+              statement,
+              WrittenVersions.createReusedOutcome(
+                      statement, summary, catalog, InputVersions.findPreviousVersion(statement))
+                  .addAllChangedInputs(changedInputs));
     }
+  }
+
+  /**
+   * Returns whether the write may repeat now. Otherwise it fails beside a refused statement, or is
+   * resolved again once that is known.
+   */
+  private boolean checkConnectedStatements() {
+    if (statement.dependents.isEmpty() && statement.record.getDependencyIndexesCount() == 0) {
+      return true;
+    }
+    RepetitionPreview preview = RepetitionPreview.getOrStart(context, queries, statement);
+    if (!preview.completion.isDone()) {
+      addCallbacks(preview.completion, _ -> resolveStatement(), this::handleLookupFailure);
+      return false;
+    } else if (preview.getRefusals().isEmpty()) {
+      return true;
+    }
+    Map<ActiveStatement, WaybillException> errors = new LinkedHashMap<>(preview.getRefusals());
+    errors.putIfAbsent(
+        statement,
+        new WaybillException(
+            ErrorCode.DEPENDENCY_FAILED,
+            "Not repeated, because the connected statement %s is refused"
+                .formatted(errors.keySet().iterator().next().record.getName())));
+    runs.refuseStatements(errors);
+    return false;
   }
 
   /** Records the failure as a query, like that of a statement that fails in planning. */

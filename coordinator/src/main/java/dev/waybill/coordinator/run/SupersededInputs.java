@@ -1,77 +1,84 @@
 package dev.waybill.coordinator.run;
 
+import dev.waybill.common.id.QueryId;
+import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
+import dev.waybill.coordinator.record.CatalogVersion;
 import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.state.Catalog;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Finds the inputs of a repeated statement whose version no longer exists: a later write replaced
- * what a dependency committed, or the statement precedes a write that is already committed. Such a
- * statement cannot run again, because it would read a later version.
+ * The inputs on which a repeated statement cannot execute, because it would read a later write.
+ *
+ * @param missingNames those whose version no longer exists, so that it cannot be compared
+ * @param rewrittenNames those that a preceding write changed again after a later write of the run
  */
-final class SupersededInputs {
-  private SupersededInputs() {}
+record SupersededInputs(Set<String> missingNames, Set<String> rewrittenNames) {
+  /** Requires the {@linkplain CommittedWrites commits} of the writers of the inputs. */
+  static SupersededInputs findInputs(
+      ActiveStatement statement, InputVersions versions, Catalog catalog) {
+    var inputs = new SupersededInputs(new TreeSet<>(), new TreeSet<>());
+    versions
+        .versionsByName()
+        .forEach((name, version) -> {
+          Stream<ActiveStatement> laterWriters =
+              CommittedWrites.streamLaterWrites(statement, name)
+                  .filter(writer ->
+                      !writer.record.getWrite().getKeepsRows() || version.getIsObserved());
+          if (version.getIsSuperseded()) {
+            inputs.missingNames.add(name);
+          } else if (version.getIsObserved()) {
+            if (laterWriters.anyMatch(writer -> isInEffect(writer, name, catalog))) {
+              inputs.missingNames.add(name);
+            }
+          } else if (version.hasTableQueryId()
+              && laterWriters.anyMatch(writer ->
+                  containsWrite(version, Objects.requireNonNull(writer.lastCommit), catalog))) {
+            inputs.rewrittenNames.add(name);
+          }
+        });
+    return inputs;
+  }
 
-  /** Completes on the scheduler's thread, with the names in sorted order. */
-  static CompletableFuture<Set<String>> findNames(
-      RunContext context, QueryRunner queries, ActiveStatement statement) {
-    Set<String> names = new TreeSet<>(InputVersions.of(statement).getSupersededNames());
-    List<CompletableFuture<?>> lookups = new ArrayList<>();
-    for (String name : statement.record.getReadNamesList()) {
-      List<ActiveStatement> writers = statement.run.getWriters(name);
-      if (writers.stream()
-          .anyMatch(writer -> writer.equals(statement) || providesInput(writer, statement))) {
-        continue;
-      }
-      List<ActiveStatement> laterWriters =
-          Stream.concat(writers.stream(), statement.run.getRenames(name).stream())
-              .filter(writer -> writer.index > statement.index)
-              .toList();
-      for (ActiveStatement writer : laterWriters) {
-        lookups.add(
-            new StatementHistory(context.state(), queries, writer)
-                .findQueries()
-                .thenAccept(history -> {
-                  if (history.committedQueries().stream()
-                      .anyMatch(
-                          write -> supersedesInput(writer, write, context.state().getCatalog()))) {
-                    names.add(name);
-                  }
-                }));
-      }
+  List<String> listNames() {
+    return Stream.concat(missingNames.stream(), rewrittenNames.stream()).sorted().toList();
+  }
+
+  /**
+   * Returns false if the write had another target, or the run has since created the table again.
+   */
+  private static boolean isInEffect(ActiveStatement writer, String name, Catalog catalog) {
+    QuerySummary write = Objects.requireNonNull(writer.lastCommit);
+    var target = new WriteTarget(writer, catalog);
+    if (write.getIsCommitUnknown()) {
+      return writer.record.getRerun() != RunStatement.Rerun.NAMED;
     }
-    return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> names);
-  }
-
-  /** A CREATE that IF NOT EXISTS skipped leaves its readers the version at the submission. */
-  private static boolean providesInput(ActiveStatement writer, ActiveStatement reader) {
-    return reader.record.getDependencyIndexesList().contains(writer.index)
-        && (!writer.record.getKeepsExisting()
-            || (writer.outcome != null
-                && writer
-                    .outcome
-                    .getWrittenVersion()
-                    .getTableQueryId()
-                    .equals(writer.outcome.getQueryId())));
-  }
-
-  /** Returns false if {@code write} had no effect, or the run has since created the table again. */
-  private static boolean supersedesInput(
-      ActiveStatement writer, QuerySummary write, Catalog catalog) {
-    String name = writer.record.getWrite().getName();
-    CatalogEntry entry = catalog.entries().get(name);
-    return write.getCatalogChange().getName().equals(name)
-        && (entry == null
+    return write.getCatalogChange().getName().equals(target.getName())
+        && (!catalog.entries().containsKey(name)
             || writer.record.getIsWrittenOnce()
-            || Catalog.listVersions(entry).contains(Catalog.getCreatorId(write))
-            || !Catalog.isWrittenOnlyByRun(
-                entry, writer.record.getRunKey(), writer.getPrincipal()));
+            || target.containsWrite(write)
+            || !target.isWrittenOnlyByRun());
+  }
+
+  /** Returns whether {@code version} was committed on top of {@code write}. */
+  static boolean containsWrite(CatalogVersion version, QuerySummary write, Catalog catalog) {
+    CatalogChange change = write.getCatalogChange();
+    if (change.getIsDrop() || !change.getSourceName().isEmpty()) {
+      return false;
+    }
+    QueryId creatorId = Catalog.getCreatorId(write);
+    if (creatorId.value().equals(version.getTableQueryId())) {
+      return change.getState().getSequenceNumber() < version.getState().getSequenceNumber();
+    }
+    CatalogEntry entry = catalog.entries().get(change.getName());
+    return entry != null
+        && entry.getQueryId().equals(version.getTableQueryId())
+        && entry.getAncestorQueryIdsList().contains(creatorId.value());
   }
 }

@@ -1,23 +1,22 @@
 package dev.waybill.coordinator.run;
 
 import com.google.protobuf.ByteString;
-import dev.waybill.common.id.RunId;
+import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.planning.Planner;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CatalogVersion;
 import dev.waybill.coordinator.record.QuerySummary;
-import dev.waybill.coordinator.record.RepeatedWrite;
-import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.record.RunTable;
-import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.record.StatementOutcome;
 import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.write.CommitRequest;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -26,69 +25,86 @@ import java.util.stream.Stream;
 
 /** Relates the committed writes of a run to the versions of their tables. */
 final class WrittenVersions {
-  private static final CatalogVersion SUPERSEDED =
-      CatalogVersion.newBuilder().setIsSuperseded(true).build();
-
   private WrittenVersions() {}
 
   /**
-   * Returns what the dependents of {@code statement} read if it reuses {@code write}, or empty for
-   * the current version.
+   * Returns the outcome of {@code statement} if it reuses {@code summary}. {@code previous} is the
+   * version of its target that precedes it in the run.
    */
-  static Optional<CatalogVersion> findReusedVersion(
-      ActiveStatement statement, QuerySummary write, Catalog catalog) {
+  static StatementOutcome.Builder createReusedOutcome(
+      ActiveStatement statement, QuerySummary summary, Catalog catalog, CatalogVersion previous) {
+    StatementOutcome.Builder outcome = LoggedRun.createOutcome(summary).setIsReused(true);
+    TableWrite write = statement.record.getWrite();
+    if (!statement.record.hasWrite()) {
+      return outcome;
+    } else if (write.getKind() == TableWrite.Kind.DROP) {
+      // Unless the table was external, this is the empty version, whatever has the name now.
+      return outcome.setWrittenVersion(
+          Catalog.findWrittenVersion(summary).orElse(CatalogVersion.getDefaultInstance()));
+    }
+    return outcome.setWrittenVersion(
+        summary.getCatalogChange().getName().equals(write.getName())
+            ? findReusedVersion(summary, catalog, previous)
+            : catalog.observeVersion(write.getName()));
+  }
+
+  /**
+   * Returns what the dependents of a write read. A skipped CREATE passes on the {@code previous}
+   * version, unless another writer has replaced that table meanwhile.
+   */
+  static CatalogVersion selectVersion(StatementOutcome outcome, CatalogVersion previous) {
+    CatalogVersion current = outcome.getWrittenVersion();
+    boolean isPassedOn =
+        outcome.getIsSkipped()
+            && current.getIsObserved()
+            && !previous.getIsObserved()
+            && switch (previous.getDefinitionCase()) {
+              case TABLE_QUERY_ID ->
+                  previous.getState().getMetadataPath().isEmpty()
+                      || previous.getTableQueryId().equals(current.getTableQueryId());
+              case VIEW_TEXT, IS_SUPERSEDED -> true;
+              case IS_DROPPED, DEFINITION_NOT_SET -> false;
+            };
+    boolean staysDropped =
+        outcome.getIsSkipped() && !current.getIsObserved() && previous.getIsDropped();
+    return isPassedOn || staysDropped ? previous : current;
+  }
+
+  private static CatalogVersion findReusedVersion(
+      QuerySummary write, Catalog catalog, CatalogVersion previous) {
     CatalogChange change = write.getCatalogChange();
-    CatalogEntry entry = catalog.entries().get(change.getName());
-    if (entry == null) {
-      return Optional.of(SUPERSEDED).filter(_ -> write.hasCatalogChange() && !change.getIsDrop());
-    } else if (!entry.getQueryId().equals(Catalog.getCreatorId(write).value())) {
-      return Optional.of(SUPERSEDED);
-    } else if (entry.hasViewText()) {
-      return Optional.empty();
+    QueryId creatorId = Catalog.getCreatorId(write);
+    if (change.getIsView() && change.getSourceName().isEmpty()) {
+      return CatalogVersion.newBuilder().setViewText(change.getViewText()).build();
     }
     CatalogVersion written =
         Catalog.findWrittenVersion(write)
             .orElseGet(
-                () -> CatalogVersion.newBuilder().setTableQueryId(entry.getQueryId()).build());
+                () -> CatalogVersion.newBuilder().setTableQueryId(creatorId.value()).build());
     // A preceding modification that has run again has a later version, which includes this write.
-    CatalogVersion latest =
-        streamWriterDependencies(statement, change.getName())
-            .filter(writer -> writer.record.getWrite().getKind() == TableWrite.Kind.MODIFY_IN_PLACE)
-            .map(writer -> Objects.requireNonNull(writer.outcome).getWrittenVersion())
-            .filter(version ->
-                version.getState().getSequenceNumber() > written.getState().getSequenceNumber())
-            .max(Comparator.comparingLong(version -> version.getState().getSequenceNumber()))
-            .orElse(written);
+    if (!previous.getIsObserved() && SupersededInputs.containsWrite(previous, write, catalog)) {
+      return previous;
+    }
+    Optional<CatalogEntry> entry =
+        Optional.ofNullable(catalog.entries().get(change.getName()))
+            .filter(named -> named.getQueryId().equals(creatorId.value()))
+            .or(() -> catalog.findEntryCreatedBy(creatorId));
     // A table that predates its Iceberg metadata becomes the snapshot with the number 1.
-    boolean isExpired =
-        Math.max(1, latest.getState().getSequenceNumber())
-            < entry.getState().getOldestSequenceNumber();
-    return Optional.of(isExpired ? SUPERSEDED : latest);
-  }
-
-  /** Returns what the commit of {@code statement}, which repeats {@code write}, must verify. */
-  static Optional<RepeatedWrite> describeRepetition(
-      ActiveStatement statement, QuerySummary write, Catalog catalog) {
-    Submission earlier = write.getSubmission();
-    if (write.getIsCommitUnknown()) {
-      return Optional.of(earlier.getRepeatedWrite()).filter(_ -> earlier.hasRepeatedWrite());
+    if (entry.isEmpty()
+        || Math.max(1, written.getState().getSequenceNumber())
+            < entry.get().getState().getOldestSequenceNumber()) {
+      boolean isPreviousLater =
+          change.getIsInPlace()
+              && previous.getIsSuperseded()
+              && previous.getState().getSequenceNumber() > change.getState().getSequenceNumber();
+      return isPreviousLater
+          ? previous
+          : written.toBuilder()
+              .setIsSuperseded(true)
+              .setContentId(Catalog.findWrittenContentId(write))
+              .build();
     }
-    CatalogEntry entry = catalog.entries().get(statement.record.getWrite().getName());
-    boolean isRecreated =
-        entry != null
-            && RunId.isSameRun(statement.record.getRunKey(), entry.getOriginRunKey())
-            && !Catalog.listVersions(entry).contains(Catalog.getCreatorId(write));
-    RepeatedWrite.Builder repetition =
-        RepeatedWrite.newBuilder()
-            .setSnapshotId(write.getCatalogChange().getState().getSnapshotId())
-            .setIsTableRecreated(isRecreated)
-            .setDiscardsOwnWrites(statement.record.getRerun() == RunStatement.Rerun.NAMED);
-    RepeatedWrite previous = earlier.getRepeatedWrite();
-    if (!isRecreated && earlier.hasRepeatedWrite() && !previous.getIsTableRecreated()) {
-      repetition.setFirstSnapshotId(
-          previous.hasFirstSnapshotId() ? previous.getFirstSnapshotId() : previous.getSnapshotId());
-    }
-    return Optional.of(repetition.build());
+    return entry.get().hasViewText() ? catalog.getVersion(entry.get().getName()) : written;
   }
 
   /**
@@ -105,8 +121,7 @@ final class WrittenVersions {
         .flatMap(run -> run.statements.stream())
         .filter(statement -> statement.outcome == null)
         .forEach(statement ->
-            InputVersions.of(statement)
-                .versionsByName()
+            listUsedVersions(statement)
                 .forEach((name, version) -> {
                   boolean isSameTable =
                       name.equals(tableName)
@@ -137,8 +152,19 @@ final class WrittenVersions {
 
   private static Stream<ActiveStatement> streamWriterDependencies(
       ActiveStatement statement, String tableName) {
-    return statement.record.getDependencyIndexesList().stream()
-        .map(statement.run.statements::get)
+    return statement
+        .streamDependencies()
         .filter(dependency -> dependency.record.getWrite().getName().equals(tableName));
+  }
+
+  /** Includes the version that a CREATE passes on if IF NOT EXISTS skips it. */
+  private static Map<String, CatalogVersion> listUsedVersions(ActiveStatement statement) {
+    Map<String, CatalogVersion> versions =
+        new HashMap<>(InputVersions.of(statement).versionsByName());
+    if (statement.record.getKeepsExisting()) {
+      versions.put(
+          statement.record.getWrite().getName(), InputVersions.findPreviousVersion(statement));
+    }
+    return versions;
   }
 }

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The tables and views that statements have created, by lower-case name. */
 public record Catalog(Map<String, CatalogEntry> entries) {
@@ -45,6 +46,20 @@ public record Catalog(Map<String, CatalogEntry> entries) {
         .filter(entry -> entry.hasTable() && entry.getQueryId().equals(queryId.value()))
         .map(CatalogEntry::getName)
         .findAny();
+  }
+
+  /** Returns the table or view that {@code queryId} created, under its current name. */
+  public Optional<CatalogEntry> findEntryCreatedBy(QueryId queryId) {
+    return entries.values().stream()
+        .filter(entry -> entry.getQueryId().equals(queryId.value()))
+        .findAny();
+  }
+
+  /** Returns a copy in which {@code name} has {@code entry}, or is absent if that is null. */
+  public Catalog withEntry(String name, @Nullable CatalogEntry entry) {
+    Map<String, CatalogEntry> changedEntries = new HashMap<>(entries);
+    changedEntries.compute(name, (_, _) -> entry);
+    return new Catalog(changedEntries);
   }
 
   /**
@@ -228,6 +243,11 @@ public record Catalog(Map<String, CatalogEntry> entries) {
         .build();
   }
 
+  /** Returns the current version of {@code name}, marked as one that the run did not commit. */
+  public CatalogVersion observeVersion(String name) {
+    return getVersion(name).toBuilder().setIsObserved(true).build();
+  }
+
   /**
    * Adds to {@code change} the identity of the entry that it drops, or that it reads and replaces.
    */
@@ -282,6 +302,9 @@ public record Catalog(Map<String, CatalogEntry> entries) {
 
   /** Returns the version of an Iceberg table that {@code write} committed. */
   public static Optional<CatalogVersion> findWrittenVersion(QuerySummary write) {
+    if (write.getCatalogChange().getIsDrop() && write.getCatalogChange().getIsExternal()) {
+      return Optional.of(CatalogVersion.newBuilder().setIsDropped(true).build());
+    }
     return Optional.of(write.getCatalogChange())
         .filter(change -> change.hasState() && !change.getIsDrop())
         .map(change ->
@@ -289,6 +312,30 @@ public record Catalog(Map<String, CatalogEntry> entries) {
                 .setTableQueryId(getCreatorId(write).value())
                 .setState(change.getState())
                 .build());
+  }
+
+  /**
+   * Returns the content id of the table after {@code write}, or an empty text if that is unknown.
+   */
+  public static String findWrittenContentId(QuerySummary write) {
+    CatalogChange change = write.getCatalogChange();
+    return change.getBaseQueryId().isEmpty() && change.hasState()
+        ? computeContentId(write)
+        : change.getState().getContentId();
+  }
+
+  /**
+   * Returns the input ids from which the content id of {@code write} derives. A repetition keeps
+   * those of equivalent inputs, so that the readers of its table are unchanged.
+   */
+  public static Map<String, String> getDefiningInputIds(QuerySummary write) {
+    Map<String, String> inputIds = new TreeMap<>(write.getContentIdsByInputMap());
+    inputIds.replaceAll((name, id) -> {
+      String earlierId =
+          write.getSubmission().getRepeatedWrite().getContentIdsByInputOrDefault(name, id);
+      return InputIdentity.areEquivalent(earlierId, id) ? earlierId : id;
+    });
+    return inputIds;
   }
 
   /** Returns the queries that created {@code entry} and its ancestors, newest first. */
@@ -325,11 +372,14 @@ public record Catalog(Map<String, CatalogEntry> entries) {
       entry.setKeyedVersionCount(base == null ? 1 : base.getKeyedVersionCount() + 1);
     }
     if (base != null) {
+      // Readers have recorded the ids before format version 4, which omit the base's modifications.
+      String baseContentId =
+          submission.getRunOwnerId().isEmpty() ? base.getContentId() : getContentId(base);
       entry
           .setSpansRuns(
               !isWrittenOnlyByRun(
                   base, submission.getRunKey(), Principal.decodeName(submission.getPrincipal())))
-          .setContentId(IdDigests.deriveId(List.of(entry.getContentId(), base.getContentId())))
+          .setContentId(IdDigests.deriveId(List.of(entry.getContentId(), baseContentId)))
           .addAncestorQueryIds(base.getQueryId());
       base.getAncestorQueryIdsList().stream()
           .limit(MAX_ANCESTOR_COUNT - 1)
@@ -395,8 +445,9 @@ public record Catalog(Map<String, CatalogEntry> entries) {
     }
     List<String> parts =
         new ArrayList<>(List.of(submission.getRunKey(), submission.getStatementDigest()));
-    new TreeMap<>(summary.getContentIdsByInputMap())
-        .forEach((name, contentId) -> parts.addAll(List.of(name, contentId)));
+    getDefiningInputIds(summary)
+        .forEach(
+            (name, id) -> parts.addAll(List.of(name, InputIdentity.parseText(id).selectionId())));
     return IdDigests.deriveId(parts);
   }
 }

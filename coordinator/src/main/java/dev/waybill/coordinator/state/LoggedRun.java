@@ -49,6 +49,11 @@ public final class LoggedRun {
                     : summary.getResult().getFilesList().stream()
                         .mapToLong(SavedResult.File::getRowCount)
                         .sum())
+            .setIsSkipped(
+                submission.getIsWrite()
+                    && !summary.hasCatalogChange()
+                    && !summary.hasFailure()
+                    && !summary.getIsCommitUnknown())
             .addAllStages(summary.getStagesList());
     Catalog.findWrittenVersion(summary).ifPresent(outcome::setWrittenVersion);
     return summary.hasFailure() ? outcome.setFailure(summary.getFailure()) : outcome;

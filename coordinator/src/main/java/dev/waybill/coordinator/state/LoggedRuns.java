@@ -11,6 +11,7 @@ import dev.waybill.coordinator.record.StateSnapshot;
 import dev.waybill.coordinator.record.StatementOutcome;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.SuspectStatement;
+import dev.waybill.coordinator.record.TableWrite;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -102,7 +103,11 @@ public final class LoggedRuns {
     LoggedRun run = getRun(outcome.getSubmissionId());
     RunStatement statement = run.getRecord().getStatements(outcome.getStatementIndex());
     if (statement.hasWrite() && !outcome.hasFailure() && !outcome.hasWrittenVersion()) {
-      outcome.setWrittenVersion(catalog.getVersion(statement.getWrite().getName()));
+      TableWrite write = statement.getWrite();
+      outcome.setWrittenVersion(
+          outcome.getIsSkipped() && write.getKind() != TableWrite.Kind.DROP
+              ? catalog.observeVersion(write.getName())
+              : catalog.getVersion(write.getName()));
     }
     run.addOutcome(outcome.build());
     if (run.isFinished() && !LoggedRun.requiresArchiving(run.getRecord())) {

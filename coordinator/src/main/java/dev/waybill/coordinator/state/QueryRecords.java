@@ -63,6 +63,11 @@ public final class QueryRecords {
     return new QueryId(summary.getSubmission().getQueryId());
   }
 
+  /** Returns the id of the query number {@code generation} of {@code runKey}. */
+  public static QueryId deriveKeyedId(Principal principal, String runKey, int generation) {
+    return new QueryId(principal.deriveId("run key " + runKey, Integer.toString(generation)));
+  }
+
   public static WaybillException createNotFoundError(QueryId queryId) {
     return new WaybillException(
         ErrorCode.QUERY_NOT_FOUND, "Query " + queryId + " does not exist or was deleted");
@@ -99,6 +104,8 @@ public final class QueryRecords {
           .setStatementDigest(original.getStatementDigest())
           .setScriptDigest(original.getScriptDigest())
           .setRunOwnerId(original.getRunOwnerId())
+          .setOrderKey(original.getOrderKey())
+          .setTimeMillis(original.getTimeMillis())
           .setIsWrite(true);
       if (original.hasWrite()) {
         submission.setWrite(original.getWrite());

@@ -20,16 +20,13 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.OverwriteFiles;
-import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.ReplacePartitions;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.ValidationException;
-import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.util.ContentFileUtil;
 import org.apache.iceberg.util.PartitionSet;
 import org.apache.iceberg.util.SnapshotUtil;
@@ -147,14 +144,7 @@ final class ChangeStager {
   }
 
   private void overwriteRows(Expression filter) {
-    LaterWrites.verifyNoneIsDiscarded(
-        table,
-        request.submission(),
-        file -> {
-          PartitionSpec spec = staged.current().spec(file.specId());
-          return new Evaluator(spec.partitionType(), Projections.inclusive(spec).project(filter))
-              .eval(file.partition());
-        });
+    LaterWrites.verifyOverwrite(table, request.submission(), filter);
     OverwriteFiles overwrite = table.newOverwrite().overwriteByRowFilter(filter);
     files.listDataFiles(staged).forEach(overwrite::addFile);
     try {

@@ -11,6 +11,7 @@ import dev.waybill.common.vector.Values;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CommitAttempt;
+import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.record.Submission;
@@ -37,6 +38,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.exceptions.ValidationException;
+import org.jspecify.annotations.Nullable;
 
 /** Commits writes to the Iceberg tables of the built-in catalog and of REST catalogs. */
 public final class IcebergCommitter implements TableCommitter {
@@ -67,6 +69,12 @@ public final class IcebergCommitter implements TableCommitter {
               .formatted(request.plan().getCatalogChange().getName(), e.getMessage()),
           e);
     }
+  }
+
+  @Override
+  public void verifyRepetition(
+      Submission submission, PlanRecord plan, @Nullable CatalogEntry entry) {
+    LaterWrites.verifyPlan(tables.addCatalogs(submission), submission, plan, entry);
   }
 
   @Override

@@ -4,23 +4,33 @@ import com.google.common.collect.ImmutableList;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.RunId;
+import dev.waybill.coordinator.record.CatalogEntry;
+import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.RepeatedWrite;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.plan.PlanCodec;
+import dev.waybill.plan.stage.TableChange;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotChanges;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Evaluator;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Projections;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a repeated overwrite, CREATE or DROP that would discard a later write. */
@@ -38,6 +48,27 @@ final class LaterWrites {
     if (!submission.getRunKey().isEmpty()) {
       update.set(RUN_KEY_PROPERTY, submission.getRunKey());
       update.set(RUN_OWNER_PROPERTY, submission.getRunOwnerId());
+    }
+  }
+
+  /** Performs the checks that do not depend on the rows of {@code plan}. */
+  static void verifyPlan(
+      TableLoader tables, Submission submission, PlanRecord plan, @Nullable CatalogEntry entry) {
+    TableChange change = PlanCodec.decodeChange(plan.getWrite().getChange().toByteArray());
+    Supplier<Optional<Table>> current =
+        () ->
+            tables
+                .loadTable(plan.getCatalogChange().getName(), entry)
+                .map(table -> new StagedTable(table, "").getTable());
+    if (change instanceof TableChange.Overwrite(var values)) {
+      current
+          .get()
+          .ifPresent(
+              table -> verifyOverwrite(table, submission, PartitionFilters.createFilter(values)));
+    } else if (change instanceof TableChange.Create
+        && plan.getCatalogChange().getIsExternal()
+        && !plan.getWrite().hasReadSnapshotId()) {
+      current.get().ifPresent(table -> verifyTableRemoval(table, submission));
     }
   }
 
@@ -61,14 +92,21 @@ final class LaterWrites {
   }
 
   /**
-   * Throws unless no write since the earlier one has changed a file for which {@code isReplaced}
-   * holds.
+   * Throws if a write since the earlier one has changed a partition that {@code filter} selects.
    */
-  static void verifyNoneIsDiscarded(
-      Table table, Submission submission, Predicate<ContentFile<?>> isReplaced) {
-    if (submission.hasRepeatedWrite()) {
-      verifyFiles(table, submission, isReplaced, submission.getRepeatedWrite().getSnapshotId());
+  static void verifyOverwrite(Table table, Submission submission, Expression filter) {
+    if (!submission.hasRepeatedWrite()) {
+      return;
     }
+    verifyFiles(
+        table,
+        submission,
+        file -> {
+          PartitionSpec spec = Objects.requireNonNull(table.specs().get(file.specId()));
+          return new Evaluator(spec.partitionType(), Projections.inclusive(spec).project(filter))
+              .eval(file.partition());
+        },
+        submission.getRepeatedWrite().getSnapshotId());
   }
 
   /**

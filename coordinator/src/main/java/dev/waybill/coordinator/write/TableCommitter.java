@@ -1,8 +1,11 @@
 package dev.waybill.coordinator.write;
 
+import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CommitAttempt;
+import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.Submission;
+import org.jspecify.annotations.Nullable;
 
 /** Performs the I/O of table commits for the scheduler. Thread-safe; methods block. */
 public interface TableCommitter {
@@ -25,6 +28,11 @@ public interface TableCommitter {
 
   /** Writes the metadata that adds the files of {@code request} to the table's current version. */
   Preparation prepareCommit(CommitRequest request);
+
+  /**
+   * Throws if the commit of {@code plan} would be refused as a repetition, whatever its rows are.
+   */
+  void verifyRepetition(Submission submission, PlanRecord plan, @Nullable CatalogEntry entry);
 
   /**
    * Sends {@code attempt} unless its outcome is decided. Returns true if the catalog has applied

@@ -43,6 +43,25 @@ class RunSimulationTest {
     assertThat(reusedCount).isPositive();
   }
 
+  @Test
+  void ordersSubmissionsAcrossLeadersWithDifferentClocks() {
+    SimulatedCluster cluster = SimulatedCluster.start(4, 2);
+    cluster.coordinators.forEach(coordinator -> coordinator.clockSkewMillis = 3_600_000);
+    List<RunStatement> statements = createStatements(cluster);
+    var first = new RunClient(cluster, "first", statements);
+    var second = new RunClient(cluster, "second", statements);
+    first.pollRun();
+    cluster.runUntil(first::isFinished);
+    cluster.findLeader().process.crash();
+    cluster.coordinators.forEach(coordinator -> coordinator.clockSkewMillis = 0);
+    second.pollRun();
+    cluster.runUntil(second::isFinished);
+
+    assertThat(cluster.findLeader().getScheduler().getRunRequests().listRuns())
+        .map(run -> run.submissionId().value())
+        .containsExactly(second.run.getSubmissionId(), first.run.getSubmissionId());
+  }
+
   /** Returns the number of reused statements. */
   private static int runSeed(long seed) {
     SimulatedCluster cluster = new RandomFaults(seed, RandomFaults.Sharing.NONE).cluster;

@@ -38,7 +38,14 @@ public final class FileVersions {
     return separatorIndex < 0 ? version : version.substring(0, separatorIndex);
   }
 
-  static Instant parseModificationTime(String version) {
+  /** Returns an empty text if {@code version} does not depend on the host. */
+  public static String getObserver(String version) {
+    return version.startsWith(ObjectInfo.IMMUTABLE_PREFIX)
+        ? ""
+        : version.substring(removeObserver(version).length());
+  }
+
+  public static Instant parseModificationTime(String version) {
     return Instant.EPOCH.plusNanos(Long.parseLong(version.substring(0, version.indexOf(':'))));
   }
 

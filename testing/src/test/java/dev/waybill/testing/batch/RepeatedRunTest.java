@@ -187,7 +187,7 @@ class RepeatedRunTest extends RunFixture {
 
     assertThat(describeOutcomes(repeated))
         .containsExactly("report reused", "copy reused", "drop reused");
-    assertThat(repeated.statements().getFirst().changedInputs()).containsExactly("feed");
+    assertThat(repeated.statements().getFirst().changedInputs()).isEmpty();
     runForDay("night", 1, "create: CREATE TABLE history AS FROM range(5) t(v)");
     assertThat(readValue(runForDay("night", 1, pipeline), "report")).isEqualTo(5L);
   }

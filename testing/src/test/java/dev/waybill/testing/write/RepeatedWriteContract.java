@@ -192,6 +192,25 @@ abstract class RepeatedWriteContract extends WriteFixture {
         .contains("overwrite executed");
   }
 
+  @Test
+  void passesVersionsOnThroughASkippedCreation() {
+    String creation = CREATE.replace("create: ", "") + "; ";
+    String[] night = {
+      "first: " + creation + "INSERT OVERWRITE @t PARTITION (day = 1) SELECT v FROM feed",
+      "second: " + creation + "INSERT OVERWRITE @t PARTITION (day = 2) SELECT 10",
+      "total: " + creation + "SELECT sum(v) FROM @t"
+    };
+    runSql(creation);
+    writeFeed(1, 1);
+    assertThat(readTotal(runNight(1, List.of(), night))).isEqualTo("[[11]]");
+    writeFeed(1, 100);
+    assertThat(readTotal(runNight(1, List.of(), night))).isEqualTo("[[111]]");
+    runSql("INSERT INTO @t VALUES (1000, 3)");
+
+    assertThat(readTotal(runNight(1, List.of("total"), night))).isEqualTo("[[111]]");
+    assertThat(runNight(2, "a: FROM @t; DROP TABLE @t; FROM @t")).endsWith("a TABLE_NOT_FOUND");
+  }
+
   private String readTotal(RunInfo run) {
     assertThat(run.statements()).map(StatementInfo::error).containsOnlyNulls();
     return awaitRows(run.statements().getLast().queryId());

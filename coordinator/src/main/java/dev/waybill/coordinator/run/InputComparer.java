@@ -1,0 +1,210 @@
+package dev.waybill.coordinator.run;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.id.SubmissionId;
+import dev.waybill.coordinator.planning.ExecutablePlan;
+import dev.waybill.coordinator.planning.InputContentIds;
+import dev.waybill.coordinator.record.CatalogChange;
+import dev.waybill.coordinator.record.PlanRecord;
+import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.coordinator.state.InputIdentity;
+import dev.waybill.sql.cost.ClusterShape;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Determines the current inputs of a statement. Futures complete on the scheduler's thread. */
+final class InputComparer {
+  private final RunContext context;
+  private final QueryRunner queries;
+  private final ActiveStatement statement;
+  private final InputVersions versions;
+  private final SupersededInputs superseded;
+  private final List<QuerySummary> committedQueries;
+
+  InputComparer(
+      RunContext context,
+      QueryRunner queries,
+      ActiveStatement statement,
+      InputVersions versions,
+      List<QuerySummary> committedQueries) {
+    this.context = context;
+    this.queries = queries;
+    this.statement = statement;
+    this.versions = versions;
+    this.committedQueries = committedQueries;
+    superseded = SupersededInputs.findInputs(statement, versions, context.state().getCatalog());
+  }
+
+  /** Returns a comparison that finds no differences, for a statement without earlier inputs. */
+  InputComparison skipPlanning() {
+    return new InputComparison(versions, superseded, null, null, Map.of());
+  }
+
+  /** Plans an admitted statement, if possible so that its query can take the plan. */
+  CompletableFuture<InputComparison> compareAtAdmission() {
+    Catalog catalog = versions.createCatalog(context.state());
+    return comparePlan(
+            restoreTarget(catalog)
+                .map(this::planStatement)
+                .orElseGet(() -> statement.run.planner.preparePlan(statement)))
+        .thenCompose(this::removeChangingTables);
+  }
+
+  /**
+   * The statement does not depend on the writers of a table that it read through a view that the
+   * run has since replaced. Such a table cannot be compared if it is about to change.
+   */
+  private CompletableFuture<InputComparison> removeChangingTables(InputComparison inputs) {
+    Map<String, String> tableIds = new HashMap<>(inputs.tableIds());
+    return CompletableFuture.allOf(
+            inputs.tableIds().keySet().stream()
+                .filter(
+                    name -> !inputs.isReadable() && !versions.versionsByName().containsKey(name))
+                .flatMap(name -> statement.run.getWriters(name).stream())
+                .map(writer -> {
+                  RepetitionPreview preview =
+                      RepetitionPreview.getOrStart(context, queries, writer);
+                  return preview.completion.thenRun(() -> {
+                    if (preview.expectsChange(writer)) {
+                      tableIds.remove(writer.record.getWrite().getName());
+                    }
+                  });
+                })
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ ->
+            new InputComparison(
+                versions, superseded, inputs.plan(), inputs.planningError(), tableIds));
+  }
+
+  /** Plans a statement whose dependencies may be unfinished. */
+  CompletableFuture<InputComparison> compareInAdvance() {
+    Catalog catalog = versions.createCatalog(context.state());
+    return comparePlan(planStatement(restoreTarget(catalog).orElse(catalog)));
+  }
+
+  /**
+   * Returns a catalog in which the committed write can be planned as before, if its name is now
+   * taken or its table was renamed.
+   */
+  private Optional<Catalog> restoreTarget(Catalog catalog) {
+    if (committedQueries.isEmpty()
+        || !committedQueries.getFirst().hasCatalogChange()
+        || !RunRecords.hasSameText(committedQueries.getFirst().getSubmission(), statement)) {
+      return Optional.empty();
+    }
+    QuerySummary write = committedQueries.getFirst();
+    CatalogChange change = write.getCatalogChange();
+    String name = change.getName();
+    if (change.getIsInPlace()) {
+      return catalog
+          .findEntryCreatedBy(Catalog.getCreatorId(write))
+          .filter(entry -> !entry.getName().equals(name))
+          .map(entry -> catalog.withEntry(name, entry.toBuilder().setName(name).build()));
+    } else if (!change.getBaseQueryId().isEmpty() || !catalog.entries().containsKey(name)) {
+      return Optional.empty();
+    }
+    // A statement may replace the external table that only its run has written.
+    return Optional.of(
+        change.getIsExternal() ? catalog.applyChange(write) : catalog.withEntry(name, null));
+  }
+
+  private CompletableFuture<ExecutablePlan> planStatement(Catalog catalog) {
+    SourceSnapshots sources = statement.run.planner.getSnapshots();
+    ClusterShape shape = queries.getClusterShape();
+    return sources
+        .resolveTables(statement.record.getReadNamesList())
+        .thenApplyAsync(
+            _ ->
+                context
+                    .planner()
+                    .planQuery(
+                        statement.submission, sources.snapshotSet, catalog, shape, List.of()),
+            context.plannerPool());
+  }
+
+  /** Fails if planning may succeed later. */
+  private CompletableFuture<InputComparison> comparePlan(CompletableFuture<ExecutablePlan> plan) {
+    return plan.handleAsync(
+            (planned, failure) -> {
+              if (failure == null) {
+                return addTableIds(planned.record().toBuilder().clearPlan().build(), null);
+              }
+              WaybillException error = WaybillException.from(failure);
+              boolean canExecute = !statement.record.hasWrite() && skipPlanning().isReadable();
+              if (canExecute
+                  ? error.getCode() == ErrorCode.STORE_UNAVAILABLE
+                  : error.getCode().isRetryable()) {
+                throw error;
+              }
+              return addTableIds(null, error);
+            },
+            context.eventLoop())
+        .thenCompose(comparison -> comparison);
+  }
+
+  private CompletableFuture<InputComparison> addTableIds(
+      @Nullable PlanRecord plan, @Nullable WaybillException error) {
+    List<String> names =
+        committedQueries.stream()
+            .flatMap(query -> query.getContentIdsByInputMap().keySet().stream())
+            .filter(name -> plan == null || !plan.containsContentIdsByInput(name))
+            .filter(name -> !superseded.missingNames().contains(name))
+            .distinct()
+            .toList();
+    if (names.isEmpty() || statement.phase == ActiveStatement.Phase.FINISHED) {
+      return CompletableFuture.completedFuture(
+          new InputComparison(versions, superseded, plan, error, Map.of()));
+    }
+    SourceSnapshots sources = statement.run.planner.getSnapshots();
+    Catalog catalog = versions.createCatalog(context.state());
+    return sources
+        .resolveTables(names)
+        .thenApplyAsync(_ -> computeTableIds(names, catalog, sources), context.plannerPool())
+        .whenCompleteAsync((_, _) -> {}, context.eventLoop())
+        .thenApply(tableIds -> new InputComparison(versions, superseded, plan, error, tableIds));
+  }
+
+  /** Omits the tables that cannot be read. It may block. */
+  private Map<String, String> computeTableIds(
+      List<String> names, Catalog catalog, SourceSnapshots sources) {
+    Map<String, String> tableIds = new HashMap<>();
+    for (String name : names) {
+      try {
+        InputContentIds.findTableId(name, statement.submission, catalog, sources.snapshotSet)
+            .ifPresent(tableId -> tableIds.put(name, translateTableId(name, tableId)));
+      } catch (WaybillException e) {
+        if (e.getCode().isRetryable()) {
+          throw e;
+        }
+      }
+    }
+    return tableIds;
+  }
+
+  /**
+   * Before format version 4, only the archived run has the id of a whole source table. If that is
+   * {@code tableId}, returns the id by which the latest query knows the input.
+   */
+  private String translateTableId(String name, String tableId) {
+    QuerySummary latest = committedQueries.getFirst();
+    InputIdentity earlier = InputIdentity.parseText(latest.getContentIdsByInputOrDefault(name, ""));
+    String submissionId = latest.getSubmission().getSubmissionId();
+    boolean isUnchanged =
+        earlier.tableId().isEmpty()
+            && !submissionId.isEmpty()
+            && context
+                .archive()
+                .readRun(new SubmissionId(submissionId))
+                .map(run -> run.getTables().get(name))
+                .filter(
+                    table -> table.getRefreshCount() == 0 && table.getContentId().equals(tableId))
+                .isPresent();
+    return isUnchanged ? earlier.selectionId() : tableId;
+  }
+}

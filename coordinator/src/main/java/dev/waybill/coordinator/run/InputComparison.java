@@ -1,0 +1,86 @@
+package dev.waybill.coordinator.run;
+
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.record.CatalogVersion;
+import dev.waybill.coordinator.record.PlanRecord;
+import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.state.InputIdentity;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The current inputs of a statement, for comparison with those of its earlier queries.
+ *
+ * @param plan null if planning failed or was unnecessary
+ * @param tableIds the {@link InputIdentity#tableId} of each earlier input that {@code plan} lacks
+ */
+record InputComparison(
+    InputVersions versions,
+    SupersededInputs superseded,
+    @Nullable PlanRecord plan,
+    @Nullable WaybillException planningError,
+    Map<String, String> tableIds) {
+  enum Difference {
+    NONE,
+    CHANGED,
+    UNKNOWN
+  }
+
+  /** Returns whether every input exists in the version that the statement must read. */
+  boolean isReadable() {
+    return superseded.missingNames().isEmpty() && superseded.rewrittenNames().isEmpty();
+  }
+
+  /** Returns the inputs that are not known to be those of {@code committed}, sorted by name. */
+  Map<String, Difference> compareInputs(QuerySummary committed) {
+    Map<String, Difference> differences = new TreeMap<>();
+    if (committed.getSubmission().getPrincipal().isEmpty()
+        || (plan == null && planningError == null)) {
+      return differences;
+    }
+    Map<String, String> earlierIds = committed.getContentIdsByInputMap();
+    Map<String, String> plannedIds = plan == null ? Map.of() : plan.getContentIdsByInputMap();
+    Stream.concat(earlierIds.keySet().stream(), plannedIds.keySet().stream())
+        .forEach(name ->
+            differences.put(name, compareInput(name, earlierIds.get(name), plannedIds.get(name))));
+    differences.values().removeIf(difference -> difference == Difference.NONE);
+    return differences;
+  }
+
+  private Difference compareInput(
+      String name, @Nullable String earlierId, @Nullable String plannedId) {
+    boolean hasPendingInput =
+        versions.versionsByName().values().stream().anyMatch(PendingVersions::isPending);
+    // Another version of a view may have given the plan other inputs.
+    boolean isPlanExact = plan != null && superseded.missingNames().isEmpty() && !hasPendingInput;
+    if (earlierId == null) {
+      return isPlanExact ? Difference.CHANGED : Difference.NONE;
+    }
+    InputIdentity earlier = InputIdentity.parseText(earlierId);
+    CatalogVersion version =
+        versions.versionsByName().getOrDefault(name, CatalogVersion.getDefaultInstance());
+    if (superseded.missingNames().contains(name) || PendingVersions.isPending(version)) {
+      boolean hasOtherContent =
+          earlier.coversWholeTable()
+              && !version.getContentId().isEmpty()
+              && !earlier.hasTableId(version.getContentId());
+      return hasOtherContent || PendingVersions.isChanged(version)
+          ? Difference.CHANGED
+          : Difference.NONE;
+    } else if (plannedId != null && InputIdentity.areEquivalent(earlierId, plannedId)) {
+      return Difference.NONE;
+    } else if (plannedId != null) {
+      return earlier.mayBeCopyOf(InputIdentity.parseText(plannedId))
+          ? Difference.UNKNOWN
+          : Difference.CHANGED;
+    } else if (isPlanExact) {
+      return Difference.CHANGED;
+    }
+    // Once a pending input exists, the admission of the statement compares its plan.
+    return hasPendingInput || earlier.hasTableId(tableIds.getOrDefault(name, ""))
+        ? Difference.NONE
+        : Difference.UNKNOWN;
+  }
+}

@@ -1,0 +1,216 @@
+package dev.waybill.coordinator.run;
+
+import dev.waybill.common.id.Principal;
+import dev.waybill.common.id.QueryId;
+import dev.waybill.common.id.RunId;
+import dev.waybill.coordinator.record.CatalogChange;
+import dev.waybill.coordinator.record.CatalogEntry;
+import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.record.TableWrite;
+import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.coordinator.state.QueryRecords;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Relates the entry that a statement writes to the committed writes of its run. The commits of the
+ * statements that change its name must be {@linkplain CommittedWrites loaded}.
+ */
+final class WriteTarget {
+  /** Bounds the search for the query id of an earlier execution. */
+  private static final int MAX_GENERATION_COUNT = 1000;
+
+  private final ActiveStatement statement;
+  private final Catalog catalog;
+  private final @Nullable CatalogEntry entry;
+  private final @Nullable CatalogEntry source;
+
+  WriteTarget(ActiveStatement statement, Catalog catalog) {
+    this(statement, catalog, name -> Optional.ofNullable(catalog.entries().get(name)));
+  }
+
+  /** {@code entryFinder} may anticipate writes that {@code catalog} does not have yet. */
+  WriteTarget(
+      ActiveStatement statement,
+      Catalog catalog,
+      Function<String, Optional<CatalogEntry>> entryFinder) {
+    this.statement = statement;
+    this.catalog = catalog;
+    entry = entryFinder.apply(statement.record.getWrite().getName()).orElse(null);
+    source = entryFinder.apply(statement.record.getSourceName()).orElse(null);
+  }
+
+  String getName() {
+    return statement.record.getWrite().getName();
+  }
+
+  boolean exists() {
+    return entry != null;
+  }
+
+  /** Returns whether the statement is a DROP, or a CREATE that does not read its table. */
+  boolean isRemovedByStatement() {
+    return statement.record.getSourceName().isEmpty() && removesName(statement);
+  }
+
+  boolean isWrittenOnlyByRun() {
+    return entry != null && isWrittenOnlyByRun(entry);
+  }
+
+  private boolean isWrittenOnlyByRun(CatalogEntry table) {
+    return Catalog.isWrittenOnlyByRun(
+        table, statement.record.getRunKey(), statement.getPrincipal());
+  }
+
+  /** Returns whether the entry is, or was computed from, the table of {@code write}. */
+  boolean containsWrite(QuerySummary write) {
+    return entry != null && Catalog.listVersions(entry).contains(Catalog.getCreatorId(write));
+  }
+
+  boolean isCreatedOutsideRun(QuerySummary write) {
+    return entry != null && !containsWrite(write) && !isCreatedByRun(entry);
+  }
+
+  /** Returns whether a CREATE that precedes the statement has executed since {@code write}. */
+  boolean isUndone(QuerySummary write) {
+    CatalogEntry table = entry;
+    if (table == null || containsWrite(write) || !isCreatedByRun(table)) {
+      return false;
+    }
+    Optional<ActiveStatement> creator = findCreator(table);
+    if (creator.isPresent()) {
+      QuerySummary creation = creator.get().lastCommit;
+      return creator.get().index < statement.index
+          && (creation == null
+                  || !Catalog.listVersions(table).contains(QueryRecords.getQueryId(creation))
+              ? creation == null || !creation.getIsCommitUnknown()
+              : getOrderKey(creation) > getOrderKey(write));
+    }
+    CatalogChange change = write.getCatalogChange();
+    return change.getIsDrop()
+        ? listRunKeys(table).contains(change.getDroppedRunKey())
+        : isLaterExecution(table, change.getBaseQueryId());
+  }
+
+  /** Returns whether the run has created the source of the RENAME {@code write} again. */
+  boolean hasRecreatedSource(QuerySummary write) {
+    return source != null && isLaterExecution(source, write.getCatalogChange().getBaseQueryId());
+  }
+
+  /**
+   * Returns whether the run has renamed, replaced or dropped the table of {@code write}, and would
+   * not do so again after a repetition.
+   */
+  boolean isDisplacedByRun(QuerySummary write) {
+    if (!write.getCatalogChange().getName().equals(getName())
+        || !statement.record.getSourceName().isEmpty()
+        || containsWrite(write)
+        || isUndone(write)) {
+      return false;
+    } else if (!isRemovedByStatement()) {
+      return isRemovedLater() || (entry != null && isCreatedByRun(entry));
+    } else if (entry == null) {
+      return catalog
+          .findEntryCreatedBy(Catalog.getCreatorId(write))
+          .filter(this::isWrittenOnlyByRun)
+          .isPresent();
+    }
+    return isCreatedByRun(entry)
+        && !entry.getOriginRunKey().equals(statement.record.getRunKey())
+        && (findCreator(entry).isEmpty() || !write.getCatalogChange().getReplacesExisting());
+  }
+
+  /** Returns whether a later statement has dropped, renamed or replaced what has this name. */
+  boolean isRemovedLater() {
+    return streamLaterWrites().anyMatch(WriteTarget::removesName);
+  }
+
+  /** Returns a later RENAME or DROP SCHEMA that has changed this name. */
+  Optional<ActiveStatement> findLaterNameChange() {
+    return streamLaterWrites()
+        .filter(later ->
+            !later.record.getSourceName().isEmpty()
+                || !later.record.getWrite().getName().equals(getName()))
+        .findFirst();
+  }
+
+  /** Returns the later committed modifications that read this table. */
+  List<ActiveStatement> listLaterRowChanges() {
+    return streamLaterWrites().filter(WriteTarget::readsOwnTable).toList();
+  }
+
+  /**
+   * Returns whether {@code write} read its table, and a preceding overwrite has executed again
+   * since.
+   */
+  boolean isOverwrittenSince(QuerySummary write) {
+    return readsOwnTable(statement)
+        && write.getCatalogChange().getIsInPlace()
+        && statement.run.getWriters(getName()).stream()
+            .takeWhile(writer -> writer.index < statement.index)
+            .flatMap(writer -> Stream.ofNullable(writer.lastCommit))
+            .map(QuerySummary::getCatalogChange)
+            .anyMatch(change ->
+                change.getIsBlindOverwrite()
+                    && change.getBaseQueryId().equals(write.getCatalogChange().getBaseQueryId())
+                    && change.getState().getSequenceNumber()
+                        > write.getCatalogChange().getState().getSequenceNumber());
+  }
+
+  private Stream<ActiveStatement> streamLaterWrites() {
+    return CommittedWrites.streamLaterWrites(statement, getName());
+  }
+
+  private boolean isCreatedByRun(CatalogEntry table) {
+    return statement.getPrincipal().equals(Principal.decodeName(table.getPrincipal()))
+        && RunId.isSameRun(statement.record.getRunKey(), table.getOriginRunKey());
+  }
+
+  /** Returns the statement of this submission that created {@code table} under this name. */
+  private Optional<ActiveStatement> findCreator(CatalogEntry table) {
+    return statement.run.getWriters(getName()).stream()
+        .filter(writer -> writer.record.getRunKey().equals(table.getOriginRunKey()))
+        .findFirst();
+  }
+
+  /**
+   * Returns whether {@code queryId} is an earlier query of a statement that created {@code table}.
+   */
+  private boolean isLaterExecution(CatalogEntry table, String queryId) {
+    List<QueryId> versions = Catalog.listVersions(table);
+    return isCreatedByRun(table)
+        && listRunKeys(table).stream()
+            .anyMatch(runKey ->
+                IntStream.range(0, MAX_GENERATION_COUNT)
+                    .mapToObj(generation ->
+                        QueryRecords.deriveKeyedId(statement.getPrincipal(), runKey, generation))
+                    .takeWhile(id -> !versions.contains(id))
+                    .anyMatch(id -> id.value().equals(queryId)));
+  }
+
+  private static List<String> listRunKeys(CatalogEntry table) {
+    return List.of(table.getOriginRunKey(), table.getRunKey());
+  }
+
+  private static long getOrderKey(QuerySummary write) {
+    Submission submission = write.getSubmission();
+    return submission.getOrderKey() > 0 ? submission.getOrderKey() : submission.getTimeMillis();
+  }
+
+  private static boolean removesName(ActiveStatement writer) {
+    TableWrite.Kind kind = writer.record.getWrite().getKind();
+    return writer.record.hasWrite()
+        && (kind == TableWrite.Kind.CREATE || kind == TableWrite.Kind.DROP);
+  }
+
+  private static boolean readsOwnTable(ActiveStatement writer) {
+    TableWrite write = writer.record.getWrite();
+    return write.getChangesSelectedRows()
+        || writer.record.getReadNamesList().contains(write.getName());
+  }
+}

@@ -1,0 +1,51 @@
+package dev.waybill.coordinator.state;
+
+/**
+ * What a query read from one table or view. It is stored as its components with slashes between
+ * them. Before format version 4, all but the first are absent.
+ *
+ * @param selectionId covers the selected files, or the writes that produced a table of the run
+ * @param tableId covers the whole table, so it can be compared without planning
+ * @param portableId covers the selected files without the attributes that differ between the copies
+ *     of a table on several hosts
+ * @param observerId covers the hosts and devices that reported those attributes
+ */
+public record InputIdentity(
+    String selectionId, String tableId, String portableId, String observerId) {
+  public static InputIdentity parseText(String text) {
+    String[] parts = (text + "///").split("/", -1);
+    return new InputIdentity(parts[0], parts[1], parts[2], parts[3]);
+  }
+
+  public String formatText() {
+    return String.join("/", selectionId, tableId, portableId, observerId);
+  }
+
+  public boolean coversWholeTable() {
+    return selectionId.equals(tableId);
+  }
+
+  /** Returns whether the table that now has the id {@code currentId} is unchanged. */
+  public boolean hasTableId(String currentId) {
+    return !currentId.isEmpty() && (currentId.equals(tableId) || currentId.equals(selectionId));
+  }
+
+  /** Returns whether a statement reads the same rows from the inputs with these stored ids. */
+  public static boolean areEquivalent(String leftText, String rightText) {
+    InputIdentity left = parseText(leftText);
+    InputIdentity right = parseText(rightText);
+    return left.selectionId.equals(right.selectionId)
+        || left.hasTableId(right.tableId)
+        || (left.mayBeCopyOf(right) && !left.portableId.isEmpty() && !right.portableId.isEmpty());
+  }
+
+  /** Returns whether two hosts listed the inputs, and no difference between them is known. */
+  public boolean mayBeCopyOf(InputIdentity other) {
+    return !observerId.isEmpty()
+        && !other.observerId.isEmpty()
+        && !observerId.equals(other.observerId)
+        && (portableId.equals(other.portableId)
+            || portableId.isEmpty()
+            || other.portableId.isEmpty());
+  }
+}

@@ -1,0 +1,245 @@
+package dev.waybill.testing.write;
+
+import static dev.waybill.testing.TestRuns.describeOutcomes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.RunRequest;
+import dev.waybill.coordinator.query.StatementInfo;
+import dev.waybill.testing.TestRuns;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+
+/** Repetitions whose statements cannot be decided one by one. */
+class RepetitionDecisionTest extends WriteFixture {
+  private static final String PARTITIONED =
+      "CREATE TABLE t (v BIGINT, p INTEGER) PARTITIONED BY (p)";
+
+  @Test
+  void reusesAnAppendAfterAnotherFileRebuiltItsTable() {
+    runSql("CREATE TABLE t AS SELECT 1 AS v");
+    String append = "append: INSERT INTO t VALUES (2)";
+    runNight(1, append, "sort: CREATE TABLE s AS FROM t; DROP TABLE t; ALTER TABLE s RENAME TO t");
+
+    assertThat(runNight(1, append)).containsExactly("append reused");
+    assertThat(runSql("SELECT sum(v) FROM t")).isEqualTo("[[3]]");
+  }
+
+  @Test
+  void repeatsAnAppendAloneAfterItsCreationRanAlone() {
+    String creation = "create: CREATE TABLE t AS SELECT v FROM feed";
+    String append = "append: INSERT INTO t VALUES (100)";
+    writeFeed(1, 1);
+    runNight(1, creation, append);
+    writeFeed(1, 2);
+    runNight(1, creation);
+
+    assertThat(runNight(1, append)).containsExactly("append executed");
+    assertThat(runNight(1, append)).containsExactly("append reused");
+    assertThat(runSql("SELECT sum(v) FROM t")).isEqualTo("[[103]]");
+  }
+
+  @Test
+  void comparesAgainAfterATransientError() throws IOException {
+    writeFeed(1, 1);
+    Path link = directory.resolve("data/feed/day=1");
+    Path mount = Files.move(link, directory.resolve("mount"));
+    Files.createSymbolicLink(link, mount);
+    runSql("CREATE TABLE t (v INTEGER)");
+    String append = "append: INSERT INTO t SELECT v FROM feed";
+    runNight(1, append);
+    Path unmounted = Files.move(mount, directory.resolve("unmounted"));
+
+    RunInfo retry =
+        cluster
+            .getService()
+            .submitRun(
+                addExtraTables(
+                        TestRuns.createRequest("night-1", append, "probe: SELECT 1; FROM feed"))
+                    .withRepetition(new RunRequest.Repetition(false, List.of("append"))));
+    cluster.getService().awaitRun(retry.submissionId(), OptionalInt.of(1), Duration.ofSeconds(5));
+    Files.move(unmounted, mount);
+
+    assertThat(describeOutcomes(TestRuns.awaitRun(cluster.getService(), retry)))
+        .startsWith("append reused");
+  }
+
+  @Test
+  void refusesAnOverwriteWhoseReaderWouldSeeALaterWrite() {
+    runSql(PARTITIONED);
+    String script =
+        """
+        a: INSERT OVERWRITE t PARTITION (p = 1) SELECT v FROM feed;
+        CREATE TEMPORARY TABLE total AS SELECT sum(v) AS v FROM t;
+        INSERT OVERWRITE t PARTITION (p = 2) FROM total
+        """;
+    writeFeed(1, 10);
+    runNight(1, script);
+    writeFeed(1, 1);
+
+    assertThat(runNight(1, script)).contains("a#2 WRITE_ALREADY_COMMITTED");
+    assertThat(runSql("FROM t ORDER BY p")).isEqualTo("[[10, 1], [10, 2]]");
+  }
+
+  @Test
+  void refusesAnOverwriteBeforeADeletionUnlessAnOptionDecides() {
+    runSql(PARTITIONED);
+    String[] night = {
+      "load: INSERT OVERWRITE t PARTITION (p = 1) SELECT v FROM feed",
+      "clean: DELETE FROM t WHERE v < 0",
+      "total: SELECT sum(v) FROM t"
+    };
+    writeFeed(1, 5);
+    runNight(1, night);
+    writeFeed(1, 7);
+    writeFeed(1, -999);
+
+    assertThat(runNight(1, night)).startsWith("load WRITE_ALREADY_COMMITTED");
+    assertThat(readLastResult(List.of("load", "clean"), night)).isEqualTo("[[12]]");
+    assertThat(describeOutcomes(runNight(1, List.of("load", "clean"), night)))
+        .startsWith("load reused", "clean reused");
+  }
+
+  @Test
+  void publishesLateDataBeforeMaintenance() {
+    runSql(PARTITIONED);
+    String script =
+        """
+        a: INSERT OVERWRITE t PARTITION (p = 1) SELECT v FROM feed;
+        CREATE TABLE total AS SELECT sum(v) AS v FROM t; OPTIMIZE t; VACUUM t; FROM total
+        """;
+    writeFeed(1, 10);
+    runNight(1, script);
+    writeFeed(1, 1);
+
+    assertThat(readLastResult(List.of(), script)).isEqualTo("[[11]]");
+  }
+
+  @Test
+  void refusesTheRerunOfACreationBeforeARename() {
+    String script =
+        "a: CREATE TABLE s AS FROM feed WHERE day = 1; DROP TABLE IF EXISTS t; ALTER TABLE s RENAME TO t";
+    writeFeed(1, 1);
+    runNight(1, script);
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a#1"), script)))
+        .startsWith("a#1 WRITE_ALREADY_COMMITTED");
+    assertError("FROM s", ErrorCode.TABLE_NOT_FOUND, "s");
+  }
+
+  @Test
+  void repeatsARewriteAndItsReadersAfterTheRerunOfItsCreation() {
+    String[] night = {
+      "a: CREATE OR REPLACE TABLE t AS SELECT v FROM feed; INSERT INTO t VALUES (100); CREATE OR REPLACE TABLE t AS FROM t WHERE v > 1",
+      "total: SELECT sum(v) FROM t"
+    };
+    writeFeed(1, 1);
+    runNight(1, night);
+    writeFeed(1, 2);
+
+    assertThat(readLastResult(List.of("a#1"), night)).isEqualTo("[[102]]");
+    assertThat(runNight(1, night)).allMatch(outcome -> outcome.endsWith("reused"));
+  }
+
+  @Test
+  void comparesTheOtherInputsBesideADroppedTable() {
+    runSql("CREATE TABLE s AS SELECT 1 AS day", "CREATE TABLE t (v INTEGER)");
+    String[] night = {
+      "query: SELECT sum(v) FROM feed JOIN s USING (day)",
+      "insert: INSERT INTO t SELECT v FROM feed JOIN s USING (day)",
+      "drop: DROP TABLE s"
+    };
+    writeFeed(1, 1);
+    runNight(1, night);
+    assertThat(runNight(1, night)).allMatch(outcome -> outcome.endsWith("reused"));
+    writeFeed(1, 2);
+
+    assertThat(runNight(1, night))
+        .startsWith("query TABLE_NOT_FOUND", "insert WRITE_ALREADY_COMMITTED");
+    assertThat(runNight(1, List.of("--keep-writes"), night).statements())
+        .map(StatementInfo::changedInputs)
+        .containsExactly(List.of("feed"), List.of("feed"), List.of());
+  }
+
+  @Test
+  void retriesUnchangedScripts() {
+    runSql(
+        "CREATE TABLE t AS SELECT 1 AS v",
+        "CREATE TABLE inbox.a AS SELECT 1 AS v",
+        "CREATE TABLE u (v INTEGER)");
+    String[] night = {
+      "stage: CREATE TABLE s (v INTEGER); INSERT INTO s SELECT max(v) + 1 FROM t; INSERT INTO t FROM s; DROP TABLE s",
+      "consume: FROM inbox.a; DROP SCHEMA inbox CASCADE",
+      "widen: INSERT INTO u FROM t; ALTER TABLE u ADD w INTEGER",
+      "publish: CREATE TABLE n (v INTEGER); INSERT INTO n SELECT v FROM feed WHERE day = 1; ALTER TABLE n RENAME TO p"
+    };
+    writeFeed(1, 1);
+    RunInfo first = runNight(1, List.of(), night);
+    first.statements().stream()
+        .filter(statement -> statement.name().equals("widen#1"))
+        .forEach(statement -> cluster.getService().deleteQuery(statement.queryId()));
+    writeFeed(2, 2);
+
+    assertThat(runNight(1, night)).allMatch(outcome -> outcome.endsWith("reused"));
+    assertError("FROM s", ErrorCode.TABLE_NOT_FOUND, "s");
+  }
+
+  @Test
+  void reportsLateDataOfACreationThatAnotherRunHasModified() {
+    String creation = "a: CREATE TABLE t AS SELECT v FROM feed WHERE day = 1";
+    writeFeed(1, 1);
+    runNight(1, creation);
+    runSql("INSERT INTO t VALUES (100)");
+    writeFeed(2, 2);
+    assertThat(runNight(1, creation)).containsExactly("a reused");
+    writeFeed(1, 3);
+
+    assertThat(runNight(1, creation)).containsExactly("a WRITE_ALREADY_COMMITTED");
+  }
+
+  @Test
+  void readsNoTableAfterItsSchemaIsDropped() {
+    runSql("CREATE TABLE s.a AS SELECT 1 AS v");
+
+    assertThat(runNight(1, "a: DROP SCHEMA s CASCADE; FROM s.a")).endsWith("a TABLE_NOT_FOUND");
+  }
+
+  @Test
+  void ordersAReaderByTheViewDefinitionThatItReads() {
+    runSql(
+        "CREATE TABLE t AS SELECT 1 AS v",
+        "CREATE VIEW a AS FROM t",
+        "CREATE VIEW b AS FROM t",
+        "CREATE VIEW c AS FROM t");
+    String[] night = {
+      "renamed: ALTER VIEW a RENAME TO a2; FROM a2",
+      "replaced: FROM b; CREATE OR REPLACE VIEW b AS SELECT 0 AS v",
+      "earlier: FROM c",
+      "later: -- depends_on: earlier\nCREATE OR REPLACE VIEW c AS SELECT 0 AS v",
+      "build: CREATE OR REPLACE TABLE t AS SELECT v FROM feed"
+    };
+    writeFeed(1, 2);
+
+    assertThat(runNight(1, List.of(), night).statements())
+        .filteredOn(statement -> statement.dependencies().contains("build"))
+        .map(statement -> statement.name() + awaitRows(statement.queryId()))
+        .containsExactly("renamed[[2]]", "replaced#1[[2]]", "earlier[[2]]");
+    assertThat(runNight(1, night)).allMatch(outcome -> outcome.endsWith("reused"));
+    writeFeed(1, 3);
+    assertThat(runNight(1, night))
+        .doesNotContain("renamed reused", "replaced#1 reused", "earlier reused");
+  }
+
+  private String readLastResult(List<String> options, String... statements) {
+    RunInfo run = runNight(1, options, statements);
+    assertThat(run.statements()).map(StatementInfo::error).containsOnlyNulls();
+    return awaitRows(run.statements().getLast().queryId());
+  }
+}
