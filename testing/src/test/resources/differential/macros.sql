@@ -12,6 +12,7 @@ CREATE MACRO "overlay"
 CREATE MACRO width_bucket(x, low, high, count) AS
   CASE WHEN x < low THEN 0 * count WHEN x >= high THEN count + 1 ELSE floor((x - low) * count / (high - low))::INTEGER + 1 END;
 CREATE MACRO clamp_timestamp_ns(moment) AS moment::TIMESTAMP_NS;
+CREATE MACRO comparable_number(digits, example) AS digits;
 CREATE MACRO to_char(moment, template) AS
   CASE template WHEN 'YYYY-MM-DD' THEN strftime(moment, '%Y-%m-%d') WHEN 'DD HH24:MI' THEN strftime(moment, '%d %H:%M') END;
 CREATE MACRO to_date(text, template) AS CASE template WHEN 'YYYY-MM-DD' THEN strptime(text, '%Y-%m-%d')::DATE END;

@@ -9,6 +9,8 @@ from pathlib import Path
 from pyspark.errors import AnalysisException, PySparkException
 from pyspark.sql import SparkSession
 
+TIME_ZONE = "America/Los_Angeles"
+
 
 def run_statement(spark: SparkSession, sql: str) -> tuple[str, str]:
     """Returns the schema and the output."""
@@ -28,7 +30,9 @@ def run_statement(spark: SparkSession, sql: str) -> tuple[str, str]:
 def main() -> None:
     path = Path(sys.argv[1])
     spark = SparkSession.builder.getOrCreate()
-    spark.conf.set("spark.sql.session.timeZone", "America/Los_Angeles")
+    spark.conf.set("spark.sql.session.timeZone", TIME_ZONE)
+    # hiveResultString does not pass the session's settings to tasks, where RANGE frames read the zone.
+    spark.sparkContext.setLocalProperty("spark.sql.session.timeZone", TIME_ZONE)
     blocks = []
     for block in path.read_text().split("-- !query\n")[1:]:
         sql = block.partition("-- !query schema")[0].strip()

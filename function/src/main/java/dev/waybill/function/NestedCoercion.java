@@ -36,6 +36,9 @@ public final class NestedCoercion {
    * Returns an expression that represents child {@code index} of {@code value} in type resolution.
    */
   public static Expression describeChild(Expression value, int index) {
+    if (value.type().equals(Type.VOID)) {
+      return TypeCoercion.VOID_NULL;
+    }
     Type partialType = getPartialType(value);
     Type type = partialType.equals(UNTYPED) ? UNTYPED : partialType.getChildTypes().get(index);
     return type.equals(UNTYPED) ? TypeCoercion.UNTYPED_NULL : new Column(0, type);
@@ -47,7 +50,8 @@ public final class NestedCoercion {
         expressions.stream()
             .filter(expression -> !TypeCoercion.isStringLiteral(expression))
             .map(NestedCoercion::getPartialType)
-            .reduce(UNTYPED, (left, right) -> combineTypes(left, right, scalarCombiner)));
+            .reduce(UNTYPED, (left, right) -> combineTypes(left, right, scalarCombiner)),
+        TypeCoercion.getUntypedType(expressions));
   }
 
   /** Applies {@code conversion} to the arguments of a constructor that has an untyped part. */
@@ -80,7 +84,9 @@ public final class NestedCoercion {
 
   private static Type getPartialType(Expression expression) {
     List<Expression> arguments = expression.arguments();
-    if (TypeCoercion.isUntyped(expression) || isUntypedCollection(expression)) {
+    if (expression.type().containsType(Type.VOID::equals)) {
+      return expression.type();
+    } else if (TypeCoercion.isUntyped(expression) || isUntypedCollection(expression)) {
       return UNTYPED;
     } else if (Expressions.isCall(expression, CoreFunction.LIST_VALUE)) {
       return new ListType(
@@ -107,15 +113,17 @@ public final class NestedCoercion {
             .allMatch(TypeCoercion.UNTYPED_NULL.type()::equals);
   }
 
-  private static Type completeType(Type type) {
+  private static Type completeType(Type type, Type defaultType) {
     return type.equals(UNTYPED)
-        ? TypeCoercion.UNTYPED_NULL.type()
-        : NestedCasts.mapChildTypes(type, NestedCoercion::completeType);
+        ? defaultType
+        : NestedCasts.mapChildTypes(type, child -> completeType(child, defaultType));
   }
 
   private static Type combineTypes(Type left, Type right, BinaryOperator<Type> scalarCombiner) {
     if (left.equals(UNTYPED) || right.equals(UNTYPED)) {
       return left.equals(UNTYPED) ? right : left;
+    } else if (left.equals(Type.VOID) || right.equals(Type.VOID)) {
+      return left.equals(Type.VOID) ? right : left;
     } else if (!left.isNested() || left.kind() != right.kind()) {
       return scalarCombiner.apply(left, right);
     } else if (left instanceof StructType leftStruct && right instanceof StructType rightStruct) {

@@ -108,6 +108,10 @@ public final class ScalarFunction {
     if (best == null) {
       throw new WaybillException(ErrorCode.INVALID_QUERY, describeMismatch(arguments));
     }
+    List<Expression> numbers = best.signature().convertParameters(arguments);
+    if (!numbers.equals(arguments)) {
+      return resolveCall(numbers);
+    }
     Expression bound = best.binder().bindCall(best.signature().coerceArguments(arguments));
     if (!validatedIndexes.isEmpty()
         && best.factory() != null

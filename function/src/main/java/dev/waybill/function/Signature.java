@@ -79,6 +79,16 @@ public record Signature(List<Type> types, int minimumUntyped, int maximumUntyped
     return matches;
   }
 
+  /** Makes each numeric parameter a number if this overload takes a number in its position. */
+  List<Expression> convertParameters(List<Expression> arguments) {
+    List<Expression> converted = new ArrayList<>(arguments);
+    for (int index = 0; index < types.size(); index++) {
+      converted.set(
+          index, NumericParameters.convertForTarget(arguments.get(index), types.get(index)));
+    }
+    return converted;
+  }
+
   List<Expression> coerceArguments(List<Expression> arguments) {
     List<Expression> coerced = new ArrayList<>(arguments);
     for (int index = 0; index < types.size(); index++) {

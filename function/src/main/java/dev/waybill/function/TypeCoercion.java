@@ -18,6 +18,9 @@ public final class TypeCoercion {
   /** The keyword NULL. */
   public static final Literal UNTYPED_NULL = Literal.of(Type.INTEGER, null);
 
+  /** The keyword NULL of the Spark dialect, whose type persists in columns and nested values. */
+  public static final Literal VOID_NULL = Literal.of(Type.VOID, null);
+
   /** Each kind converts implicitly to the later kinds of its list. */
   private static final List<List<TypeKind>> WIDENING_ORDERS =
       List.of(
@@ -57,7 +60,9 @@ public final class TypeCoercion {
   }
 
   /** Converts {@code operands} to one type, for comparisons of the first with each other one. */
-  public static List<Expression> coerceForComparison(List<Expression> operands) {
+  public static List<Expression> coerceForComparison(List<Expression> values) {
+    List<Expression> operands =
+        TextComparisons.convertOperands(NumericParameters.convertBesideNumber(values));
     Type type = resolveComparisonType(operands);
     if ((type.equals(Type.TIMESTAMP) || type.equals(Type.TIMESTAMP_NS))
         && operands.stream().anyMatch(NanosecondRange::dropsNanoseconds)) {
@@ -78,7 +83,8 @@ public final class TypeCoercion {
     if (expression.type().equals(type)) {
       return expression;
     }
-    Expression cast = SpecialForms.createCast(expression, type);
+    Expression cast =
+        SpecialForms.createCast(NumericParameters.convertForTarget(expression, type), type);
     return expression instanceof Literal ? ConstantFolder.foldConstants(cast) : cast;
   }
 
@@ -97,10 +103,25 @@ public final class TypeCoercion {
   }
 
   /**
-   * Returns whether {@code expression} converts to any type: the keyword NULL, or {@code error()}.
+   * Returns whether {@code expression} converts to any type: the keyword NULL, a VOID value or
+   * {@code error()}.
    */
   public static boolean isUntyped(Expression expression) {
-    return expression.equals(UNTYPED_NULL) || Expressions.isCall(expression, CoreFunction.ERROR);
+    return expression.equals(UNTYPED_NULL)
+        || expression.type().equals(Type.VOID)
+        || Expressions.isCall(expression, CoreFunction.ERROR);
+  }
+
+  public static boolean isNumber(Expression expression) {
+    return expression.type().isNumeric() && !isUntyped(expression);
+  }
+
+  /** Returns the type of a part that none of {@code expressions} gives a type. */
+  static Type getUntypedType(List<Expression> expressions) {
+    return expressions.stream()
+            .anyMatch(expression -> expression.type().containsType(Type.VOID::equals))
+        ? Type.VOID
+        : UNTYPED_NULL.type();
   }
 
   public static boolean isStringLiteral(Expression expression) {
@@ -119,7 +140,8 @@ public final class TypeCoercion {
         && literal.low() <= Words.getMaximum(type);
   }
 
-  private static Type resolveType(List<Expression> expressions, boolean isComparison) {
+  private static Type resolveType(List<Expression> values, boolean isComparison) {
+    List<Expression> expressions = NumericParameters.convertBesideNumber(values);
     if (expressions.stream().anyMatch(expression -> expression.type().isNested())) {
       return NestedCoercion.resolveCommonType(
           expressions, (left, right) -> requireCommonType(left, right, isComparison));
@@ -147,7 +169,7 @@ public final class TypeCoercion {
     }
     return expressions.stream().anyMatch(TypeCoercion::isStringLiteral)
         ? Type.VARCHAR
-        : UNTYPED_NULL.type();
+        : getUntypedType(expressions);
   }
 
   /** Converts {@code operand} so that a value such as 9999-12-31 keeps its order. */
@@ -181,6 +203,12 @@ public final class TypeCoercion {
     }
     if (left.kind() == TypeKind.VARCHAR && right.kind() == TypeKind.VARCHAR) {
       return left.equals(right) ? left : Type.JSON;
+    }
+    Type other = left.kind() == TypeKind.VARCHAR ? right : left;
+    if (isComparison
+        && (left.kind() == TypeKind.VARCHAR || right.kind() == TypeKind.VARCHAR)
+        && (other.isInteger() || other.isDecimal())) {
+      return TextComparisons.widenForText(other);
     }
     if (left.equals(right) || isConvertible(right, left, isComparison)) {
       return left;

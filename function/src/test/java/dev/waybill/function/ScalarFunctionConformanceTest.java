@@ -49,6 +49,7 @@ class ScalarFunctionConformanceTest {
           "iceberg_truncate",
           "error",
           "clamp_timestamp_ns",
+          "comparable_number",
           "initcap",
           "overlay",
           "width_bucket",

@@ -7,6 +7,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.type.ParameterValue;
 import dev.waybill.coordinator.CoordinatorConfig;
 import dev.waybill.coordinator.CoordinatorServer;
 import dev.waybill.coordinator.QueryService;
@@ -122,8 +123,22 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   /** Returns the succeeded query, or throws its error as a WaybillException. */
   public QueryInfo runQuery(String sql, Map<String, String> settings) {
-    QueryId queryId =
-        getService().submitQuery(QueryRequest.of(sql, new QuerySettings(settings))).queryId();
+    return runQuery(sql, settings, Map.of());
+  }
+
+  /** Like {@link #runQuery(String, Map)}, with the untyped values of {@code parameters}. */
+  public QueryInfo runQuery(
+      String sql, Map<String, String> settings, Map<String, String> parameters) {
+    var request =
+        new QueryRequest(
+            UUID.randomUUID().toString(),
+            "",
+            sql,
+            ParameterValue.ofUntyped(parameters),
+            new QuerySettings(settings),
+            Map.of(),
+            "");
+    QueryId queryId = getService().submitQuery(request).queryId();
     QueryInfo query = getService().awaitQuery(queryId, QUERY_TIMEOUT);
     assertThat(query.state().isTerminal())
         .as("terminal state within %s: %s", QUERY_TIMEOUT, query)

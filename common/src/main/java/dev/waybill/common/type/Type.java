@@ -24,6 +24,10 @@ public sealed interface Type
   Type TINYINT = new ScalarType(TypeKind.TINYINT, PhysicalType.LONG);
   Type SMALLINT = new ScalarType(TypeKind.SMALLINT, PhysicalType.LONG);
   Type INTEGER = new ScalarType(TypeKind.INTEGER, PhysicalType.LONG);
+
+  /** An INTEGER that is always NULL, and converts to every type: the type of NULL in Spark. */
+  Type VOID = new ScalarType(TypeKind.INTEGER, PhysicalType.LONG, "VOID");
+
   Type BIGINT = new ScalarType(TypeKind.BIGINT, PhysicalType.LONG);
   Type HUGEINT = new HugeIntType();
   Type REAL = new ScalarType(TypeKind.REAL, PhysicalType.LONG);
@@ -107,7 +111,7 @@ public sealed interface Type
     } else if (equals(SMALLINT)) {
       return ofDecimal(5, 0);
     }
-    return ofDecimal(equals(INTEGER) ? 10 : 19, 0);
+    return ofDecimal(kind() == TypeKind.INTEGER ? 10 : 19, 0);
   }
 
   default boolean isIntegerOrHugeint() {

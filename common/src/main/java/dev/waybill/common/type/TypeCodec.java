@@ -26,6 +26,9 @@ public final class TypeCodec {
   /** The tag of JSON, which has no kind of its own. */
   private static final int JSON_TAG = 127;
 
+  /** The tag of VOID, which has no kind of its own. */
+  private static final int VOID_TAG = 126;
+
   /** The tag of an {@link IntervalType}, whose kind is that of the calendar interval. */
   private static final int INTERVAL_FIELDS_TAG = 125;
 
@@ -85,7 +88,9 @@ public final class TypeCodec {
             ? INTERVAL_FIELDS_TAG
             : type.equals(Type.JSON)
                 ? JSON_TAG
-                : FIRST_VERSION_2_TAG + TAGGED_KINDS.indexOf(type.kind()));
+                : type.equals(Type.VOID)
+                    ? VOID_TAG
+                    : FIRST_VERSION_2_TAG + TAGGED_KINDS.indexOf(type.kind()));
     switch (type) {
       case ScalarType _ -> {}
       case IntervalType(var start, var end) -> {
@@ -131,6 +136,9 @@ public final class TypeCodec {
     }
     if (tag == JSON_TAG) {
       return Type.JSON;
+    }
+    if (tag == VOID_TAG) {
+      return Type.VOID;
     }
     if (tag >= FIRST_VERSION_2_TAG + TAGGED_KINDS.size()) {
       throw new WaybillException(

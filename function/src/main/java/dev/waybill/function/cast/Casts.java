@@ -7,6 +7,7 @@ import dev.waybill.common.vector.Vector;
 import dev.waybill.function.json.JsonSerializer;
 import dev.waybill.function.kernel.Kernel;
 import dev.waybill.function.kernel.NestedFormatter;
+import dev.waybill.function.kernel.Row;
 import dev.waybill.function.kernel.RowKernel;
 import dev.waybill.function.kernel.ValueFormatter;
 import dev.waybill.plan.expression.Call;
@@ -30,6 +31,9 @@ public final class Casts {
   private Casts() {}
 
   public static boolean isSupported(Type source, Type target) {
+    if (source.equals(Type.VOID) || target.equals(Type.VOID)) {
+      return source.equals(Type.VOID);
+    }
     if (source.isNested() && target.isNested()) {
       return NestedCasts.isSupported(source, target);
     }
@@ -44,7 +48,7 @@ public final class Casts {
 
   /** Returns whether some value of {@code source} has no conversion to {@code target}. */
   public static boolean canFail(Type source, Type target) {
-    if (source.equals(target) || target.kind() == TypeKind.VARCHAR) {
+    if (source.equals(target) || source.equals(Type.VOID) || target.kind() == TypeKind.VARCHAR) {
       return source.equals(Type.VARCHAR) && target.equals(Type.JSON);
     }
     if (source.isNested()) {
@@ -63,7 +67,7 @@ public final class Casts {
 
   /** Returns whether a vector of {@code source} is also its own cast to {@code target}. */
   public static boolean preservesEncoding(Type source, Type target) {
-    if (target.isNested() || target.equals(Type.JSON)) {
+    if (target.isNested() || target.equals(Type.JSON) || source.equals(Type.VOID)) {
       return source.equals(target);
     }
     if (isExact(source) && (target.isInteger() || target.isDecimal())) {
@@ -127,6 +131,9 @@ public final class Casts {
   private static Kernel createConversion(Call call, Type source, Type target, boolean isTry) {
     if (preservesEncoding(source, target)) {
       return (arguments, _) -> arguments[0];
+    }
+    if (source.equals(Type.VOID)) {
+      return new RowKernel(call, true, Row::setNull);
     }
     if (target.equals(Type.JSON)) {
       return source.equals(Type.VARCHAR)

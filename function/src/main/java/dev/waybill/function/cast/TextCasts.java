@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Converts VARCHAR to other types. Invalid text becomes NULL. */
 final class TextCasts {
@@ -65,23 +66,28 @@ final class TextCasts {
   }
 
   private static boolean convertToExactNumber(Row row) {
-    String text = row.getString(0).trim();
+    BigDecimal number = parseExactNumber(row.getString(0), row.getResultType().isInteger());
+    return number != null && row.trySetDecimal(number);
+  }
+
+  /** Returns null for invalid text. {@code acceptsRadix} permits the prefixes 0x and 0b. */
+  static @Nullable BigDecimal parseExactNumber(String paddedText, boolean acceptsRadix) {
+    String text = paddedText.trim();
     Matcher number = NUMBER.matcher(text);
     if (text.length() <= MAX_DIGIT_COUNT && number.matches()) {
       double exponent = number.group(2) == null ? 0 : Double.parseDouble(number.group(2));
-      return row.trySetDecimal(
-          new BigDecimal(number.group(1).replace("_", ""))
-              .scaleByPowerOfTen(
-                  Math.clamp((long) exponent, -2 * MAX_DIGIT_COUNT, 2 * MAX_DIGIT_COUNT)));
+      return new BigDecimal(number.group(1).replace("_", ""))
+          .scaleByPowerOfTen(
+              Math.clamp((long) exponent, -2 * MAX_DIGIT_COUNT, 2 * MAX_DIGIT_COUNT));
     }
     Matcher radix = RADIX_INTEGER.matcher(text);
-    return row.getResultType().isInteger()
-        && radix.matches()
-        && row.trySetDecimal(
-            new BigDecimal(
-                radix.group(1) != null
-                    ? new BigInteger(radix.group(1), 16)
-                    : new BigInteger(radix.group(2), 2)));
+    if (!acceptsRadix || !radix.matches()) {
+      return null;
+    }
+    return new BigDecimal(
+        radix.group(1) != null
+            ? new BigInteger(radix.group(1), 16)
+            : new BigInteger(radix.group(2), 2));
   }
 
   private static boolean convertToFloatingPoint(Row row) {

@@ -12,10 +12,12 @@ import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.KeyNormalizer;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.function.FunctionSet;
+import dev.waybill.function.NumericParameters;
 import dev.waybill.function.ScalarFunction;
 import dev.waybill.function.Signature;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
+import dev.waybill.function.cast.ComparableNumber;
 import dev.waybill.function.kernel.ComparisonPredicate;
 import dev.waybill.function.kernel.Kernel;
 import dev.waybill.function.kernel.KeyRange;
@@ -59,6 +61,16 @@ final class ConditionalFunctions {
     functions
         .define("between", "`x BETWEEN low AND high`.")
         .addMacro(Signature.ofUntyped(3), ConditionalFunctions::expandBetween);
+    functions
+        .define(
+            CoreFunction.COMPARABLE_NUMBER,
+            "comparable_number",
+            "Limits the digits of numeric text to the type of a decimal. Comparisons of text with numbers convert through it.")
+        .addKernel(
+            Signature.of(Type.VARCHAR, Signature.DECIMAL),
+            Type.VARCHAR,
+            call ->
+                new RowKernel(call, true, new ComparableNumber(call.arguments().getLast().type())));
     defineNullTests(functions);
     defineBooleanTests(functions);
     defineChoices(functions);
@@ -157,7 +169,7 @@ final class ConditionalFunctions {
                     List.of(
                         resolveCall("=", arguments),
                         TypeCoercion.UNTYPED_NULL,
-                        arguments.getFirst())));
+                        NumericParameters.convertBesideNumber(arguments).getFirst())));
   }
 
   private static void defineNegation(

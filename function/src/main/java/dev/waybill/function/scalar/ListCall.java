@@ -10,14 +10,17 @@ import dev.waybill.common.type.MapType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.ElementCodec;
 import dev.waybill.common.vector.Vector;
+import dev.waybill.function.Closures;
 import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.NestedCoercion;
 import dev.waybill.function.ScalarFunction;
+import dev.waybill.function.TextComparisons;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.kernel.EncodedList;
 import dev.waybill.function.kernel.Row;
 import dev.waybill.function.kernel.RowKernel;
 import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Closure;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
@@ -62,18 +65,32 @@ public final class ListCall {
   }
 
   /** Converts a LIST or MAP and a value so that the value has the type of the elements or keys. */
-  static List<Expression> coerceSearch(List<Expression> arguments) {
+  public static List<Expression> coerceSearch(List<Expression> arguments) {
     Expression collection = arguments.getFirst();
+    Expression child = NestedCoercion.describeChild(collection, 0);
+    Expression value = arguments.getLast();
+    if (TextComparisons.comparesTextWithNumber(child, value)) {
+      if (collection.type() instanceof ListType && !child.type().isNumeric()) {
+        collection =
+            Closures.applyToElements(
+                Closure.Kind.LIST_TRANSFORM,
+                collection,
+                element ->
+                    TypeCoercion.coerceForComparison(List.of(element, arguments.getLast()))
+                        .getFirst());
+      }
+      value = TypeCoercion.coerceForComparison(List.of(child, value)).getLast();
+    }
     Type type =
         TypeCoercion.resolveComparisonType(
-            List.of(NestedCoercion.describeChild(collection, 0), arguments.getLast()));
+            List.of(NestedCoercion.describeChild(collection, 0), value));
     return List.of(
         TypeCoercion.coerce(
             collection,
             collection.type() instanceof MapType map
                 ? new MapType(type, map.valueType())
                 : new ListType(type)),
-        TypeCoercion.coerce(arguments.getLast(), type));
+        TypeCoercion.coerce(value, type));
   }
 
   static List<Expression> coerceToCommonType(List<Expression> arguments) {

@@ -17,6 +17,8 @@ import dev.waybill.common.vector.ElementCodec;
 import dev.waybill.function.Closures;
 import dev.waybill.function.ExpressionCompiler;
 import dev.waybill.function.FunctionSet;
+import dev.waybill.function.NestedCoercion;
+import dev.waybill.function.NumericParameters;
 import dev.waybill.function.ScalarFunction;
 import dev.waybill.function.Signature;
 import dev.waybill.function.TypeCoercion;
@@ -106,7 +108,7 @@ public final class ListFunctions {
                 resolveCall(
                     "list_concat",
                     arguments.getFirst(),
-                    resolveCall("list_value", arguments.getLast())));
+                    createSingleton(arguments.getLast(), arguments.getFirst())));
     functions
         .define("list_prepend array_prepend", "`list_prepend(element, list)`.")
         .addMacro(
@@ -114,7 +116,7 @@ public final class ListFunctions {
             arguments ->
                 resolveCall(
                     "list_concat",
-                    resolveCall("list_value", arguments.getFirst()),
+                    createSingleton(arguments.getFirst(), arguments.getLast()),
                     arguments.getLast()));
     ScalarFunction flatten =
         functions
@@ -154,6 +156,17 @@ public final class ListFunctions {
                               .toList()))),
           ListCall.createListFactory(ListFunctions::zipLists));
     }
+  }
+
+  /** Returns a list of only {@code element}, for a concatenation with {@code list}. */
+  private static Expression createSingleton(Expression element, Expression list) {
+    return resolveCall(
+        "list_value",
+        list.type() instanceof ListType
+            ? NumericParameters.convertBesideNumber(
+                    List.of(element, NestedCoercion.describeChild(list, 0)))
+                .getFirst()
+            : element);
   }
 
   /** Appends one struct per index of the argument lists. */

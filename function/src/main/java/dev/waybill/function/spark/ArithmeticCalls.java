@@ -10,6 +10,7 @@ import dev.waybill.common.type.IntervalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.Closures;
 import dev.waybill.function.FunctionRegistry;
+import dev.waybill.function.NumericParameters;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.cast.Casts;
 import dev.waybill.plan.expression.Call;
@@ -89,7 +90,9 @@ final class ArithmeticCalls {
         : FunctionRegistry.resolveCall("abs", value);
   }
 
-  private static Expression bindBinary(NumericOperator operator, SparkCall written) {
+  private static Expression bindBinary(NumericOperator operator, SparkCall original) {
+    SparkCall written =
+        original.withArguments(NumericParameters.convertToNumbers(original.arguments()));
     if (written.arguments().stream()
         .map(Expression::type)
         .anyMatch(

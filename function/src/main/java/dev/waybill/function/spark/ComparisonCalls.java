@@ -50,11 +50,13 @@ final class ComparisonCalls {
         "between",
         3,
         3,
-        call ->
-            SpecialForms.createAnd(
-                List.of(
-                    call.dialect().resolveCall(">=", call.get(0), call.get(1)),
-                    call.dialect().resolveCall("<=", call.get(0), call.get(2)))));
+        written -> {
+          SparkCall call = written.convertParameters();
+          return SpecialForms.createAnd(
+              List.of(
+                  call.dialect().resolveCall(">=", call.get(0), call.get(1)),
+                  call.dialect().resolveCall("<=", call.get(0), call.get(2))));
+        });
     table.define(
         "in",
         2,
@@ -107,7 +109,7 @@ final class ComparisonCalls {
   }
 
   private static List<Expression> coerceOperands(SparkCall call) {
-    return convertOperands(call, resolveType(call));
+    return convertOperands(call, resolveType(call.convertParameters()));
   }
 
   private static Type resolveType(SparkCall call) {
@@ -131,7 +133,7 @@ final class ComparisonCalls {
   private static List<Expression> convertOperands(SparkCall call, Type type) {
     call.checkArguments(
         !type.containsType(child -> child instanceof MapType || child.equals(INTERVAL)));
-    return call.arguments().stream()
+    return call.convertParameters().arguments().stream()
         .map(operand ->
             SparkTypes.isExact(type)
                     && SparkTypes.isExact(operand.type())

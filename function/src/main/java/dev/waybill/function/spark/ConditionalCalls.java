@@ -53,8 +53,8 @@ final class ConditionalCalls {
             bindIf(
                 call,
                 call.dialect().resolveCall("=", call.arguments()),
-                TypeCoercion.UNTYPED_NULL,
-                call.get(0)));
+                TypeCoercion.VOID_NULL,
+                call.convertParameters().get(0)));
     table.define(
         "nullifzero", 1, 1, call -> call.dialect().resolveCall("nullif", call.get(0), ZERO));
     table.define(
@@ -90,22 +90,25 @@ final class ConditionalCalls {
             bindIf(
                 call,
                 call.get(0),
-                TypeCoercion.UNTYPED_NULL,
+                TypeCoercion.VOID_NULL,
                 createError(
                     call,
                     call.getCount() > 1
                         ? call.get(1)
                         : Literal.of(VARCHAR, "The condition of assert_true is not true"))));
-    table.define("typeof", 1, 1, call -> Literal.of(VARCHAR, SparkTypes.formatType(call.get(0))));
+    table.define(
+        "typeof", 1, 1, call -> Literal.of(VARCHAR, SparkTypes.formatType(call.getType(0))));
     table.define(
         "current_timezone", 0, 0, call -> Literal.of(VARCHAR, call.dialect().getZone().getId()));
   }
 
   private static Expression createError(SparkCall call, Expression message) {
-    return FunctionRegistry.resolveCall(
+    return new Call(
         CoreFunction.ERROR,
-        SpecialForms.createCoalesce(
-            List.of(call.dialect().coerce(message, VARCHAR), Literal.of(VARCHAR, "null"))));
+        List.of(
+            SpecialForms.createCoalesce(
+                List.of(call.dialect().coerce(message, VARCHAR), Literal.of(VARCHAR, "null")))),
+        Type.VOID);
   }
 
   private static Expression bindIf(SparkCall call, Expression... arguments) {
@@ -116,9 +119,7 @@ final class ConditionalCalls {
     IntPredicate isResult = index -> index % 2 == 1 || index == call.getCount() - 1;
     List<Expression> results =
         IntStream.range(0, call.getCount()).filter(isResult).mapToObj(call::get).toList();
-    if (results.stream().allMatch(TypeCoercion.UNTYPED_NULL::equals)) {
-      return TypeCoercion.UNTYPED_NULL;
-    }
+
     Type type = call.dialect().resolveCommonType(results);
     return new SpecialForm(
         SpecialForm.Form.CASE,
@@ -131,9 +132,7 @@ final class ConditionalCalls {
 
   private static Expression bindCoalesce(SparkCall call) {
     List<Expression> values = call.coerceToCommonType();
-    return values.stream().allMatch(TypeCoercion.UNTYPED_NULL::equals)
-        ? TypeCoercion.UNTYPED_NULL
-        : new SpecialForm(SpecialForm.Form.COALESCE, values, values.getFirst().type());
+    return new SpecialForm(SpecialForm.Form.COALESCE, values, values.getFirst().type());
   }
 
   private static Expression bindExtremum(SparkCall call) {
@@ -141,7 +140,7 @@ final class ConditionalCalls {
     Type type = values.getFirst().type();
     boolean isGreatest = call.name().equals("greatest");
     call.checkArguments(
-        call.arguments().stream()
+        call.convertParameters().arguments().stream()
             .allMatch(value ->
                 isUntyped(value)
                     || SparkTypes.isString(value.type()) == SparkTypes.isString(type)));

@@ -2,11 +2,12 @@ package dev.waybill.function.spark;
 
 import static dev.waybill.common.type.Type.DOUBLE;
 import static dev.waybill.common.type.Type.INTEGER;
-import static dev.waybill.function.TypeCoercion.isUntyped;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
+import dev.waybill.function.NumericParameters;
+import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import java.util.List;
@@ -34,10 +35,15 @@ record SparkCall(SparkDialect dialect, String name, List<Expression> arguments) 
     return new SparkCall(dialect, name, values);
   }
 
+  /** Returns this call with its numeric parameters as numbers, if an argument is a number. */
+  SparkCall convertParameters() {
+    return withArguments(NumericParameters.convertBesideNumber(arguments));
+  }
+
   /** Returns a numeric argument. A string or NULL becomes a DOUBLE. */
   Expression getNumber(int index) {
-    return getNumber(
-        index, getType(index).isNumeric() && !isUntyped(get(index)) ? getType(index) : DOUBLE);
+    Expression value = NumericParameters.convertToNumber(get(index));
+    return getNumber(index, TypeCoercion.isNumber(value) ? value.type() : DOUBLE);
   }
 
   /** Returns a number or string as {@code type}, or zero if the argument is absent. */

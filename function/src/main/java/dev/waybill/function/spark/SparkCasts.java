@@ -25,8 +25,8 @@ import dev.waybill.common.type.Type;
 import dev.waybill.function.Closures;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.NestedCoercion;
+import dev.waybill.function.NumericParameters;
 import dev.waybill.function.SpecialForms;
-import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.cast.Casts;
 import dev.waybill.function.time.SparkDateTimes;
 import dev.waybill.plan.expression.Call;
@@ -188,8 +188,11 @@ record SparkCasts(ZoneId zone, ErrorMode mode, boolean isByName) {
           IntStream.range(0, children.size())
               .mapToObj(index ->
                   convertValue(
-                      selectField(
-                          value, SparkTypes.findSourceIndex(value.type(), target, index, isByName)),
+                      NumericParameters.convertForTarget(
+                          selectField(
+                              value,
+                              SparkTypes.findSourceIndex(value.type(), target, index, isByName)),
+                          children.get(index)),
                       children.get(index)))
               .toList(),
           target);
@@ -211,11 +214,6 @@ record SparkCasts(ZoneId zone, ErrorMode mode, boolean isByName) {
     return Expressions.isCall(value, CoreFunction.LIST_VALUE)
         ? new Call(
             CoreFunction.LIST_VALUE, value.arguments().stream().map(conversion).toList(), target)
-        : Closures.applyToElements(
-            Closure.Kind.LIST_TRANSFORM,
-            value,
-            SparkTypes.isVoidArray(value)
-                ? _ -> conversion.apply(TypeCoercion.UNTYPED_NULL)
-                : conversion);
+        : Closures.applyToElements(Closure.Kind.LIST_TRANSFORM, value, conversion);
   }
 }

@@ -7,7 +7,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.ConstantFolder;
-import dev.waybill.function.NestedCoercion;
+import dev.waybill.function.NumericParameters;
 import dev.waybill.function.dialect.Dialect;
 import dev.waybill.function.spark.library.SparkIdentifiers;
 import dev.waybill.function.spark.library.SparkScalarLibrary;
@@ -42,6 +42,20 @@ public record SparkDialect(DialectOptions options) implements Dialect {
 
   @Override
   public Expression resolveCall(String name, List<Expression> arguments) {
+    try {
+      return bindCall(name, arguments);
+    } catch (WaybillException e) {
+      // A function that accepts no string in some position may accept a numeric parameter as a
+      // number.
+      List<Expression> numbers = NumericParameters.convertToNumbers(arguments);
+      if (e.getCode() != ErrorCode.INVALID_QUERY || numbers.equals(arguments)) {
+        throw e;
+      }
+      return bindCall(name, numbers);
+    }
+  }
+
+  private Expression bindCall(String name, List<Expression> arguments) {
     if (CALLS.listNames().contains(name)) {
       return CALLS.bindCall(new SparkCall(this, name, arguments));
     } else if (SparkScalarLibrary.isFunction(name)) {
@@ -63,17 +77,17 @@ public record SparkDialect(DialectOptions options) implements Dialect {
 
   @Override
   public Expression coerce(Expression value, Type type) {
-    Expression cast = new SparkCasts(getZone(), getMode()).convertValue(value, type);
+    Expression cast =
+        new SparkCasts(getZone(), getMode())
+            .convertValue(NumericParameters.convertForTarget(value, type), type);
     return value instanceof Literal ? ConstantFolder.foldConstants(cast) : cast;
   }
 
   /** Spark's store assignment is ANSI in both modes. */
   @Override
-  public Expression coerceForAssignment(Expression value, Type type, boolean isByName) {
-    if (!isUntyped(value)
-        && !NestedCoercion.hasUntypedPart(value)
-        && !SparkTypes.isVoidArray(value)
-        && !SparkTypes.canAssign(value.type(), type, isByName)) {
+  public Expression coerceForAssignment(Expression source, Type type, boolean isByName) {
+    Expression value = NumericParameters.convertForTarget(source, type);
+    if (!isUntyped(value) && !SparkTypes.canAssign(value.type(), type, isByName)) {
       throw new WaybillException(
           ErrorCode.INVALID_QUERY,
           "Cannot store %s as %s without an explicit cast"
@@ -92,6 +106,11 @@ public record SparkDialect(DialectOptions options) implements Dialect {
     return createOrderKey(value);
   }
 
+  /** Returns a cast that fails for an invalid value, also without ANSI mode. */
+  public Expression createAnsiCast(Expression value, Type type) {
+    return new SparkCasts(getZone(), ErrorMode.ANSI).createExplicitCast(value, type);
+  }
+
   ErrorMode getMode() {
     return isAnsi() ? ErrorMode.ANSI : ErrorMode.LEGACY;
   }
@@ -103,6 +122,6 @@ public record SparkDialect(DialectOptions options) implements Dialect {
 
   @Override
   public String formatType(Expression value) {
-    return SparkTypes.formatType(value, SparkIdentifiers::quoteName);
+    return SparkTypes.formatType(value.type(), SparkIdentifiers::quoteName);
   }
 }

@@ -23,14 +23,12 @@ import dev.waybill.common.type.ListType;
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
-import dev.waybill.function.Closures;
-import dev.waybill.function.NestedCoercion;
-import dev.waybill.function.TypeCoercion;
+import dev.waybill.function.NumericParameters;
 import dev.waybill.function.cast.NestedCasts;
-import dev.waybill.plan.expression.Call;
-import dev.waybill.plan.expression.Closure;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import java.math.BigDecimal;
 import java.util.Comparator;
@@ -54,25 +52,16 @@ public final class SparkTypes {
 
   /** Returns Spark's name of {@code type}. */
   public static String formatType(Type type) {
-    return formatType(new Column(0, type));
+    return formatType(type, UnaryOperator.identity());
   }
 
-  /** Returns the name of the type of {@code value}, whose untyped parts are {@code void}. */
-  static String formatType(Expression value) {
-    return formatType(value, UnaryOperator.identity());
-  }
-
-  static String formatType(Expression value, UnaryOperator<String> fieldNameFormatter) {
-    if (isUntyped(value)) {
-      return "void";
-    }
-    Type type = value.type();
+  static String formatType(Type type, UnaryOperator<String> fieldNameFormatter) {
     IntStream childIndexes = IntStream.range(0, type.getChildTypes().size());
     return switch (type.kind()) {
       case BOOLEAN, TINYINT, SMALLINT, BIGINT, DOUBLE, DATE, INTERVAL, TIMESTAMP_NS ->
           type.toString().toLowerCase(Locale.ROOT);
       case TIME -> "time(6)";
-      case INTEGER -> "int";
+      case INTEGER -> type.equals(Type.VOID) ? "void" : "int";
       case REAL -> "float";
       case DECIMAL -> "decimal(%d,%d)".formatted(type.precision(), type.scale());
       case VARCHAR -> "string";
@@ -81,38 +70,26 @@ public final class SparkTypes {
       case TIMESTAMPTZ -> "timestamp";
       case LIST, MAP ->
           childIndexes
-              .mapToObj(index -> formatType(describeChild(value, index), fieldNameFormatter))
+              .mapToObj(index -> formatType(type.getChildTypes().get(index), fieldNameFormatter))
               .collect(Collectors.joining(",", type instanceof ListType ? "array<" : "map<", ">"));
       case STRUCT ->
           childIndexes
               .mapToObj(index ->
                   fieldNameFormatter.apply(((StructType) type).fields().get(index).name())
                       + ":"
-                      + formatType(describeChild(value, index), fieldNameFormatter))
+                      + formatType(type.getChildTypes().get(index), fieldNameFormatter))
               .collect(Collectors.joining(",", "struct<", ">"));
     };
   }
 
   /**
-   * Returns whether {@code value} is an array whose elements have no type, such as {@code array()}.
+   * Returns the field of a struct constructor, which may be a parameter, or else a column of the
+   * child's type.
    */
-  public static boolean isVoidArray(Expression value) {
-    return value.type() instanceof ListType && isUntyped(describeChild(value, 0));
-  }
-
-  /** Returns {@code array}, which holds only NULL, as an array of untyped elements. */
-  public static Expression declareVoidArray(Expression array) {
-    return Closures.applyToElements(
-        Closure.Kind.LIST_TRANSFORM, array, _ -> TypeCoercion.UNTYPED_NULL);
-  }
-
   private static Expression describeChild(Expression value, int index) {
-    return value instanceof Call call
-            && call.function() instanceof Closure closure
-            && closure.kind() == Closure.Kind.LIST_TRANSFORM
-            && closure.body().equals(TypeCoercion.UNTYPED_NULL)
-        ? TypeCoercion.UNTYPED_NULL
-        : NestedCoercion.describeChild(value, index);
+    return Expressions.isCall(value, CoreFunction.ROW)
+        ? value.arguments().get(index)
+        : new Column(0, value.type().getChildTypes().get(index));
   }
 
   static boolean isString(Type type) {
@@ -130,12 +107,12 @@ public final class SparkTypes {
   static Type resolveCommonType(List<Expression> values, boolean isAnsi) {
     // Legacy mode combines strings first, because any atomic type converts to a string.
     List<Expression> typed =
-        values.stream()
+        NumericParameters.convertBesideNumber(values).stream()
             .filter(value -> !isUntyped(value))
             .sorted(Comparator.comparing(value -> isAnsi || !isString(value.type())))
             .toList();
     if (typed.isEmpty()) {
-      return TypeCoercion.UNTYPED_NULL.type();
+      return Type.VOID;
     }
     Type first = typed.getFirst().type();
     int childCount = first.getChildTypes().size();
@@ -211,6 +188,9 @@ public final class SparkTypes {
   }
 
   static boolean canAssign(Type source, Type target, boolean isByName) {
+    if (source.equals(Type.VOID) || target.equals(Type.VOID)) {
+      return source.equals(Type.VOID);
+    }
     if (source.isNested()) {
       return hasSameShape(source, target)
           && IntStream.range(0, source.getChildTypes().size())
@@ -247,6 +227,9 @@ public final class SparkTypes {
 
   /** Does not examine the children of nested types. */
   static boolean canCast(Type source, Type target, ErrorMode mode) {
+    if (target.equals(Type.VOID)) {
+      return false;
+    }
     if (source.isNested() || target.isNested()) {
       return isString(target) || hasSameShape(source, target);
     }

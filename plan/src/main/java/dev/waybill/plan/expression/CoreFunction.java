@@ -24,6 +24,8 @@ public enum CoreFunction implements FunctionHandle {
   DATE_PART("date_part", /* canFail= */ true),
   DATE_TRUNC("date_trunc", /* canFail= */ true),
   CLAMP_TIMESTAMP_NS("clamp_timestamp_ns", /* canFail= */ false),
+  /** The second argument is a literal of the DECIMAL type to which the result is cast. */
+  COMPARABLE_NUMBER("comparable_number", /* canFail= */ false),
   STRFTIME("strftime", /* canFail= */ true),
   TO_CHAR("to_char", /* canFail= */ true),
   /** The second argument is an INTEGER literal: the 0-based index of the field. */
@@ -81,6 +83,7 @@ public enum CoreFunction implements FunctionHandle {
           DATE_PART,
           DATE_TRUNC,
           CLAMP_TIMESTAMP_NS,
+          COMPARABLE_NUMBER,
           STRFTIME,
           TO_CHAR,
           STRUCT_FIELD,

@@ -59,8 +59,11 @@ public final class SqlFrontend {
   private static AnalyzedStatement bindStatement(
       StatementContext statement, AnalysisContext context, StatementParameters parameters) {
     try {
-      return SqlException.attachPosition(
-          statement, new StatementBinder(statement, context, parameters)::bindStatement);
+      return parameters.bindWithNumbers(
+          context.dialect(),
+          () ->
+              SqlException.attachPosition(
+                  statement, new StatementBinder(statement, context, parameters)::bindStatement));
     } catch (StackOverflowError _) {
       // Each limit fits the stack, but nested views can multiply the limits.
       throw new SqlException(

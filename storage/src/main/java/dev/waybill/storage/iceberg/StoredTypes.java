@@ -38,6 +38,7 @@ public final class StoredTypes {
                   Type.SMALLINT,
                   Type.HUGEINT,
                   Type.JSON,
+                  Type.VOID,
                   Type.TIME,
                   Type.TIMESTAMP_NS,
                   Type.INTERVAL))

@@ -63,6 +63,7 @@ public final class TypeWidening {
   public static boolean isConvertible(Type fileType, Type tableType) {
     return tableType.equals(findCheckedCommonType(fileType, tableType))
         || (tableType.equals(Type.JSON) && fileType.equals(Type.VARCHAR))
+        || (tableType.equals(Type.VOID) && fileType.equals(Type.INTEGER))
         || (tableType.isInterval() && fileType.isInterval())
         // Parquet stores a HUGEINT column as a DECIMAL.
         || (tableType.equals(Type.HUGEINT) && isIntegral(fileType))

@@ -36,7 +36,7 @@ record GoldenFormat(ZoneId timeZone, boolean usesHexadecimal) {
     return switch (type.kind()) {
       case BOOLEAN, TINYINT, SMALLINT, BIGINT, DOUBLE, DATE, INTERVAL, TIMESTAMP_NS ->
           type.toString().toLowerCase(Locale.ROOT);
-      case INTEGER -> "int";
+      case INTEGER -> type.equals(Type.INTEGER) ? "int" : "void";
       case REAL -> "float";
       case DECIMAL -> "decimal(%d,%d)".formatted(type.precision(), type.scale());
       case VARCHAR -> "string";

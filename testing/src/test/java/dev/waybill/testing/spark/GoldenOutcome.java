@@ -6,7 +6,7 @@ package dev.waybill.testing.spark;
 record GoldenOutcome(GoldenCase testCase, Verdict verdict, String detail) {
   enum Verdict {
     EQUAL,
-    /** Equal, except that Spark's type is VOID, CHAR, VARCHAR or an interval with fields. */
+    /** Equal, except that Spark's type is CHAR or VARCHAR. */
     EQUAL_VALUES,
     BOTH_FAIL,
     REFUSED,
@@ -14,7 +14,10 @@ record GoldenOutcome(GoldenCase testCase, Verdict verdict, String detail) {
     UNSPECIFIED,
     /** Waybill runs a statement that Spark rejects as invalid. */
     ACCEPTED,
-    /** Other values, types or order, or an answer where Spark raises a runtime error. */
+    /**
+     * Other values, types or order, an answer where Spark raises a runtime error, an internal error
+     * or a timeout.
+     */
     DIFFERENT
   }
 }

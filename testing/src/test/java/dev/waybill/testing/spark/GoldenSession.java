@@ -98,13 +98,8 @@ final class GoldenSession implements AutoCloseable {
       if (kind == GoldenCase.Kind.SETUP) {
         dropOutdatedObject(sql);
       }
-      boolean isExpected =
-          (kind == GoldenCase.Kind.INVALID || kind == GoldenCase.Kind.RUNTIME_ERROR)
-              && e.getCode() != ErrorCode.INTERNAL_ERROR;
       return new GoldenOutcome(
-          testCase,
-          isExpected ? Verdict.BOTH_FAIL : Verdict.REFUSED,
-          e.getCode() + " " + e.getMessage());
+          testCase, classifyError(kind, e.getCode()), e.getCode() + " " + e.getMessage());
     }
   }
 
@@ -113,6 +108,15 @@ final class GoldenSession implements AutoCloseable {
     cluster
         .queryRows("SHOW TABLES", Map.of())
         .forEach(row -> dropObject("\"" + row.getFirst() + "\""));
+  }
+
+  private static Verdict classifyError(GoldenCase.Kind kind, ErrorCode code) {
+    if (code == ErrorCode.INTERNAL_ERROR || code == ErrorCode.QUERY_TIMEOUT) {
+      return Verdict.DIFFERENT;
+    }
+    return kind == GoldenCase.Kind.INVALID || kind == GoldenCase.Kind.RUNTIME_ERROR
+        ? Verdict.BOTH_FAIL
+        : Verdict.REFUSED;
   }
 
   private Verdict applySetting(String key, String value) {
@@ -163,11 +167,10 @@ final class GoldenSession implements AutoCloseable {
       return new GoldenOutcome(testCase, Verdict.DIFFERENT, types.toString());
     }
     List<String> rows = formatRows(testCase, query);
-    String typePattern =
-        Pattern.quote(expectedTypes.toString().replaceAll("(var)?char\\(\\d+\\)", "string"))
-            .replace("void", "\\E\\w+\\Q");
     Verdict verdict;
-    if (!types.toString().matches(typePattern)) {
+    if (!types
+        .toString()
+        .equals(expectedTypes.toString().replaceAll("(var)?char\\(\\d+\\)", "string"))) {
       verdict = Verdict.DIFFERENT;
     } else if (hasExpectedRows(testCase, rows)) {
       verdict = types.equals(expectedTypes) ? Verdict.EQUAL : Verdict.EQUAL_VALUES;

@@ -6,11 +6,13 @@ import com.google.common.io.Resources;
 import dev.waybill.testing.EmbeddedCluster;
 import dev.waybill.testing.spark.GoldenOutcome.Verdict;
 import java.io.IOException;
+import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -82,22 +84,26 @@ class SparkGoldenTest {
         .isEmpty();
   }
 
-  /** {@code record_results.py} has written the results of this file with Spark 4.1.2. */
+  /** {@code record_results.py} has written the results of these files with Spark 4.1.2. */
   @Test
-  void equalsTheRecordedResults(@TempDir Path directory) throws IOException {
-    String text =
-        Resources.toString(
-            Resources.getResource("spark/recorded/queries.sql.out"), StandardCharsets.UTF_8);
+  void equalsTheRecordedResults(@TempDir Path directory) throws IOException, URISyntaxException {
+    List<GoldenOutcome> outcomes = new ArrayList<>();
     try (var cluster = startCluster(directory);
-        var session = new GoldenSession(cluster, true, Set.of())) {
-      assertThat(
-              GoldenCase.parseCases("queries", text).stream()
-                  .map(session::runCase)
-                  .filter(outcome ->
-                      outcome.verdict() != Verdict.EQUAL && outcome.verdict() != Verdict.BOTH_FAIL)
-                  .map(GoldenReport::formatOutcome))
-          .isEmpty();
+        Stream<Path> files = Files.list(Path.of(Resources.getResource("spark/recorded").toURI()))) {
+      for (Path file : files.sorted().toList()) {
+        try (var session = new GoldenSession(cluster, true, Set.of())) {
+          GoldenCase.parseCases(
+                  file.getFileName().toString().replace(SUFFIX, ""), Files.readString(file))
+              .forEach(testCase -> outcomes.add(session.runCase(testCase)));
+        }
+      }
     }
+    assertThat(outcomes)
+        .isNotEmpty()
+        .filteredOn(
+            outcome -> outcome.verdict() != Verdict.EQUAL && outcome.verdict() != Verdict.BOTH_FAIL)
+        .map(GoldenReport::formatOutcome)
+        .isEmpty();
   }
 
   private static String findTopic(List<List<String>> topics, String fileName) {

@@ -14,7 +14,6 @@ import dev.waybill.common.type.MapType;
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.Closures;
-import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.NestedCoercion;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
@@ -22,6 +21,7 @@ import dev.waybill.function.kernel.EncodedList;
 import dev.waybill.function.kernel.Row;
 import dev.waybill.function.scalar.ListCall;
 import dev.waybill.function.scalar.ListFunctions;
+import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Closure;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
@@ -37,8 +37,10 @@ final class ArrayFunctions {
     functions
         .define("array", "ANY...")
         .setBinder(call ->
-            FunctionRegistry.resolveCall(
-                CoreFunction.LIST_VALUE, call.coerceToCommonType(call.arguments())));
+            new Call(
+                CoreFunction.LIST_VALUE,
+                call.coerceToCommonType(call.arguments()),
+                new ListType(call.resolveCommonType(call.arguments()))));
     functions
         .define("size cardinality", "ANY")
         .setBinder(call -> {

@@ -8,6 +8,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.FunctionRegistry;
+import dev.waybill.function.NumericParameters;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.dialect.Dialect;
 import dev.waybill.function.time.SparkDateTimes;
@@ -123,14 +124,18 @@ record CallSite(Dialect dialect, Definition definition, String name, List<Expres
   }
 
   Expression castValue(Expression value, Type type) {
-    return value.type().equals(type) ? value : dialect.createCast(value, type);
+    return value.type().equals(type)
+        ? value
+        : dialect.createCast(NumericParameters.convertForTarget(value, type), type);
   }
 
   Expression tryCastValue(Expression value, Type type) {
     return dialect.createTryCast(value, type);
   }
 
-  Expression coerceValue(Expression value, Parameter parameter) {
+  Expression coerceValue(Expression argument, Parameter parameter) {
+    Expression value =
+        parameter.isNumeric() ? NumericParameters.convertToNumber(argument) : argument;
     checkArguments(
         TypeCoercion.isUntyped(value) || parameter.acceptsType(value.type()),
         parameter + " instead of " + value.type());
@@ -138,7 +143,7 @@ record CallSite(Dialect dialect, Definition definition, String name, List<Expres
   }
 
   Type resolveCommonType(List<Expression> values) {
-    return values.isEmpty() ? TypeCoercion.UNTYPED_NULL.type() : dialect.resolveCommonType(values);
+    return dialect.resolveCommonType(values);
   }
 
   List<Expression> coerceToCommonType(List<Expression> values) {

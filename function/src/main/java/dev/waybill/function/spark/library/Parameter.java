@@ -31,6 +31,10 @@ enum Parameter {
         || type.equals(Type.TIMESTAMP_NS);
   }
 
+  boolean isNumeric() {
+    return this == INT || this == BIGINT || this == INTEGRAL || this == NUMERIC;
+  }
+
   boolean acceptsType(Type type) {
     boolean isString = type.kind() == TypeKind.VARCHAR;
     return switch (this) {
@@ -50,7 +54,8 @@ enum Parameter {
   /** Returns the type to which an accepted argument of {@code type}, or NULL, is cast. */
   Type getTargetType(Type type) {
     return switch (this) {
-      case ANY, INTEGRAL -> type;
+      case ANY -> type;
+      case INTEGRAL -> type.equals(Type.VOID) ? Type.INTEGER : type;
       case STRING -> Type.VARCHAR;
       case BINARY -> Type.VARBINARY;
       case STRING_OR_BINARY -> type.equals(Type.VARBINARY) ? type : Type.VARCHAR;

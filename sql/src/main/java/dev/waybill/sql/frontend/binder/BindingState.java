@@ -10,6 +10,7 @@ import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.parser.SqlLimits;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
@@ -41,6 +42,7 @@ final class BindingState {
   private DialectRules rules;
   private DialectOptions options;
   private boolean isDescribing;
+  private boolean hasConvertedInResult;
 
   BindingState(
       TableCatalog tables,
@@ -190,6 +192,22 @@ final class BindingState {
 
   QueryRules getQueryRules() {
     return rules.queries();
+  }
+
+  /**
+   * Applies the rules that depend on the whole plan {@code root}, also those of its views'
+   * dialects.
+   */
+  PlanNode completePlan(PlanNode root) {
+    checkDepth(root);
+    return hasConvertedInResult ? SparkInResults.resolvePlan(root) : root;
+  }
+
+  /** Returns the value of {@code x IN (query)}, given its three-valued result {@code mark}. */
+  Expression convertInResult(Expression mark, QueryContext query) {
+    Expression result = getQueryRules().convertInResult(mark, query);
+    hasConvertedInResult |= !result.equals(mark);
+    return result;
   }
 
   /** Runs {@code binder} in the dialect of a view. */

@@ -184,6 +184,7 @@ final class ConstantTableBinder {
     for (Expression argument : arguments) {
       if (argument.type().isNumeric()
           && Constants.evaluateConstant(
+                  binder.getState().getDialect(),
                   resolveCall("=", argument, resolveCall("trunc", argument)),
                   Type.BOOLEAN,
                   "An argument of " + name)
@@ -200,12 +201,16 @@ final class ConstantTableBinder {
     return IntStream.range(0, types.size())
         .mapToObj(index ->
             Constants.evaluateConstant(
-                arguments.get(index), types.get(index), "An argument of " + name))
+                binder.getState().getDialect(),
+                arguments.get(index),
+                types.get(index),
+                "An argument of " + name))
         .toList();
   }
 
-  private static Literal addStep(Literal value, Literal step) {
+  private Literal addStep(Literal value, Literal step) {
     return Constants.evaluateConstant(
+        binder.getState().getDialect(),
         resolveCall("+", SpecialForms.createCast(value, value.type()), step),
         value.type(),
         "The step");

@@ -4,7 +4,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.ConstantFolder;
-import dev.waybill.function.TypeCoercion;
+import dev.waybill.function.dialect.Dialect;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
@@ -63,14 +63,18 @@ final class Constants {
     return Expressions.findColumns(expression).isEmpty();
   }
 
-  /** Returns the value of {@code expression} as {@code type}, or throws its evaluation error. */
-  static Literal evaluateConstant(Expression expression, Type type, String description) {
+  /**
+   * Returns the value of {@code expression}, cast to {@code type} by the rules of {@code dialect},
+   * or throws its evaluation error.
+   */
+  static Literal evaluateConstant(
+      Dialect dialect, Expression expression, Type type, String description) {
     if (!isConstant(expression)) {
       throw new WaybillException(
           ErrorCode.UNSUPPORTED_FEATURE,
           description + " must be a constant, without columns or subqueries");
     }
-    Expression value = TypeCoercion.coerce(expression, type);
+    Expression value = dialect.coerce(expression, type);
     return value instanceof Literal literal ? literal : ConstantFolder.evaluateConstant(value);
   }
 

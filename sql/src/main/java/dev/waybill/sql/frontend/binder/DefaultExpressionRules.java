@@ -2,6 +2,7 @@ package dev.waybill.sql.frontend.binder;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
 import dev.waybill.sql.frontend.parser.SqlParser.DataTypeContext;
 import java.time.Instant;
 import java.util.Optional;
@@ -30,7 +31,7 @@ final class DefaultExpressionRules implements ExpressionRules {
   }
 
   @Override
-  public Expression exposeOutput(Expression output, Expression item) {
-    return output;
+  public Literal parseNumber(String text) {
+    return Constants.parseNumber(text);
   }
 }

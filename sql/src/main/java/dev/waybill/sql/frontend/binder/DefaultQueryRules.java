@@ -155,4 +155,19 @@ final class DefaultQueryRules implements QueryRules {
   public Relation convertColumns(Relation scan, TableSnapshot table) {
     return scan;
   }
+
+  @Override
+  public Expression convertPartitionValue(Expression value, Type type) {
+    return TypeCoercion.coerce(value, type);
+  }
+
+  @Override
+  public Scope.AliasVisibility getAliasVisibility(SelectBinder.Clause clause) {
+    return Scope.AliasVisibility.WHOLE_NAMES;
+  }
+
+  @Override
+  public boolean matchesGroupKeysBeforeAliases() {
+    return false;
+  }
 }

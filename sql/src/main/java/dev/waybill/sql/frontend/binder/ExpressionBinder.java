@@ -33,6 +33,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.ParameterContext;
 import dev.waybill.sql.frontend.parser.SqlParser.PositionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.PostfixCastContext;
 import dev.waybill.sql.frontend.parser.SqlParser.PredicateContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ScalarSubqueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.StringLiteralContext;
 import dev.waybill.sql.frontend.parser.SqlParser.SubstringContext;
@@ -64,35 +65,46 @@ final class ExpressionBinder {
   private final QueryBinder queries;
   private final Scope scope;
   private final Predicate<Expression> isShadowed;
+  private final @Nullable Predicate<Expression> isGrouped;
   private final boolean recordsReferences;
 
   ExpressionBinder(QueryBinder queries, Scope scope) {
-    this(queries, scope, _ -> false, true);
+    this(queries, scope, _ -> false, null, true);
   }
 
   private ExpressionBinder(
       QueryBinder queries,
       Scope scope,
       Predicate<Expression> isShadowed,
+      @Nullable Predicate<Expression> isGrouped,
       boolean recordsReferences) {
     this.queries = queries;
     this.scope = scope;
     this.isShadowed = isShadowed;
+    this.isGrouped = isGrouped;
     this.recordsReferences = recordsReferences;
   }
 
   /** Returns a binder that prefers an alias to the input columns that match {@code predicate}. */
   ExpressionBinder withShadowedColumns(Predicate<Expression> predicate) {
-    return new ExpressionBinder(queries, scope, predicate, true);
+    return new ExpressionBinder(queries, scope, predicate, null, true);
+  }
+
+  /**
+   * Returns a binder that prefers the input columns within each subexpression that then matches
+   * {@code predicate}.
+   */
+  ExpressionBinder withGroupedExpressions(Predicate<Expression> predicate) {
+    return new ExpressionBinder(queries, scope, isShadowed, predicate, true);
   }
 
   /** Returns a binder for the expressions that are evaluated before aggregation. */
   ExpressionBinder withUngroupedInput() {
-    return new ExpressionBinder(queries, scope, _ -> false, false);
+    return new ExpressionBinder(queries, scope, _ -> false, null, false);
   }
 
   ExpressionBinder withScope(Scope innerScope) {
-    return new ExpressionBinder(queries, innerScope, isShadowed, recordsReferences);
+    return new ExpressionBinder(queries, innerScope, isShadowed, isGrouped, recordsReferences);
   }
 
   Scope getScope() {
@@ -112,11 +124,30 @@ final class ExpressionBinder {
     return attachPosition(
         node,
         () -> {
-          Expression expression = getState().getExpressionRules().bindNode(this, node);
+          Optional<Expression> grouped = findGroupedExpression(node);
+          Expression expression =
+              grouped.isPresent()
+                  ? grouped.get()
+                  : getState().getExpressionRules().bindNode(this, node);
           SqlLimits.checkExpression(expression);
           TypeNames.checkDepth(expression.type());
           return expression;
         });
+  }
+
+  private Optional<Expression> findGroupedExpression(ParserRuleContext node) {
+    if (isGrouped == null
+        || !scope.containsAliasedColumn(node)
+        || !Syntax.findNodes(node, QueryContext.class).isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(withUngroupedInput().bindExpression(node)).filter(isGrouped);
+    } catch (SqlException _) {
+      // The node is invalid for the types of the input columns, but may be valid for those of the
+      // aliases.
+      return Optional.empty();
+    }
   }
 
   List<Expression> bindExpressions(@Nullable ExpressionsContext list) {
@@ -199,20 +230,13 @@ final class ExpressionBinder {
     return call;
   }
 
-  /**
-   * Resolves the longest prefix of {@code parts} that names a column, and the rest as its fields.
-   */
+  /** Resolves a prefix of {@code parts} as a column, and the rest as its fields. */
+  Optional<NamedColumn> findColumn(List<String> parts) {
+    return scope.resolveName(parts, isShadowed, getState().getExpressionRules()::selectField);
+  }
+
   Optional<Expression> findValue(List<String> parts) {
-    return scope
-        .findColumn(parts, isShadowed)
-        .or(() -> findSeriesColumn(parts))
-        .map(NamedColumn::getValue)
-        .or(() ->
-            parts.size() == 1
-                ? Optional.empty()
-                : findValue(parts.subList(0, parts.size() - 1))
-                    .map(value ->
-                        getState().getExpressionRules().selectField(value, parts.getLast())));
+    return findColumn(parts).map(NamedColumn::getValue);
   }
 
   Expression bindColumn(NameContext name) {
@@ -225,17 +249,6 @@ final class ExpressionBinder {
       scope.recordReference(value, name);
     }
     return value;
-  }
-
-  /** As in PostgreSQL, the table alias of a series or of UNNEST also names its value. */
-  private Optional<NamedColumn> findSeriesColumn(List<String> alias) {
-    return scope
-        .streamVisibleColumns()
-        .filter(column ->
-            (ConstantTableBinder.SERIES_FUNCTIONS.contains(column.name())
-                    || column.name().equals("unnest"))
-                && column.matchesQualifier(alias))
-        .findFirst();
   }
 
   private Optional<Expression> findTimeKeyword(String name) {

@@ -2,6 +2,7 @@ package dev.waybill.sql.frontend.binder;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
 import dev.waybill.sql.frontend.parser.SqlParser.DataTypeContext;
 import java.time.Instant;
 import java.util.Optional;
@@ -20,9 +21,6 @@ interface ExpressionRules {
   /** Binds {@code value.name}. */
   Expression selectField(Expression value, String name);
 
-  /**
-   * Returns the value that an outer block sees for {@code output}, the result of the select item
-   * {@code item}.
-   */
-  Expression exposeOutput(Expression output, Expression item);
+  /** Returns the value of the numeric literal {@code text}, which may have a minus sign. */
+  Literal parseNumber(String text);
 }

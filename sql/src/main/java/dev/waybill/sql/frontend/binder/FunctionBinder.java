@@ -51,7 +51,7 @@ final class FunctionBinder {
   /** The functions that return a value of their first argument, which may be text. */
   private static final Pattern VALUE_SELECTOR =
       Pattern.compile(
-          "(arg_?)?(min|max)(_by|_null)?|first|last|\\w+_value|arbitrary|mode|lag|lead|list|array_agg");
+          "(arg_?)?(min|max)(_by|_null)?|first|last|\\w+_value|arbitrary|mode|lag|lead|list|array_agg|collect_\\w+");
 
   private final ExpressionBinder binder;
   private final FunctionCallContext call;
@@ -331,13 +331,8 @@ final class FunctionBinder {
     List<Expression> arguments = new ArrayList<>();
     for (ExpressionContext argument : writtenArguments) {
 
-      // Offsets and fractions are numbers; separators and default values are not.
-      boolean isNumeric =
-          arguments.size() < 2
-              && !STRING_AGGREGATES.contains(name)
-              && !(arguments.isEmpty() && VALUE_SELECTOR.matcher(name).matches());
       arguments.add(
-          isNumeric
+          isNumericArgument(name, arguments.size())
               ? argumentBinder.bindNumericOperand(argument)
               : argumentBinder.bindExpression(argument));
     }
@@ -361,6 +356,13 @@ final class FunctionBinder {
     return countsAllRows ? List.of() : arguments;
   }
 
+  /** Offsets and fractions are numbers; separators and default values are not. */
+  static boolean isNumericArgument(String name, int index) {
+    return index < 2
+        && !STRING_AGGREGATES.contains(name)
+        && !(index == 0 && VALUE_SELECTOR.matcher(name).matches());
+  }
+
   private boolean isQuantile() {
     return name.contains("quantile") || name.startsWith("percentile_");
   }
@@ -371,7 +373,8 @@ final class FunctionBinder {
       throw createInvalid(call, name + " accepts only one ORDER BY item");
     }
     Literal constant =
-        Constants.evaluateConstant(fraction, Type.DOUBLE, "The parameter of " + name);
+        Constants.evaluateConstant(
+            binder.getState().getDialect(), fraction, Type.DOUBLE, "The parameter of " + name);
     if (!(constant.getValue() instanceof Double value)
         || !(value >= (orderBy.isEmpty() ? -1 : 0) && value <= 1)) {
       throw new WaybillException(
@@ -410,7 +413,11 @@ final class FunctionBinder {
               && AggregateFunctions.resolve(name, types).requiresConstant(index);
       coercedArguments.add(
           requiresConstant || argument instanceof Literal
-              ? Constants.evaluateConstant(argument, types.get(index), "The parameter of " + name)
+              ? Constants.evaluateConstant(
+                  binder.getState().getDialect(),
+                  argument,
+                  types.get(index),
+                  "The parameter of " + name)
               : TypeCoercion.coerce(argument, types.get(index)));
     }
     return coercedArguments;

@@ -163,7 +163,10 @@ final class GeneratorBinder {
         arguments.size() < 2 || !arguments.getFirst().type().isInteger()
             ? 0
             : Constants.evaluateConstant(
-                    arguments.getFirst(), Type.INTEGER, "The row count of stack")
+                    binder.getState().getDialect(),
+                    arguments.getFirst(),
+                    Type.INTEGER,
+                    "The row count of stack")
                 .low();
     if (rowCount < 1) {
       throw createInvalid(syntax, "stack requires a positive row count and at least one value");
@@ -172,8 +175,7 @@ final class GeneratorBinder {
     List<Expression> values = new ArrayList<>(arguments.subList(1, arguments.size()));
     int columnCount = Math.ceilDiv(values.size(), (int) rowCount);
     values.addAll(
-        Collections.nCopies(
-            (int) rowCount * columnCount - values.size(), TypeCoercion.UNTYPED_NULL));
+        Collections.nCopies((int) rowCount * columnCount - values.size(), TypeCoercion.VOID_NULL));
     Dialect dialect = binder.getState().getDialect();
     List<List<Expression>> rows =
         SetOperationBinder.coerceRows(

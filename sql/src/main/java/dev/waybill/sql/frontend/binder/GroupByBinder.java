@@ -3,13 +3,11 @@ package dev.waybill.sql.frontend.binder;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
-import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.GroupingValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.WindowValue;
-import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.frontend.parser.SqlParser.CubeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
@@ -44,14 +42,7 @@ final class GroupByBinder {
       return ONE_EMPTY_SET;
     }
     if (syntax.ALL() != null) {
-      List<Expression> keys = selectList.getValues().stream().filter(this::isImplicitKey).toList();
-      // In the Spark dialect, the key NULL and the aggregate max(NULL) bind to the same literal,
-      // but give different row counts for an empty input.
-      if (!keys.isEmpty() && keys.stream().allMatch(TypeCoercion.UNTYPED_NULL::equals)) {
-        throw SqlException.createUnsupported(
-            syntax, "GROUP BY ALL with a VOID column and no other key");
-      }
-      return List.of(keys);
+      return List.of(Lists.filter(selectList.getValues(), this::isImplicitKey));
     }
     GroupingSuffixContext suffix = syntax.groupingSuffix();
     if (suffix != null) {

@@ -3,7 +3,6 @@ package dev.waybill.sql.frontend.binder;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 
 import dev.waybill.common.type.Type;
-import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.PlanNode;
@@ -41,12 +40,7 @@ final class InlineTableBinder {
     PlanNode plan = tables.planRows(rows);
     List<NamedColumn> columns =
         IntStream.range(0, names.size())
-            .mapToObj(index ->
-                NamedColumn.of(
-                    names.get(index),
-                    rows.stream().allMatch(row -> row.get(index).equals(TypeCoercion.UNTYPED_NULL))
-                        ? TypeCoercion.UNTYPED_NULL
-                        : plan.outputs().get(index)))
+            .mapToObj(index -> NamedColumn.of(names.get(index), plan.outputs().get(index)))
             .toList();
     return new Relation(
         plan,

@@ -11,9 +11,8 @@ import dev.waybill.common.type.PartitionField;
 import dev.waybill.common.type.PartitionField.Transform;
 import dev.waybill.common.type.TableDefinition;
 import dev.waybill.common.type.Type;
-import dev.waybill.function.NestedCoercion;
+import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.SpecialForms;
-import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.dialect.Dialect;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
@@ -241,10 +240,7 @@ final class InsertBinder {
   private List<Expression> unifySparkTypes(List<Expression> values) {
     Dialect dialect = queries.getState().getDialect();
     if (dialect.options().language() != DialectOptions.Language.SPARK
-        || values.stream().anyMatch(value -> value.type().equals(Type.VARCHAR))
-        || values.stream()
-            .allMatch(
-                value -> TypeCoercion.isUntyped(value) || NestedCoercion.hasUntypedPart(value))) {
+        || values.stream().anyMatch(value -> value.type().equals(Type.VARCHAR))) {
       return values;
     }
     return dialect.coerceAll(values, dialect.resolveCommonType(values));
@@ -326,13 +322,7 @@ final class InsertBinder {
     queries.getState().getParameters().requireType(syntax.value(), column.type());
     Literal value =
         SqlException.attachPosition(
-            syntax.value(),
-            () ->
-                Constants.evaluateConstant(
-                    new ExpressionBinder(queries, Scope.createEmpty(null))
-                        .bindExpression(syntax.value()),
-                    column.type(),
-                    "A partition value"));
+            syntax.value(), () -> evaluatePartitionValue(syntax.value(), column.type()));
     if (isSparkDirectoryName(queries.getState(), table, column)
         && NULL_PARTITION_VALUES.contains(value)) {
       throw createInvalid(
@@ -344,5 +334,30 @@ final class InsertBinder {
       throw createInvalid(
           syntax, "PARTITION names column \"%s\" more than once".formatted(column.name()));
     }
+  }
+
+  private Literal evaluatePartitionValue(ParserRuleContext syntax, Type type) {
+    if (syntax.getText().matches("\\d{4}([-/]\\d{1,2}){1,2}")) {
+      throw createInvalid(
+          syntax,
+          "The partition value %s is arithmetic; put a date in quotes".formatted(syntax.getText()));
+    }
+    BindingState state = queries.getState();
+    Expression value =
+        new ExpressionBinder(queries, Scope.createEmpty(null)).bindExpression(syntax);
+    Literal result =
+        Constants.evaluateConstant(
+            state.getDialect(),
+            state.getQueryRules().convertPartitionValue(value, type),
+            type,
+            "A partition value");
+    if ((type.isInteger() || type.isDecimal())
+        && ConstantFolder.foldConstants(resolveCall("=", value, result)).equals(Literal.FALSE)) {
+      throw createInvalid(
+          syntax,
+          "The partition value is not exact as %s, and would select the partition %s"
+              .formatted(type, result));
+    }
+    return result;
   }
 }

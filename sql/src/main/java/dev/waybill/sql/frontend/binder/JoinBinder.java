@@ -196,7 +196,7 @@ final class JoinBinder {
 
   private static NamedColumn findUsingColumn(Relation input, String name, String side) {
     return new Scope(null, input)
-        .findColumn(List.of(name), _ -> false)
+        .findInputColumn(List.of(name))
         .orElseThrow(() ->
             new WaybillException(
                 ErrorCode.INVALID_QUERY,

@@ -75,7 +75,10 @@ final class LimitBinder {
     }
     Literal count =
         attachPosition(
-            syntax, () -> Constants.evaluateConstant(value, Type.BIGINT, "LIMIT or OFFSET"));
+            syntax,
+            () ->
+                Constants.evaluateConstant(
+                    state.getDialect(), value, Type.BIGINT, "LIMIT or OFFSET"));
     if (count.low() < 0) {
       throw createInvalid(syntax, "LIMIT or OFFSET must not be negative: " + count.low());
     }

@@ -8,6 +8,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.function.Closures;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.SpecialForms;
+import dev.waybill.function.TextComparisons;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Closure;
@@ -112,7 +113,7 @@ record NumericTextComparisons(TextOriginTracer tracer) {
     if (!Expressions.isForm(operand, Form.CAST)) {
       return operand;
     }
-    Expression text = operand.arguments().getFirst();
+    Expression text = TextComparisons.getText(operand.arguments().getFirst());
     TextOrigin origin = tracer.findOrigin(text);
     if (origin.columns().isEmpty()) {
       return operand;

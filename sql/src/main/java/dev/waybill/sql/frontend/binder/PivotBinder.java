@@ -193,6 +193,7 @@ final class PivotBinder {
         values.stream()
             .map(value ->
                 Constants.evaluateConstant(
+                    state.getDialect(),
                     state.getDialect().createCast(value, Type.VARCHAR),
                     Type.VARCHAR,
                     "A PIVOT value"))

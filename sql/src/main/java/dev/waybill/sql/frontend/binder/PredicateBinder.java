@@ -9,6 +9,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.function.Closures;
 import dev.waybill.function.NestedCoercion;
 import dev.waybill.function.SpecialForms;
+import dev.waybill.function.TextComparisons;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.scalar.ListAggregates;
 import dev.waybill.plan.expression.Closure;
@@ -183,8 +184,11 @@ final class PredicateBinder {
     Expression value = binder.bindExpression(syntax.predicate());
     Expression list =
         UnnestBinder.requireList(binder.bindExpression(syntax.expression()), "ANY or ALL");
+    Expression child = NestedCoercion.describeChild(list, 0);
     Type elementType =
-        TypeCoercion.resolveComparisonType(List.of(NestedCoercion.describeChild(list, 0), value));
+        TextComparisons.comparesTextWithNumber(child, value)
+            ? child.type()
+            : TypeCoercion.resolveComparisonType(List.of(child, value));
     Expression matches =
         Closures.applyToElements(
             Closure.Kind.LIST_TRANSFORM,

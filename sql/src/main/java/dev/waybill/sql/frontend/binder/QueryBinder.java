@@ -3,8 +3,10 @@ package dev.waybill.sql.frontend.binder;
 import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
+import dev.waybill.plan.expression.Expression;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlLimits;
+import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CommonTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionItemContext;
 import dev.waybill.sql.frontend.parser.SqlParser.InlineQueryContext;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** Translates queries, and expands each reference to a common table expression. */
@@ -143,7 +146,7 @@ final class QueryBinder {
   }
 
   /** Lets the ORDER BY of a set operation repeat the text of a select item, such as {@code t.a}. */
-  private static void addItemAliases(QueryTermContext term, Scope scope) {
+  private void addItemAliases(QueryTermContext term, Scope scope) {
     List<NamedColumn> columns = scope.getInput().columns();
     var query = (QueryContext) term.getParent().getParent();
     if (!(term instanceof SelectContext select)
@@ -154,9 +157,14 @@ final class QueryBinder {
     List<ExpressionItemContext> items =
         select.selectClause().getRuleContexts(ExpressionItemContext.class);
     for (int index = 0; items.size() == columns.size() && index < items.size(); index++) {
-      String text = items.get(index).expression().getText();
+      ParserRuleContext item = items.get(index).expression();
+      String text = item.getText();
       if (columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(text))) {
-        scope.addAlias(text, columns.get(index).getValue());
+        Expression value = columns.get(index).getValue();
+        scope.addItem(state.getParameters().createSyntaxKey(item, Syntax::foldCase), value);
+        if (Syntax.unwrapExpression(item) instanceof ColumnReferenceContext) {
+          scope.addAlias(text, value);
+        }
       }
     }
   }

@@ -34,6 +34,24 @@ interface QueryRules {
   /** Returns the listed PIVOT {@code value} as it is compared with a column of {@code type}. */
   Expression convertPivotValue(Expression value, Type type);
 
+  /**
+   * Converts the {@code value} of a PARTITION clause for a column of {@code type}. An invalid value
+   * fails.
+   */
+  Expression convertPartitionValue(Expression value, Type type);
+
+  /**
+   * Returns where the aliases of the select list hide the columns of enclosing blocks while {@code
+   * clause} is bound.
+   */
+  Scope.AliasVisibility getAliasVisibility(SelectBinder.Clause clause);
+
+  /**
+   * Returns whether a repetition of a group key in HAVING reads input columns, even if aliases have
+   * their names.
+   */
+  boolean matchesGroupKeysBeforeAliases();
+
   PivotBinder.CellMode selectPivotCellMode(List<Type> measureTypes);
 
   /** Returns whether the keys of GROUP BY ALL include the constant select items. */

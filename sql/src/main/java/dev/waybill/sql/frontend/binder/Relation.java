@@ -2,8 +2,10 @@ package dev.waybill.sql.frontend.binder;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.function.NestedCoercion;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
@@ -11,6 +13,8 @@ import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.SortKey;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +45,25 @@ record Relation(PlanNode plan, List<NamedColumn> columns, List<SortKey> ordering
 
   List<Expression> getValues() {
     return columns.stream().map(NamedColumn::getValue).toList();
+  }
+
+  /**
+   * Returns the values, with parameters and constants such as {@code []} instead of their columns,
+   * so that their context can type them.
+   */
+  List<Expression> getUntypedValues(StatementParameters parameters) {
+    Map<Column, Expression> assignments =
+        plan instanceof Project project ? PlanNodes.getAssignments(project) : Map.of();
+    return Lists.map(
+        getValues(),
+        value -> {
+          Expression item =
+              value instanceof Column column ? assignments.getOrDefault(column, value) : value;
+          boolean isUntyped =
+              (item instanceof Literal literal && parameters.isParameterValue(literal))
+                  || (NestedCoercion.hasUntypedPart(item) && Constants.isConstant(item));
+          return isUntyped ? item : value;
+        });
   }
 
   /** Returns a plan whose outputs are exactly the columns, in order. */

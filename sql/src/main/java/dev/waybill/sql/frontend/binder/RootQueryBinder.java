@@ -109,7 +109,7 @@ public final class RootQueryBinder {
             state.getScannedTables(),
             state.getColumnFactory(),
             state.getParameters()::isParameterValue);
-    PlanNode resolvedRoot = resolver.resolvePlan(state.checkDepth(root));
+    PlanNode resolvedRoot = resolver.resolvePlan(state.completePlan(root));
     List<PaddedColumn> paddedColumns = new ArrayList<>();
     for (int index = 0; index < fields.size(); index++) {
       resolver

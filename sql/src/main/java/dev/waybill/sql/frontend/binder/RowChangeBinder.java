@@ -222,7 +222,7 @@ final class RowChangeBinder {
               InsertBinder.convertValue(
                   queries.getState(),
                   scope
-                      .findColumn(List.of(field.name()), _ -> false)
+                      .findInputColumn(List.of(field.name()))
                       .orElseThrow(() ->
                           SqlException.createInvalid(
                               clause,

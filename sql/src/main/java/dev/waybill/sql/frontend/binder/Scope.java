@@ -17,6 +17,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.IdentifierContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ListContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,9 +34,25 @@ import org.jspecify.annotations.Nullable;
 
 /** The names that the expressions of one query block can reference, and its deferred values. */
 final class Scope {
+  /**
+   * The references for which an alias of the select list hides a column of an enclosing block. For
+   * any other, it is the last resort.
+   */
+  enum AliasVisibility {
+    NONE,
+    /** The references outside subqueries. */
+    OWN_BLOCK,
+    /** The references that select no field. */
+    WHOLE_NAMES,
+    ALL
+  }
+
   private final @Nullable Scope parent;
   private final Relation input;
   private boolean isLambda;
+  private AliasVisibility aliasVisibility = AliasVisibility.ALL;
+  private final List<Expression> resolvedValues = new ArrayList<>();
+  private final Map<List<Object>, Expression> itemsBySyntaxKey = new HashMap<>();
   private final Set<Column> inputColumns;
   private final Map<String, Expression> aliases = new HashMap<>();
   private final Map<Column, DeferredValue> deferredValues = new LinkedHashMap<>();
@@ -71,18 +89,118 @@ final class Scope {
     return inputColumns.contains(column);
   }
 
+  void setAliasVisibility(AliasVisibility visibility) {
+    aliasVisibility = visibility;
+  }
+
   /**
-   * Searches the input columns, then the aliases of the select list, then the enclosing blocks. An
+   * Returns the value of every name whose search has reached this block, in the order of binding.
+   */
+  List<Expression> getResolvedValues() {
+    return resolvedValues;
+  }
+
+  /**
+   * Resolves a name in the innermost block that has a column for a prefix of {@code nameParts};
+   * {@code fieldSelector} applies the other parts. Within a block, the longest prefix wins. An
    * alias takes precedence over an input column for which {@code isShadowed} holds.
    */
-  Optional<NamedColumn> findColumn(List<String> nameParts, Predicate<Expression> isShadowed) {
-    List<NamedColumn> matches =
-        input.columns().stream().filter(column -> column.matchesName(nameParts)).toList();
+  Optional<NamedColumn> resolveName(
+      List<String> nameParts,
+      Predicate<Expression> isShadowed,
+      BiFunction<Expression, String, Expression> fieldSelector) {
+    WaybillException fieldError = null;
+    for (boolean isLastResort : List.of(false, true)) {
+      List<Scope> searchedScopes = new ArrayList<>();
+      for (Scope scope = this; scope != null; scope = scope.parent) {
+        boolean isOwnBlock = searchedScopes.stream().allMatch(inner -> inner.isLambda);
+        searchedScopes.add(scope);
+        for (int length = nameParts.size(); length > 0; length--) {
+          List<String> fieldNames = nameParts.subList(length, nameParts.size());
+          Optional<NamedColumn> column =
+              scope.findOwnColumn(
+                  nameParts.subList(0, length),
+                  isOwnBlock ? isShadowed : _ -> false,
+                  isLastResort || scope.exposesAliases(isOwnBlock, fieldNames.isEmpty()));
+          if (column.isEmpty()) {
+            continue;
+          }
+          Expression value = column.get().getValue();
+          try {
+            for (String fieldName : fieldNames) {
+              value = fieldSelector.apply(value, fieldName);
+            }
+          } catch (WaybillException e) {
+            // A column without such a field does not hide a table of its name.
+            fieldError = fieldError == null ? e : fieldError;
+            continue;
+          }
+          for (Scope searchedScope : searchedScopes) {
+            searchedScope.resolvedValues.add(value);
+          }
+          return fieldNames.isEmpty()
+              ? column
+              : Optional.of(NamedColumn.of(nameParts.getLast(), value));
+        }
+      }
+    }
+    if (fieldError != null) {
+      throw fieldError;
+    }
+    return Optional.empty();
+  }
+
+  private boolean exposesAliases(boolean isOwnBlock, boolean isWholeName) {
+    return switch (aliasVisibility) {
+      case NONE -> false;
+      case OWN_BLOCK -> isOwnBlock;
+      case WHOLE_NAMES -> isWholeName;
+      case ALL -> true;
+    };
+  }
+
+  private Optional<NamedColumn> findOwnColumn(
+      List<String> nameParts, Predicate<Expression> isShadowed, boolean includesAliases) {
     Expression alias =
-        nameParts.size() == 1 ? aliases.get(Syntax.foldCase(nameParts.getFirst())) : null;
-    if (alias != null && matches.stream().map(NamedColumn::getValue).allMatch(isShadowed)) {
+        includesAliases && nameParts.size() == 1
+            ? aliases.get(Syntax.foldCase(nameParts.getFirst()))
+            : null;
+    if (alias != null
+        && listMatches(nameParts).stream().map(NamedColumn::getValue).allMatch(isShadowed)) {
       return Optional.of(NamedColumn.of(nameParts.getFirst(), alias));
     }
+    return findInputColumn(nameParts).or(() -> findSeriesColumn(nameParts));
+  }
+
+  /** As in PostgreSQL, the table alias of a series or of UNNEST also names its value. */
+  private Optional<NamedColumn> findSeriesColumn(List<String> alias) {
+    return input.columns().stream()
+        .filter(column ->
+            (ConstantTableBinder.SERIES_FUNCTIONS.contains(column.name())
+                    || column.name().equals("unnest"))
+                && column.matchesQualifier(alias))
+        .findFirst()
+        .map(column -> column.withSpelling(alias.getLast()));
+  }
+
+  private List<NamedColumn> listMatches(List<String> nameParts) {
+    return input.columns().stream().filter(column -> column.matchesName(nameParts)).toList();
+  }
+
+  /** Returns whether {@code syntax} has a name that is both an alias and an input column. */
+  boolean containsAliasedColumn(ParserRuleContext syntax) {
+    return isLambda && parent != null
+        ? parent.containsAliasedColumn(syntax)
+        : Syntax.findNodes(syntax, ColumnReferenceContext.class).stream()
+            .map(reference -> Syntax.getIdentifier(reference.name().identifier()))
+            .anyMatch(name ->
+                aliases.containsKey(Syntax.foldCase(name))
+                    && !listMatches(List.of(name)).isEmpty());
+  }
+
+  /** Returns the input column {@code nameParts} of this block, or throws if it has several. */
+  Optional<NamedColumn> findInputColumn(List<String> nameParts) {
+    List<NamedColumn> matches = listMatches(nameParts);
     if (matches.size() > 1) {
       throw new WaybillException(
           ErrorCode.INVALID_QUERY,
@@ -93,9 +211,7 @@ final class Scope {
                       .map(NamedColumn::getQualifiedName)
                       .collect(Collectors.joining(" and "))));
     }
-    return matches.isEmpty() && parent != null
-        ? parent.findColumn(nameParts, isLambda ? isShadowed : _ -> false)
-        : matches.stream().findFirst();
+    return matches.stream().findFirst();
   }
 
   /** Returns the input columns of this block and the enclosing ones. */
@@ -121,6 +237,15 @@ final class Scope {
 
   void addAlias(String name, Expression value) {
     aliases.put(Syntax.foldCase(name), value);
+  }
+
+  /** Lets ORDER BY repeat a select item, given by {@link StatementParameters#createSyntaxKey}. */
+  void addItem(List<Object> syntaxKey, Expression value) {
+    itemsBySyntaxKey.put(syntaxKey, value);
+  }
+
+  Optional<Expression> findItem(List<Object> syntaxKey) {
+    return Optional.ofNullable(itemsBySyntaxKey.get(syntaxKey));
   }
 
   Optional<Expression> findAlias(String name) {

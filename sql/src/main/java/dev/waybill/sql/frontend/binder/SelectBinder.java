@@ -38,6 +38,13 @@ import org.jspecify.annotations.Nullable;
  * aliases, and then plans the clauses in their order of evaluation.
  */
 final class SelectBinder {
+  /** The groups of clauses in which a dialect can see different aliases. */
+  enum Clause {
+    SELECT_AND_GROUP_BY,
+    WHERE,
+    AFTER_GROUP_BY
+  }
+
   private final SelectContext syntax;
   private final Scope scope;
   private final QueryRules rules;
@@ -55,6 +62,7 @@ final class SelectBinder {
     this.columnFactory = queries.getState().getColumnFactory();
     this.binder = new ExpressionBinder(queries, scope);
     this.builder = new PlanBuilder(queries.getState(), scope);
+    scope.setAliasVisibility(rules.getAliasVisibility(Clause.SELECT_AND_GROUP_BY));
     this.selectList = new SelectList(binder, syntax);
     var groupBy = new GroupByBinder(binder, selectList);
     this.groupingSets = groupBy.bindGroupingSets(syntax.groupBy());
@@ -64,10 +72,10 @@ final class SelectBinder {
   }
 
   Relation bindSelect(@Nullable OrderByContext orderBy) {
+    scope.setAliasVisibility(rules.getAliasVisibility(Clause.WHERE));
     builder.addFilter(binder.withUngroupedInput().bindCondition(syntax.where));
-    Expression having =
-        bindWithAliases(
-            value -> !isGrouped(value), clauseBinder -> clauseBinder.bindCondition(syntax.having));
+    scope.setAliasVisibility(rules.getAliasVisibility(Clause.AFTER_GROUP_BY));
+    Expression having = bindWithAliases(value -> !isGrouped(value), this::bindHaving);
     Expression qualify =
         bindAfterGrouping(clauseBinder -> clauseBinder.bindCondition(syntax.qualify));
     List<Expression> distinctKeys = bindDistinctKeys();
@@ -93,6 +101,15 @@ final class SelectBinder {
     boolean retainsInputOrder =
         orderBy == null && (distinctKeys.isEmpty() || syntax.selectClause().ON() != null);
     return projectResult(distinctKeys, retainsInputOrder ? inputOrder : ordering);
+  }
+
+  /** With grouping sets, Spark resolves the names of HAVING before it matches the keys. */
+  private Expression bindHaving(ExpressionBinder clauseBinder) {
+    boolean matchesKeys =
+        rules.matchesGroupKeysBeforeAliases()
+            && GroupByBinder.listGroupingSetKeys(syntax.groupBy()).isEmpty();
+    return (matchesKeys ? clauseBinder.withGroupedExpressions(this::isGrouped) : clauseBinder)
+        .bindCondition(syntax.having);
   }
 
   /** As in Spark, generators precede the windows only in a block without aggregation. */
@@ -196,7 +213,9 @@ final class SelectBinder {
     return selectList
         .findByPosition(key)
         .or(() -> selectList.findByName(key))
-        .or(() -> scope.findAlias(key.getText()))
+        .or(() ->
+            scope.findItem(
+                binder.getState().getParameters().createSyntaxKey(key, Syntax::foldCase)))
         .orElseGet(() ->
             rules.prefersAliasInSortKey()
                 ? bindWithAliases(_ -> true, clauseBinder -> clauseBinder.bindExpression(key))
@@ -246,13 +265,7 @@ final class SelectBinder {
           output == null || item.getValue().equals(TypeCoercion.UNTYPED_NULL)
               ? item.withName("", item.name())
               : NamedColumn.of(
-                  item.name(),
-                  binder
-                      .getState()
-                      .getExpressionRules()
-                      .exposeOutput(
-                          NarrowedValues.narrowValue(output, item.getValue().type()),
-                          item.getValue())));
+                  item.name(), NarrowedValues.narrowValue(output, item.getValue().type())));
     }
     return columns;
   }

@@ -138,8 +138,8 @@ final class SelectList {
     }
     Optional<NamedColumn> column =
         Syntax.unwrapExpression(syntax.expression()) instanceof ColumnReferenceContext reference
-            ? scope
-                .findColumn(Syntax.getNameParts(reference.name()), _ -> false)
+            ? binder
+                .findColumn(Syntax.getNameParts(reference.name()))
                 .map(found ->
                     found.withSpelling(
                         binder
@@ -147,16 +147,11 @@ final class SelectList {
                             .getQueryRules()
                             .nameReference(
                                 found.name(), Syntax.getNameParts(reference.name()).getLast())))
-                .or(() -> findFieldName(reference).map(name -> NamedColumn.of(name, value)))
             : Optional.empty();
     return separateGroupKey(
         column.orElseGet(() ->
             NamedColumn.of(
                 binder.getState().getQueryRules().nameExpression(syntax.expression()), value)));
-  }
-
-  private static Optional<String> findFieldName(ColumnReferenceContext reference) {
-    return Syntax.getNameParts(reference.name()).stream().skip(1).reduce((_, last) -> last);
   }
 
   /** Rejects {@code 0x1F} and {@code 10k}, which are a number and an alias to the parser. */

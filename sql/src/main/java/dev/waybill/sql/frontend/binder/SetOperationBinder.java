@@ -5,7 +5,7 @@ import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
-import dev.waybill.function.NestedCoercion;
+import dev.waybill.function.NumericParameters;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.dialect.Dialect;
 import dev.waybill.plan.expression.Column;
@@ -23,7 +23,6 @@ import dev.waybill.sql.frontend.parser.SqlParser.QueryTermContext;
 import dev.waybill.sql.frontend.parser.SqlParser.SetOperatorContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
-import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -143,7 +142,7 @@ final class SetOperationBinder {
   private List<PlanNode> coerceOperands(List<Relation> operands) {
     List<List<Expression>> rows =
         coerceRows(
-            Lists.map(operands, SetOperationBinder::getUntypedValues),
+            Lists.map(operands, operand -> operand.getUntypedValues(state.getParameters())),
             "The inputs of a set operation",
             state.getQueryRules()::resolveSetColumnType,
             state.getDialect());
@@ -154,24 +153,6 @@ final class SetOperationBinder {
                 rows.get(index),
                 columnFactory.createColumns(rows.get(index))))
         .toList();
-  }
-
-  /**
-   * Returns the values of {@code operand}, with constants such as {@code []} instead of their
-   * columns.
-   */
-  private static List<Expression> getUntypedValues(Relation operand) {
-    Map<Column, Expression> assignments =
-        operand.plan() instanceof Project project ? PlanNodes.getAssignments(project) : Map.of();
-    return Lists.map(
-        operand.getValues(),
-        value -> {
-          Expression source =
-              value instanceof Column column ? assignments.getOrDefault(column, value) : value;
-          return NestedCoercion.hasUntypedPart(source) && Constants.isConstant(source)
-              ? source
-              : value;
-        });
   }
 
   /** Casts the values at each position of {@code rows} to their common type. */
@@ -191,8 +172,9 @@ final class SetOperationBinder {
     }
     List<Type> types =
         IntStream.range(0, columnCount)
-            .mapToObj(
-                index -> typeResolver.apply(rows.stream().map(row -> row.get(index)).toList()))
+            .mapToObj(index ->
+                typeResolver.apply(
+                    NumericParameters.convertBesideNumber(Lists.map(rows, row -> row.get(index)))))
             .toList();
     return rows.stream()
         .map(row ->

@@ -11,6 +11,7 @@ import dev.waybill.common.type.ListType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
 import dev.waybill.function.FunctionRegistry;
+import dev.waybill.function.NumericParameters;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.aggregate.AggregateFunctions;
@@ -59,7 +60,14 @@ final class SparkAggregateBinder {
     this.dialect = binder.getState().getDialect();
     this.syntax = syntax;
     this.name = name;
-    this.arguments = SparkArguments.bindValues(this.binder, syntax.arguments());
+    List<Expression> values = SparkArguments.bindValues(this.binder, syntax.arguments());
+    this.arguments =
+        IntStream.range(0, values.size())
+            .mapToObj(index ->
+                FunctionBinder.isNumericArgument(name, index)
+                    ? NumericParameters.convertToNumber(values.get(index))
+                    : values.get(index))
+            .toList();
     this.ignoresNulls =
         syntax.nullTreatment().stream().anyMatch(treatment -> treatment.IGNORE() != null);
   }
@@ -92,15 +100,8 @@ final class SparkAggregateBinder {
       throw createInvalid(syntax, "IGNORE NULLS and RESPECT NULLS do not apply to " + name);
     }
     checkGroupingSetOrder(syntax);
-    var call = new SparkAggregateBinder(binder, syntax, name);
-    Expression result = definition.translator().apply(call);
-    return Optional.of(call.returnsVoid() ? TypeCoercion.UNTYPED_NULL : result);
-  }
-
-  /** Returns whether the result has the type of the first argument, and that type is VOID. */
-  private boolean returnsVoid() {
-    return name.matches("(min|max)(_by)?|first|last|\\w+_value|lag|lead|mode")
-        && arguments.indexOf(TypeCoercion.UNTYPED_NULL) == 0;
+    return Optional.of(
+        definition.translator().apply(new SparkAggregateBinder(binder, syntax, name)));
   }
 
   /**
@@ -208,7 +209,7 @@ final class SparkAggregateBinder {
     if (arguments.size() == 2) {
       ignoresNulls |=
           Constants.evaluateConstant(
-                  arguments.getLast(), Type.BOOLEAN, "The second argument of " + name)
+                  dialect, arguments.getLast(), Type.BOOLEAN, "The second argument of " + name)
               .equals(Literal.TRUE);
     }
     if (syntax.over() != null && syntax.filterClause() != null) {
@@ -293,7 +294,8 @@ final class SparkAggregateBinder {
     Type type =
         operands.get(1).type() instanceof ListType ? new ListType(Type.DOUBLE) : Type.DOUBLE;
     Object parameter =
-        Constants.evaluateConstant(operands.get(1), type, "The percentage of " + name).getValue();
+        Constants.evaluateConstant(dialect, operands.get(1), type, "The percentage of " + name)
+            .getValue();
     if (!(parameter instanceof List<?> fractions) || fractions.isEmpty()) {
       return percentile.apply(parameter);
     }
@@ -331,7 +333,9 @@ final class SparkAggregateBinder {
   }
 
   Expression bindOffset() {
-    if (arguments.size() == 3 && returnsVoid() && !TypeCoercion.isUntyped(arguments.getLast())) {
+    if (arguments.size() == 3
+        && arguments.getFirst().type().equals(Type.VOID)
+        && !TypeCoercion.isUntyped(arguments.getLast())) {
       throw createInvalid(syntax, name + " with a default requires a typed value; cast the NULL");
     }
     return deferCall(
@@ -341,7 +345,7 @@ final class SparkAggregateBinder {
             : List.of(
                 arguments.get(0),
                 arguments.get(1),
-                dialect.createCast(arguments.get(2), arguments.get(0).type())));
+                dialect.coerce(arguments.get(2), arguments.get(0).type())));
   }
 
   Expression deferGrouping() {
@@ -398,7 +402,7 @@ final class SparkAggregateBinder {
 
   Expression getNumber(int index) {
     Expression value = arguments.get(index);
-    return (value.type().isNumeric() && !value.equals(TypeCoercion.UNTYPED_NULL))
+    return TypeCoercion.isNumber(value)
             || (value.type().kind() == TypeKind.INTERVAL && name.matches("sum|avg|mean"))
         ? value
         : castToDouble(value);

@@ -27,10 +27,7 @@ final class SparkArguments {
     return arguments.size() == 1
         && arguments.getFirst().ARGUMENT_STAR() != null
         && arguments.getFirst().name() != null
-        && binder
-            .getScope()
-            .findColumn(Syntax.getNameParts(arguments.getFirst().name()), _ -> false)
-            .isEmpty();
+        && binder.findColumn(Syntax.getNameParts(arguments.getFirst().name())).isEmpty();
   }
 
   /** Returns the arguments with the names that they have as the fields of a struct. */

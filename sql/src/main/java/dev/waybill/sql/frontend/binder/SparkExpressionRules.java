@@ -2,9 +2,9 @@ package dev.waybill.sql.frontend.binder;
 
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
+import dev.waybill.function.NumericParameters;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.dialect.Dialect;
-import dev.waybill.function.spark.SparkTypes;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
@@ -41,6 +41,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.TypedLiteralContext;
 import dev.waybill.sql.frontend.parser.SqlParser.UnaryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.WhenClauseContext;
 import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.rewrite.Lists;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
@@ -68,11 +69,17 @@ record SparkExpressionRules(Dialect dialect) implements ExpressionRules {
             ? dialect.createCast(value, value.type())
             : value;
       }
+      case NullLiteralContext _ -> TypeCoercion.VOID_NULL;
+      // The default dialect's translation has a negation, which SparkInResults would move inward.
+      case TruthTestContext test when test.FALSE() != null -> {
+        Expression isFalse =
+            dialect.resolveCall("<=>", binder.bindCondition(test.predicate()), Literal.FALSE);
+        yield test.NOT() == null ? isFalse : dialect.resolveCall("not", isFalse);
+      }
       case ExpressionContext _,
           ConjunctionContext _,
           StringLiteralContext _,
           BooleanLiteralContext _,
-          NullLiteralContext _,
           ParameterContext _,
           ScalarSubqueryContext _,
           ExistsContext _,
@@ -171,7 +178,8 @@ record SparkExpressionRules(Dialect dialect) implements ExpressionRules {
 
   /** Orders numeric operands, so that {@code 1 + a} matches the group key {@code a + 1}. */
   private Expression bindCommutative(ExpressionBinder binder, BinaryContext syntax) {
-    List<Expression> operands = syntax.value().stream().map(binder::bindExpression).toList();
+    List<Expression> operands =
+        NumericParameters.convertToNumbers(Lists.map(syntax.value(), binder::bindExpression));
     boolean isReversed =
         operands.stream().allMatch(operand -> operand.type().isNumeric())
             && operands.getLast() instanceof Column right
@@ -209,16 +217,13 @@ record SparkExpressionRules(Dialect dialect) implements ExpressionRules {
     }
     arguments.add(
         syntax.otherwise == null
-            ? TypeCoercion.UNTYPED_NULL
+            ? TypeCoercion.VOID_NULL
             : binder.bindExpression(syntax.otherwise));
     return dialect.resolveCall("when", arguments);
   }
 
   @Override
-  public Expression exposeOutput(Expression output, Expression item) {
-    if (item.equals(TypeCoercion.UNTYPED_NULL)) {
-      return item;
-    }
-    return SparkTypes.isVoidArray(item) ? SparkTypes.declareVoidArray(output) : output;
+  public Literal parseNumber(String text) {
+    return SparkLiterals.parseNumber(text);
   }
 }

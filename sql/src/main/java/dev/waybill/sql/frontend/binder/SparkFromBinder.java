@@ -82,6 +82,7 @@ final class SparkFromBinder {
     for (ExpressionContext argument : Syntax.getPositionalArguments(syntax.arguments())) {
       arguments.add(
           Constants.evaluateConstant(
+              binder.getState().getDialect(),
               queries
                   .getState()
                   .getDialect()

@@ -4,11 +4,9 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.SpecialForms;
-import dev.waybill.function.dialect.Dialect;
 import dev.waybill.function.spark.MapKeys;
 import dev.waybill.function.spark.SparkDialect;
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.expression.Literal;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.ConjunctionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
@@ -33,7 +31,7 @@ import java.util.Optional;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** The clauses of the Spark dialect. */
-record SparkQueryRules(Dialect dialect) implements QueryRules {
+record SparkQueryRules(SparkDialect dialect) implements QueryRules {
   @Override
   public boolean sortsNullsFirst(boolean isDescending) {
     return !isDescending;
@@ -159,9 +157,7 @@ record SparkQueryRules(Dialect dialect) implements QueryRules {
         && !(node instanceof QueryContext)) {
       node = node.getParent();
     }
-    return node instanceof JoinClauseContext
-        ? mark
-        : SpecialForms.createCoalesce(List.of(mark, isNegated ? Literal.TRUE : Literal.FALSE));
+    return node instanceof JoinClauseContext ? mark : SparkInResults.replaceNull(mark, isNegated);
   }
 
   @Override
@@ -173,7 +169,9 @@ record SparkQueryRules(Dialect dialect) implements QueryRules {
   public void checkSelect(SelectContext syntax, Scope scope) {
     if (syntax.groupBy() != null
         && syntax.groupBy().ALL() != null
-        && scope.findColumn(List.of("all"), _ -> false).isPresent()) {
+        && scope
+            .resolveName(List.of("all"), _ -> false, NestedValueBinder::selectField)
+            .isPresent()) {
       throw SqlException.createUnsupported(
           syntax.groupBy(), "GROUP BY ALL with a column named all");
     }
@@ -228,5 +226,27 @@ record SparkQueryRules(Dialect dialect) implements QueryRules {
                     : column);
     return SparkPartitionColumns.convertColumns(
         new Relation(scan.plan(), columns, scan.ordering()), table, dialect);
+  }
+
+  /** Spark reads the value as text, which it casts in ANSI mode. */
+  @Override
+  public Expression convertPartitionValue(Expression value, Type type) {
+    return value.type().equals(type)
+        ? value
+        : dialect.createAnsiCast(dialect.coerce(value, Type.VARCHAR), type);
+  }
+
+  @Override
+  public Scope.AliasVisibility getAliasVisibility(SelectBinder.Clause clause) {
+    return switch (clause) {
+      case WHERE -> Scope.AliasVisibility.NONE;
+      case SELECT_AND_GROUP_BY -> Scope.AliasVisibility.OWN_BLOCK;
+      case AFTER_GROUP_BY -> Scope.AliasVisibility.ALL;
+    };
+  }
+
+  @Override
+  public boolean matchesGroupKeysBeforeAliases() {
+    return true;
   }
 }

@@ -42,6 +42,7 @@ final class SparkTypeNames {
 
   static Type resolveTypeName(TypeNameContext syntax) {
     return switch (Syntax.getLowerCaseIdentifier(syntax)) {
+      case "void" -> Type.VOID;
       case "boolean" -> Type.BOOLEAN;
       case "tinyint", "byte" -> Type.TINYINT;
       case "smallint", "short" -> Type.SMALLINT;

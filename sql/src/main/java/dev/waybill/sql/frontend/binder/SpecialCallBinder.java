@@ -54,7 +54,10 @@ final class SpecialCallBinder {
             List<Expression> arguments = bindArguments(2);
             Literal structure =
                 Constants.evaluateConstant(
-                    arguments.getLast(), Type.VARCHAR, "The structure of " + name);
+                    binder.getState().getDialect(),
+                    arguments.getLast(),
+                    Type.VARCHAR,
+                    "The structure of " + name);
             yield resolveCall(
                 name,
                 arguments.getFirst(),

@@ -2,16 +2,21 @@ package dev.waybill.sql.frontend.binder;
 
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
+import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.ParameterValue;
 import dev.waybill.common.type.Type;
+import dev.waybill.function.NumericParameters;
 import dev.waybill.function.TypeCoercion;
+import dev.waybill.function.dialect.DefaultDialect;
+import dev.waybill.function.dialect.Dialect;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.frontend.parser.SqlParser.ParameterContext;
 import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
+import dev.waybill.sql.frontend.parser.SqlParser.StringContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,11 +29,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
 
 /** The parameters of one statement, with their values or, before it has values, their types. */
 public final class StatementParameters {
+  /** Clients write a typed value in the engine's own format, whatever the statement's dialect. */
+  private static final Dialect TYPED_VALUE_DIALECT = new DefaultDialect(DialectOptions.DEFAULT);
+
   private final @Nullable Map<String, ParameterValue> values;
   private final Map<ParameterContext, String> names = new LinkedHashMap<>();
   private final Map<String, Type> impliedTypes = new HashMap<>();
@@ -98,7 +110,10 @@ public final class StatementParameters {
         value.equals(ParameterValue.NULL) || value.typeName() == null
             ? text
             : Constants.evaluateConstant(
-                text, TypeNames.parseScalarType(value.typeName()), "A parameter");
+                TYPED_VALUE_DIALECT,
+                text,
+                TypeNames.parseScalarType(value.typeName()),
+                "A parameter");
     boundLiterals.add(literal);
     return literal;
   }
@@ -108,18 +123,41 @@ public final class StatementParameters {
     return boundLiterals.contains(literal);
   }
 
+  /** Runs {@code binder}, during which {@link NumericParameters} recognizes these parameters. */
+  public <T> T bindWithNumbers(DialectOptions dialect, Supplier<T> binder) {
+    ExpressionRules rules = DialectRules.of(dialect).expressions();
+    return NumericParameters.bindWithConverter(literal -> convertToNumber(literal, rules), binder);
+  }
+
+  private Literal convertToNumber(Literal literal, ExpressionRules rules) {
+    String text =
+        isParameterValue(literal) ? literal.text().strip().replaceFirst("^\\+(?!-)", "") : "";
+    return Constants.isNumber(text) ? rules.parseNumber(text) : literal;
+  }
+
+  /** Binds a parameter in a position that requires a number, even if none is beside it. */
+  Expression bindNumber(ParameterContext parameter) {
+    return getValue(parameter).equals(ParameterValue.NULL)
+        ? TypeCoercion.UNTYPED_NULL
+        : NumericParameters.convertToNumber(bindText(parameter));
+  }
+
   /**
-   * An untyped value becomes a number if it is one, so that 2.5 is not rounded beside an integer.
+   * Returns a key that is equal for two nodes only if they have the same tokens and parameter
+   * values. {@code wordMapper} normalizes each token other than a string.
    */
-  Literal bindNumber(ParameterContext parameter) {
-    ParameterValue value = getValue(parameter);
-    String text = value.text();
-    if (value.equals(ParameterValue.NULL)) {
-      return TypeCoercion.UNTYPED_NULL;
+  List<Object> createSyntaxKey(ParseTree syntax, UnaryOperator<String> wordMapper) {
+    if (syntax instanceof ParameterContext parameter) {
+      return List.of(getValue(parameter));
+    } else if (syntax instanceof StringContext) {
+      return List.of(syntax.getText());
+    } else if (syntax.getChildCount() == 0) {
+      return List.of(wordMapper.apply(syntax.getText()));
     }
-    return value.typeName() == null && text != null && Constants.isNumber(text)
-        ? Constants.parseNumber(text)
-        : bindText(parameter);
+    return IntStream.range(0, syntax.getChildCount())
+        .mapToObj(syntax::getChild)
+        .flatMap(child -> createSyntaxKey(child, wordMapper).stream())
+        .toList();
   }
 
   /**

@@ -5,6 +5,7 @@ import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 
 import dev.waybill.common.type.Type;
+import dev.waybill.function.NumericParameters;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.aggregate.AggregateFunction;
 import dev.waybill.function.aggregate.AggregateFunctions;
@@ -14,6 +15,7 @@ import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.algebra.Correlation;
 import dev.waybill.sql.frontend.algebra.ProjectionBuilder;
@@ -21,17 +23,18 @@ import dev.waybill.sql.frontend.binder.DeferredValue.MarkSubquery;
 import dev.waybill.sql.frontend.binder.DeferredValue.ScalarSubquery;
 import dev.waybill.sql.frontend.parser.SqlParser.ExistsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
-import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
 
 /** Translates the subqueries in expressions to deferred values. */
 final class SubqueryBinder {
   private final QueryBinder queries;
   private final Scope scope;
   private final ColumnFactory columnFactory;
+  private List<Expression> outerValues = List.of();
 
   SubqueryBinder(QueryBinder queries, Scope scope) {
     this.queries = queries;
@@ -40,20 +43,16 @@ final class SubqueryBinder {
   }
 
   Expression bindScalar(QueryContext query) {
-    Relation rows = queries.bindQuery(query, scope);
+    Relation rows = bindRows(query);
     checkColumnCount(query, rows, 1);
     PlanNode plan = rows.projectValues(columnFactory);
-    Expression output =
-        deferSubquery(query, List.of(), new ScalarSubquery(plan), plan.outputs().getFirst().type());
-    return queries
-        .getState()
-        .getExpressionRules()
-        .exposeOutput(output, rows.getValues().getFirst());
+    return deferSubquery(
+        query, List.of(), new ScalarSubquery(plan), plan.outputs().getFirst().type());
   }
 
   /** Binds {@code ARRAY(query)}, whose elements have the order of the query. */
   Expression bindList(QueryContext query) {
-    Relation rows = queries.bindQuery(query, scope);
+    Relation rows = bindRows(query);
     checkColumnCount(query, rows, 1);
     var projection = new ProjectionBuilder(rows.plan(), columnFactory);
     List<Column> inputs = projection.addColumns(rows.getValues());
@@ -78,7 +77,7 @@ final class SubqueryBinder {
     return deferSubquery(
         syntax.query(),
         List.of(),
-        new MarkSubquery(queries.bindQuery(syntax.query(), scope).plan(), null),
+        new MarkSubquery(bindRows(syntax.query()).plan(), null),
         Type.BOOLEAN);
   }
 
@@ -94,20 +93,34 @@ final class SubqueryBinder {
       List<Expression> fields,
       QueryContext query,
       BinaryOperator<Expression> comparison) {
-    PlanNode plan = bindColumns(query, fields.size());
+    Relation rows = bindRows(query);
+    checkColumnCount(query, rows, fields.size());
+    List<Expression> values = new ArrayList<>();
+    for (Expression value : rows.getUntypedValues(queries.getState().getParameters())) {
+      values.add(
+          NumericParameters.convertBesideNumber(List.of(fields.get(values.size()), value))
+              .getLast());
+    }
+    PlanNode plan =
+        new Project(rows.plan(), List.copyOf(values), columnFactory.createColumns(values));
+    List<Expression> comparisons = new ArrayList<>();
+    for (Column output : plan.outputs()) {
+      comparisons.add(comparison.apply(fields.get(comparisons.size()), output));
+    }
     if (!operator.equals("=") && !operator.equals("<>")) {
       if (fields.size() > 1) {
         throw createUnsupported(query, "An ordering comparison of a row with ANY or ALL");
       }
       if (Correlation.findFreeColumns(plan).isEmpty()) {
+        // The extreme is that of the converted values, whose order can differ from that of a text.
+        List<Expression> operands = comparisons.getFirst().arguments();
         plan =
             retainExtremeAndNull(
-                plan, operator.startsWith(">") ? AggregateHandle.MIN : AggregateHandle.MAX);
+                plan,
+                operands.getLast(),
+                operator.startsWith(">") ? AggregateHandle.MIN : AggregateHandle.MAX);
+        comparisons.set(0, comparison.apply(operands.getFirst(), plan.outputs().getFirst()));
       }
-    }
-    List<Expression> comparisons = new ArrayList<>();
-    for (int index = 0; index < fields.size(); index++) {
-      comparisons.add(comparison.apply(fields.get(index), plan.outputs().get(index)));
     }
     Expression condition =
         operator.equals("=")
@@ -115,16 +128,16 @@ final class SubqueryBinder {
             : SpecialForms.createOr(comparisons);
     return queries
         .getState()
-        .getQueryRules()
         .convertInResult(
             deferSubquery(query, fields, new MarkSubquery(plan, condition), Type.BOOLEAN), query);
   }
 
   /** An ordering comparison needs a nested-loop join, but at most two rows decide its result. */
-  private PlanNode retainExtremeAndNull(PlanNode plan, AggregateHandle function) {
-    Column value = plan.outputs().getFirst();
+  private PlanNode retainExtremeAndNull(
+      PlanNode plan, Expression operand, AggregateHandle function) {
     var projection = new ProjectionBuilder(plan, columnFactory);
-    Column isNull = projection.addColumn(resolveCall("is_null", value));
+    Column value = projection.addColumn(operand);
+    Column isNull = projection.addColumn(resolveCall("is_null", operand));
     List<Column> outputs = columnFactory.createColumns(List.of(value));
     var call =
         new AggregateCall(
@@ -134,10 +147,13 @@ final class SubqueryBinder {
         outputs);
   }
 
-  private PlanNode bindColumns(QueryContext query, int expectedCount) {
+  private Relation bindRows(QueryContext query) {
+    int startIndex = scope.getResolvedValues().size();
     Relation rows = queries.bindQuery(query, scope);
-    checkColumnCount(query, rows, expectedCount);
-    return rows.projectValues(columnFactory);
+    outerValues =
+        List.copyOf(
+            scope.getResolvedValues().subList(startIndex, scope.getResolvedValues().size()));
+    return rows;
   }
 
   private static void checkColumnCount(QueryContext query, Relation rows, int expectedCount) {
@@ -149,11 +165,21 @@ final class SubqueryBinder {
     }
   }
 
-  /** Equal text in one block has one placeholder, so that a subquery can be a group key. */
+  /**
+   * Subqueries with equal tokens, parameter values and outer references share one placeholder, so
+   * that one can be a group key.
+   */
   private Column deferSubquery(
       QueryContext query, List<Expression> operands, DeferredValue value, Type type) {
     return scope.deferValue(
-        List.of(Syntax.getSourceText(query.getParent()), operands),
+        List.of(
+            queries
+                .getState()
+                .getParameters()
+                .createSyntaxKey(query.getParent(), UnaryOperator.identity()),
+            outerValues,
+            operands,
+            type),
         value,
         columnFactory.createColumn(type),
         query);

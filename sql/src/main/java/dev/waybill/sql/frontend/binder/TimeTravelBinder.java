@@ -3,6 +3,7 @@ package dev.waybill.sql.frontend.binder;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
+import dev.waybill.function.dialect.Dialect;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.sql.frontend.parser.SqlParser.AtClauseContext;
 import dev.waybill.sql.frontend.parser.Syntax;
@@ -18,15 +19,16 @@ final class TimeTravelBinder {
   static TimeTravel bindTarget(QueryBinder queries, AtClauseContext syntax) {
     Expression value =
         new ExpressionBinder(queries, Scope.createEmpty(null)).bindExpression(syntax.expression());
+    Dialect dialect = queries.getState().getDialect();
     return switch (Syntax.getLowerCaseIdentifier(syntax.identifier())) {
       case "timestamp" ->
-          new TimeTravel.Timestamp((Instant) evaluateValue(value, Type.TIMESTAMPTZ));
+          new TimeTravel.Timestamp((Instant) evaluateValue(dialect, value, Type.TIMESTAMPTZ));
       case "version" ->
           value.type().equals(Type.VARCHAR)
-                  && evaluateValue(value, Type.VARCHAR) instanceof String name
+                  && evaluateValue(dialect, value, Type.VARCHAR) instanceof String name
                   && !Constants.isNumber(name)
               ? new TimeTravel.Reference(name)
-              : new TimeTravel.Version((Long) evaluateValue(value, Type.BIGINT));
+              : new TimeTravel.Version((Long) evaluateValue(dialect, value, Type.BIGINT));
       default ->
           throw new WaybillException(
               ErrorCode.INVALID_QUERY,
@@ -34,8 +36,8 @@ final class TimeTravelBinder {
     };
   }
 
-  private static Object evaluateValue(Expression expression, Type type) {
-    Object value = Constants.evaluateConstant(expression, type, DESCRIPTION).getValue();
+  private static Object evaluateValue(Dialect dialect, Expression expression, Type type) {
+    Object value = Constants.evaluateConstant(dialect, expression, type, DESCRIPTION).getValue();
     if (value == null) {
       throw new WaybillException(ErrorCode.INVALID_QUERY, DESCRIPTION + " must not be NULL");
     }

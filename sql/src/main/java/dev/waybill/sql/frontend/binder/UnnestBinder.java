@@ -177,7 +177,10 @@ final class UnnestBinder {
       }
       long value =
           Constants.evaluateConstant(
-                  binder.bindExpression(option.expression()), Type.BIGINT, "The option " + name)
+                  binder.getState().getDialect(),
+                  binder.bindExpression(option.expression()),
+                  Type.BIGINT,
+                  "The option " + name)
               .low();
       if (name.equals("recursive")) {
         isRecursive = value != 0;

@@ -160,7 +160,7 @@ final class UnpivotBinder {
     }
     List<String> parts = Syntax.getNameParts(references.getFirst().name());
     return scope
-        .findColumn(parts, _ -> false)
+        .findInputColumn(parts)
         .map(column -> state.getQueryRules().nameReference(column.name(), parts.getLast()))
         .orElse(parts.getLast());
   }

@@ -217,7 +217,9 @@ final class WindowBinder {
     }
     if (Constants.isConstant(offset)) {
       Expression isValid = resolveCall(">=", offset, new Literal(offset.type(), false, 0, 0, ""));
-      if (!Constants.evaluateConstant(isValid, Type.BOOLEAN, "The offset").equals(Literal.TRUE)) {
+      if (!Constants.evaluateConstant(
+              binder.getState().getDialect(), isValid, Type.BOOLEAN, "The offset")
+          .equals(Literal.TRUE)) {
         throw createInvalid(syntax, "A frame offset must be neither negative nor NULL");
       }
     }
@@ -225,7 +227,7 @@ final class WindowBinder {
   }
 
   /** Replaces the offsets by key values, and gives them and the key one type. */
-  private static BoundWindow createRangeWindow(
+  private BoundWindow createRangeWindow(
       List<Expression> partitionBy, SortExpression key, Frame frame) {
     FrameBound start = addOffset(key, frame.start());
     FrameBound end = addOffset(key, frame.end());
@@ -240,11 +242,18 @@ final class WindowBinder {
         new Frame(Unit.RANGE, coerceBound(start, type), coerceBound(end, type), frame.exclusion()));
   }
 
-  private static FrameBound addOffset(SortExpression key, FrameBound bound) {
+  private FrameBound addOffset(SortExpression key, FrameBound bound) {
     String operator = (bound.kind() == BoundKind.PRECEDING) == key.isDescending() ? "+" : "-";
-    return bound.value() == null
-        ? bound
-        : new FrameBound(bound.kind(), resolveCall(operator, key.value(), bound.value()));
+    if (bound.value() == null) {
+      return bound;
+    }
+    List<Expression> operands = List.of(key.value(), bound.value());
+    // Only the arithmetic of an instant depends on the dialect's time zone.
+    return new FrameBound(
+        bound.kind(),
+        key.value().type().equals(Type.TIMESTAMPTZ)
+            ? binder.getState().getDialect().resolveCall(operator, operands)
+            : resolveCall(operator, operands));
   }
 
   private static FrameBound coerceBound(FrameBound bound, Type type) {

@@ -1,0 +1,62 @@
+CREATE TABLE text_prices AS FROM (VALUES (1, '10.40'), (2, '9.6'), (3, '10'), (4, '1e-50'), (5, '-1e50'),
+  (6, '10.000000000000000000000000000000000000000001'), (7, NULL)) v(id, price);
+
+SELECT id FROM text_prices WHERE price > 10 ORDER BY id;
+-- expected: 1
+-- expected: 6
+-- DuckDB: refuses an ordering of text and a number
+
+SELECT id FROM text_prices WHERE price = 10;
+-- expected: 3
+-- DuckDB: rounds the text
+
+SELECT id FROM text_prices WHERE price <= 0;
+-- expected: 5
+-- DuckDB: refuses an ordering of text and a number
+
+SELECT id FROM text_prices WHERE price IN (0, 10::BIGINT, 10.4) ORDER BY id;
+-- expected: 1
+-- expected: 3
+-- DuckDB: rounds the text
+
+SELECT id FROM text_prices WHERE price BETWEEN 10 AND '10.3' ORDER BY id;
+-- expected: 3
+-- expected: 6
+-- DuckDB: refuses an ordering of text and a number
+
+SELECT id FROM text_prices WHERE price > (SELECT sum(i) FROM range(5) t(i)) ORDER BY id;
+-- expected: 1
+-- expected: 6
+-- DuckDB: refuses an ordering of text and a number
+
+SELECT id FROM text_prices JOIN range(20) t(i) ON price = i;
+-- expected: 3
+-- DuckDB: rounds the text
+
+SELECT a.id, b.id FROM text_prices a, text_prices b WHERE a.id < 4 AND b.id = 2 AND a.price BETWEEN 1 AND b.price;
+-- expected: 2 | 2
+-- DuckDB: refuses an ordering of text and a number
+
+SELECT id FROM text_prices WHERE list_contains([0, 10], price) OR list_contains([price], 10) OR price = ANY (range(11));
+-- expected: 3
+-- DuckDB: rounds the text
+
+SELECT p ->> 'a' <= 0, (p -> 'a') > 0, (p -> 'b') = 0, (p -> 'c') = 0 FROM (SELECT '{"a": 0.30, "b": "0.3", "c": null}'::JSON AS p);
+-- expected: false | true | false | NULL
+-- DuckDB: rounds the text
+
+SELECT i FROM (VALUES (20), (950)) v(i) WHERE i > ALL (FROM (VALUES ('9'), ('10'), ('100')));
+-- expected: 950
+-- DuckDB: refuses an ordering of text and a number
+
+SELECT i, i = '2.6', i > '2.6', i IN ('2', '3.4') FROM range(2, 4) t(i);
+-- expected: 2 | false | false | true
+-- expected: 3 | false | true | false
+-- DuckDB: rounds the text
+
+SELECT code = 1 FROM (VALUES ('one'), ('1')) v(code);
+-- error: INVALID_CAST one
+
+SELECT x, x = 'a' FROM (VALUES ('a'), ('A')) v(x) UNION SELECT 'b', false ORDER BY x = 'A' DESC LIMIT 1;
+-- expected: A | false
+-- DuckDB: refuses a sort key that is no select item
