@@ -1,5 +1,6 @@
 package dev.waybill.storage.listing;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonArray;
@@ -48,7 +49,7 @@ final class CommitMarkers {
   static final String MANIFEST_SUFFIX = "manifest";
   private static final Pattern TRANSACTION_FILE = Pattern.compile("-tid-(\\d+)-");
   private static final Pattern UNLOADED_FILE =
-      Pattern.compile("(\\d{4}_part_\\d+|\\d{3})\\.parquet$");
+      Pattern.compile("(\\d{4}_part_\\d+|\\d{3})(\\.parquet|\\.(csv|tsv|json)(\\.gz)?)$");
   private static final Pattern SPARK_FILE =
       Pattern.compile("part-(?:r-)?\\d+-([\\p{XDigit}-]{36})");
   private static final int READER_THREAD_COUNT = 64;
@@ -62,7 +63,7 @@ final class CommitMarkers {
 
   private final Set<String> addedKeys = ConcurrentHashMap.newKeySet();
   private final Set<String> removedKeys = ConcurrentHashMap.newKeySet();
-  private final NavigableSet<String> unloadPrefixes = new ConcurrentSkipListSet<>();
+  private final Set<String> unloadPrefixes = ConcurrentHashMap.newKeySet();
   private final Map<String, Set<String>> temporaryNamesByJob = new ConcurrentHashMap<>();
   private final Map<String, String> visibleKeysByJob = new HashMap<>();
 
@@ -147,13 +148,11 @@ final class CommitMarkers {
         return transactions.contains(getDirectory(key) + transaction.group(1));
       }
     }
-    String unloadPrefix = unloadPrefixes.floor(key);
-    return unloadPrefix != null
-        && key.startsWith(unloadPrefix)
-        && UNLOADED_FILE
-            .matcher(key)
-            .region(Math.max(unloadPrefix.length(), getDirectory(key).length()), key.length())
-            .matches();
+    int nameStart = key.lastIndexOf('/') + 1;
+    return !unloadPrefixes.isEmpty()
+        && IntStream.range(0, key.length())
+            .filter(prefixLength -> unloadPrefixes.contains(key.substring(0, prefixLength)))
+            .anyMatch(prefixLength -> UNLOADED_FILE.matcher(key).region(Math.max(prefixLength, nameStart), key.length()).matches());
   }
 
   private void readMarker(ObjectInfo marker) {

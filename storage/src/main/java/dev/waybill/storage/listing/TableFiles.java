@@ -1,5 +1,6 @@
 package dev.waybill.storage.listing;
 
+import java.util.Locale;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.storage.store.BackgroundReads;
@@ -42,9 +43,15 @@ public final class TableFiles {
           "~",
           ".crc");
 
+  private static final String DATA_FILE = ".*\\.(parquet|csv|tsv|jsonl|ndjson|json|gz)";
+
   /** The temporary names of Rust's object_store (Polars, DataFusion) and of the AWS CLI. */
   private static final Pattern STAGED_FILE =
-      Pattern.compile(".*\\.parquet(#\\d+|\\.(?!\\d+$)\\p{XDigit}{8}|\\.inprogress\\..*)");
+      Pattern.compile(DATA_FILE + "(#\\d+|\\.(?!\\d+$)\\p{XDigit}{8}|\\.inprogress\\..*)");
+
+  /** The AWS CLI's random suffix can lack letters. A date or a padded counter is not random. */
+  private static final Pattern POSSIBLY_STAGED_FILE =
+      Pattern.compile(DATA_FILE + "\\.(?!000|(19|20)\\d\\d[01]\\d[0-3])\\d{8}");
 
   /** DuckDB writes the replacement of the file NAME as tmp_NAME. */
   private static final String REPLACEMENT_PREFIX = "tmp_";
@@ -86,7 +93,7 @@ public final class TableFiles {
   }
 
   /**
-   * Returns the key of the first file below {@code table} that is not hidden or empty, with at most
+   * Returns the key of the first file below {@code table} that may hold rows, with at most
    * one request.
    */
   public static Optional<String> findFirstFile(ObjectStore table) {
@@ -96,8 +103,7 @@ public final class TableFiles {
             : table.findObject("").isPresent() ? Stream.empty() : streamLocalFiles(table, "");
     return objects
         .filter(object -> object.size() > 0 && findHiddenSegmentEnd(object.key()) < 0)
-        .map(ObjectInfo::key)
-        .findFirst();
+        .map(ObjectInfo::key).filter(key -> !hasTemporaryName(key) && !key.endsWith(CommitMarkers.MANIFEST_SUFFIX)).findFirst();
   }
 
   private static Stream<ObjectInfo> streamLocalFiles(ObjectStore table, String directory) {
@@ -195,7 +201,9 @@ public final class TableFiles {
       String replacedKey =
           key.substring(0, nameStart) + key.substring(nameStart + REPLACEMENT_PREFIX.length());
       if (table.findObject(replacedKey).isPresent()) {
-        if (isCompleteParquet(table, object)) {
+        // Nothing shows that a text file is incomplete.
+        boolean isText = !key.endsWith(".parquet") && key.toLowerCase(Locale.ROOT).matches(DATA_FILE);
+        if (isText || isCompleteParquet(table, object)) {
           throw new WaybillException(
               ErrorCode.UNSUPPORTED_FEATURE,
               "%s is either a data file or DuckDB's replacement of %s; rename it or delete one of them"
@@ -204,8 +212,16 @@ public final class TableFiles {
         return true;
       }
     }
-    return !key.endsWith(".parquet")
-        && (IGNORED_SUFFIXES.stream().anyMatch(key::endsWith)
+    if (!key.endsWith(".parquet") && POSSIBLY_STAGED_FILE.matcher(key).matches()) {
+      throw new WaybillException(
+          ErrorCode.UNSUPPORTED_FEATURE,
+          "%s is either a data file or an unfinished download of the AWS CLI; rename or delete it".formatted(table.resolveUri(key)));
+    }
+    return hasTemporaryName(key);
+  }
+
+  private static boolean hasTemporaryName(String key) {
+    return !key.endsWith(".parquet") && (IGNORED_SUFFIXES.stream().anyMatch(key::endsWith)
             || STAGED_FILE.matcher(key).matches());
   }
 

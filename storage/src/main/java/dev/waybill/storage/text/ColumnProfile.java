@@ -77,7 +77,7 @@ final class ColumnProfile {
   }
 
   /** Adds a value that has those formats of {@code mask} that can parse {@code text}. */
-  void addText(String text, int mask, long lineNumber) {
+  void addText(String text, int mask) {
     retainFormats(text.length() > MAX_VALUE_LENGTH ? mask & UNPARSED_FORMATS : mask);
     int untestedMask = formatMask & ~UNPARSED_FORMATS;
     while (untestedMask != 0) {
@@ -89,8 +89,11 @@ final class ColumnProfile {
         untestedMask &= ~getImpliedFormats(format, text);
       }
     }
-    if (example == null
-        && findRivalFormat().filter(rival -> !hasSameMeaning(text, rival)).isPresent()) {
+    }
+
+  /** Keeps {@code text}, the latest value, if it is the first that has two possible meanings. */
+  void recordAmbiguousValue(String text, long lineNumber) {
+    if (example == null && findRivalFormat().filter(rival -> !hasSameMeaning(text, rival)).isPresent()) {
       example = new Example(text, "", lineNumber);
     }
   }

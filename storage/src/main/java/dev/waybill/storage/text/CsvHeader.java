@@ -1,5 +1,6 @@
 package dev.waybill.storage.text;
 
+import java.util.EnumSet;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -26,6 +27,13 @@ final class CsvHeader {
 
   /** Excel reads and writes this line before the header. */
   private static final Pattern SEPARATOR_LINE = Pattern.compile("\"?sep=([^\"\\r\\n])\"?\\R");
+
+  private static final Predicate<String> IS_PLAIN_VALUE =
+      text -> TextValues.parseNumber(text) != null || TextValues.parseTimestamp(text) != null;
+
+  private static final Predicate<String> IS_FORMATTED_VALUE =
+      Pattern.compile("\\d+").asMatchPredicate().or(text ->
+          EnumSet.range(ValueFormat.BOOLEAN, ValueFormat.MONTH_FIRST_TIMESTAMP).stream().anyMatch(format -> format.parseValue(text) != null));
 
   private CsvHeader() {}
 
@@ -135,11 +143,15 @@ final class CsvHeader {
 
   /** Refuses a first line that has a number or a time wherever the second line has one. */
   private static void verifyNamesDifferFromValues(CsvFields fields, TextSyntax syntax) {
-    BitSet typedNames = findTypedFields(fields);
-    if (typedNames.isEmpty() || !fields.nextRecord()) {
-      return;
+    BitSet plainNames = findTypedFields(fields, IS_PLAIN_VALUE);
+    BitSet formattedNames = findTypedFields(fields, IS_FORMATTED_VALUE);
+    if (!formattedNames.isEmpty() && fields.nextRecord()) {
+      verifyUntypedName(plainNames, findTypedFields(fields, IS_PLAIN_VALUE), syntax);
+      verifyUntypedName(formattedNames, findTypedFields(fields, IS_FORMATTED_VALUE), syntax);
     }
-    BitSet typedValues = findTypedFields(fields);
+  }
+
+  private static void verifyUntypedName(BitSet typedNames, BitSet typedValues, TextSyntax syntax) {
     if (!typedValues.isEmpty() && typedValues.stream().allMatch(typedNames::get)) {
       throw new RecordException(
           syntax.headerLineNumber(),
@@ -148,14 +160,13 @@ final class CsvHeader {
     }
   }
 
-  private static BitSet findTypedFields(CsvFields fields) {
+  private static BitSet findTypedFields(CsvFields fields, Predicate<String> isTyped) {
     var indexes = new BitSet();
     for (int index = 0; index < fields.getFieldCount(); index++) {
       String text = fields.getTrimmedText(index);
       indexes.set(
           index,
-          !fields.isQuoted(index)
-              && (TextValues.parseNumber(text) != null || TextValues.parseTimestamp(text) != null));
+          !fields.isQuoted(index) && !text.isEmpty() && isTyped.test(text));
     }
     return indexes;
   }

@@ -18,7 +18,7 @@ final class CsvRecordReader implements RecordReader {
           EnumSet.range(ValueFormat.BOOLEAN, ValueFormat.TEXT).toArray(ValueFormat[]::new));
 
   private static final Pattern TOTAL_LABEL =
-      Pattern.compile("(grand )?totals?:?", Pattern.CASE_INSENSITIVE);
+      Pattern.compile("(grand |sub-?)?totals?\\b", Pattern.CASE_INSENSITIVE);
 
   private final CsvFields fields;
   private final TextSyntax syntax;
@@ -55,7 +55,7 @@ final class CsvRecordReader implements RecordReader {
     totalLineNumber =
         fields.startsWithLetter()
                 && !fields.isQuoted(0)
-                && TOTAL_LABEL.matcher(fields.getTrimmedText(0)).matches()
+                && TOTAL_LABEL.matcher(fields.getTrimmedText(0)).lookingAt()
             ? fields.getLineNumber()
             : 0;
     List<String> names = syntax.columnNames();
@@ -123,19 +123,19 @@ final class CsvRecordReader implements RecordReader {
   private void profileField(int fieldIndex, ColumnProfile profile) {
     String text = profile.requiresParsing() ? fields.getTrimmedText(fieldIndex) : "";
     if (!text.isEmpty()) {
-      profile.addText(
-          text,
-          mayHaveDecimalComma(text)
-              ? ALL_FORMATS
-              : ALL_FORMATS & ~ValueFormat.DECIMAL_COMMA.getMask(),
-          fields.getLineNumber());
+      profile.addText(text, syntax.delimiter() == ',' ? ALL_FORMATS & ~ValueFormat.DECIMAL_COMMA.getMask() : ALL_FORMATS);
+      if (!hasOrdinaryDecimalPoint(text, profile)) {
+        profile.recordAmbiguousValue(text, fields.getLineNumber());
+      }
     }
   }
 
-  /** Spreadsheets separate fields with semicolons where fractions follow a comma. */
-  private boolean mayHaveDecimalComma(String text) {
-    return syntax.delimiter() == ';'
-        || (syntax.delimiter() != ',' && (text.contains(",") || !text.contains(".")));
+  /**
+   * Spreadsheets separate fields with semicolons where fractions follow a comma. Between other
+   * delimiters, {@code 1.234} is ambiguous only beside a number with a comma.
+   */
+  private boolean hasOrdinaryDecimalPoint(String text, ColumnProfile profile) {
+    return syntax.delimiter() != ';' && profile.getFormat().getType().isNumeric() && !text.contains(",");
   }
 
   private RecordException createMismatchError(String reason) {

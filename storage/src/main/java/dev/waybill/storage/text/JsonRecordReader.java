@@ -1,5 +1,7 @@
 package dev.waybill.storage.text;
 
+import java.io.CharConversionException;
+import com.google.common.base.Utf8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -119,8 +121,7 @@ final class JsonRecordReader implements RecordReader {
     if (token.isNumeric() || token == JsonToken.VALUE_STRING) {
       profile.addText(
           profile.requiresParsing() ? parser.getText() : "",
-          token.isNumeric() ? NUMBER_FORMATS : STRING_FORMATS,
-          lineNumber);
+          token.isNumeric() ? NUMBER_FORMATS : STRING_FORMATS);
     } else if (token.isBoolean()) {
       profile.retainFormats(ValueFormat.BOOLEAN.getMask() | ValueFormat.JSON.getMask());
     } else if (token.isStructStart()) {
@@ -165,9 +166,19 @@ final class JsonRecordReader implements RecordReader {
       case NUMBER -> parser.getDoubleValue();
       case OBJECT -> readMembers(column.children());
       case ARRAY -> readElements(column.children().getFirst());
-      case JSON -> copyValue();
-      default -> column.parseValue(parser.getText());
+      case JSON -> requireUnicode(copyValue());
+      default -> column.parseValue(requireUnicode(parser.getText()));
     };
+  }
+
+  /** An escape can denote half of a surrogate pair, which UTF-8 cannot represent. */
+  private static String requireUnicode(String text) throws IOException {
+    try {
+      int _ = Utf8.encodedLength(text);
+      return text;
+    } catch (IllegalArgumentException e) {
+      throw new CharConversionException("a string has an invalid escape: " + e.getMessage());
+    }
   }
 
   private List<@Nullable Object> readElements(TextColumn element) throws IOException {

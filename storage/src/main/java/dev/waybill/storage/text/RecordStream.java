@@ -1,5 +1,7 @@
 package dev.waybill.storage.text;
 
+import dev.waybill.common.io.ByteOutput;
+import com.google.common.base.Utf8;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -20,6 +22,9 @@ final class RecordStream extends InputStream {
   private boolean canOpenQuotes = true;
 
   private boolean isFinished;
+
+  /** The bytes since the last ASCII character of a JSON record. */
+  private final ByteOutput nonAsciiBytes = new ByteOutput();
 
   RecordStream(InputStream source, long minByteCount, TextSyntax syntax) {
     this.source = source;
@@ -60,6 +65,9 @@ final class RecordStream extends InputStream {
     char delimiter = syntax.delimiter();
     while (count < readCount && !isFinished) {
       byte next = target[offset + count++];
+      if (syntax.isJson()) {
+        verifyEncoding(next);
+      }
       if (next == '"' && !syntax.isJson()) {
         boolean wasInQuotes = isInQuotes;
         isInQuotes = !wasInQuotes && canOpenQuotes;
@@ -72,6 +80,18 @@ final class RecordStream extends InputStream {
     }
     byteCount += count;
     return count;
+  }
+
+  /** The JSON parser decodes invalid UTF-8, or skips it. A valid record ends with an ASCII byte. */
+  private void verifyEncoding(byte next) {
+    if (next < 0) {
+      nonAsciiBytes.writeByte(next);
+    } else if (nonAsciiBytes.getSize() > 0) {
+      if (!Utf8.isWellFormed(nonAsciiBytes.getArray(), 0, nonAsciiBytes.getSize())) {
+        throw new RecordException(recordLineNumber, "it is not valid UTF-8; save the file with the UTF-8 encoding");
+      }
+      nonAsciiBytes.setSize(0);
+    }
   }
 
   private void addLineBreak(boolean isLineFeed, long nextOffset) {

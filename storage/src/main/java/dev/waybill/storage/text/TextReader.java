@@ -1,5 +1,6 @@
 package dev.waybill.storage.text;
 
+import java.io.CharConversionException;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.type.Field;
@@ -65,7 +66,8 @@ final class TextReader implements TableReader {
   private final Map<Integer, Vector> constants = new HashMap<>();
 
   private InputStream input = InputStream.nullInputStream();
-  private @Nullable RecordReader records;
+  private @Nullable TextFile file;
+private @Nullable RecordReader records;
   private long remainingRowCount;
   private long nextRowPosition;
   private int maxBatchRowCount;
@@ -126,12 +128,9 @@ final class TextReader implements TableReader {
     } catch (IOException | RuntimeException e) {
       // Every record was valid when the table was resolved, so closing reports INPUT_CHANGED.
       close();
-      throw WaybillException.from(e);
-    }
-  }
+throw e instanceof CharConversionException failure && file != null ? file.translateFailure(failure) : WaybillException.from(e); } }
 
-  @Override
-  public Vector readColumn(int columnIndex) {
+@Override public Vector readColumn(int columnIndex) {
     return builders[columnIndex].build();
   }
 
@@ -199,8 +198,8 @@ final class TextReader implements TableReader {
         constants.put(index, Values.createVector(field.type(), Collections.singletonList(value)));
       }
     }
-    input =
-        new TextFile(split.uri(), split.fileSize(), split.version())
+    file = new TextFile(split.uri(), split.fileSize(), split.version());
+input = file
             .openRange(block.startOffset(), block.endOffset());
     records =
         block

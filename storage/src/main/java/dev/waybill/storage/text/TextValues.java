@@ -84,8 +84,9 @@ final class TextValues {
 
   /** Rewrites a spreadsheet's negative numbers, and its spaces or apostrophes between thousands. */
   private static String normalizeNumber(String text, char groupSeparator) {
-    return GROUP_SEPARATORS.replaceFrom(
-        NEGATIVE_NUMBER.matcher(text).replaceFirst("-$1$2$3"), groupSeparator);
+    String signed = NEGATIVE_NUMBER.matcher(text).replaceFirst("-$1$2$3");
+    // Beside a space, groupSeparator can only precede a fraction.
+    return signed.indexOf(groupSeparator) >= 0 ? signed : GROUP_SEPARATORS.replaceFrom(signed, groupSeparator);
   }
 
   static @Nullable Double parseDecimalComma(String formattedText) {
