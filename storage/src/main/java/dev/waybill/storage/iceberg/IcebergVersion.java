@@ -33,7 +33,12 @@ record IcebergVersion(
     return state.formatState();
   }
 
-  /** As in Spark, a branch has the current schema, and any other version has its own. */
+  @Override
+public boolean isRestricted() {
+return state.retainedFiles() != null;
+}
+
+/** As in Spark, a branch has the current schema, and any other version has its own. */
   @Override
   public TableSnapshot resolveVersion(String tableName, TimeTravel target) {
     if (state.metadataLocation() == null) {

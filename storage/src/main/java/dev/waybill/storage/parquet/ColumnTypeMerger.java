@@ -21,7 +21,7 @@ public final class ColumnTypeMerger {
   private final Set<ValueDomain> domains = EnumSet.noneOf(ValueDomain.class);
 
   public void addColumn(String uri, Type type, ValueDomain domain) {
-    domains.add(domain);
+    domains.add(domain == ValueDomain.UNDECLARED_INT96 ? ValueDomain.UNKNOWN_TIME_RANGE : domain);
     if (domain == ValueDomain.ONLY_NULLS) {
       typesWithoutValues.add(type);
     } else if (domain != ValueDomain.NULL_TYPE) {

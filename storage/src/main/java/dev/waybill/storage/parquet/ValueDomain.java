@@ -22,7 +22,9 @@ public enum ValueDomain {
   /** A date or timestamp lies outside the years 1677 to 2262. */
   BEYOND_NANOSECOND_RANGE,
   /** A TIMESTAMP_NS value is not a whole number of microseconds. */
-  FRACTIONAL_MICROSECONDS;
+  FRACTIONAL_MICROSECONDS,
+  /** INT96 values that no footer entry declares as instants. Their range is unknown. */
+  UNDECLARED_INT96;
 
   /** Returns the last constant that applies to a chunk of the column. */
   static ValueDomain resolve(TypeMapping mapping, int leafIndex, List<RowGroup> rowGroups) {
@@ -63,6 +65,9 @@ public enum ValueDomain {
     boolean isDate = type.equals(Type.DATE);
     if (!hasNanoseconds && !isDate && !type.equals(Type.TIMESTAMP)) {
       return ORDINARY;
+    }
+    if (mapping.layout() == ValueLayout.INT96_TIMESTAMP) {
+      return UNDECLARED_INT96;
     }
     if (bound == null || (bound.remaining() != Long.BYTES && bound.remaining() != Integer.BYTES)) {
       return hasNanoseconds ? ORDINARY : UNKNOWN_TIME_RANGE;

@@ -1,5 +1,7 @@
 package dev.waybill.storage.table;
 
+import java.util.TreeSet;
+import java.util.Set;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.TableHandle;
@@ -78,7 +80,12 @@ public record TableSnapshot(
         .withComparisonTypes(schema.comparisonTypes());
   }
 
-  public String uri() {
+  /** See {@link TableVersion#isRestricted}. The content id is that of the whole table. */
+public boolean isRestricted() {
+return version != null && version.isRestricted();
+}
+
+public String uri() {
     return handle.uri();
   }
 
@@ -112,6 +119,26 @@ public record TableSnapshot(
         .flatMap(segment -> segment.getPartitionColumn(columnName).getUsedTexts().stream())
         .flatMap(Optional::stream)
         .distinct();
+  }
+
+  /** Returns the columns and field paths whose local timestamps are INT96 in all files. */
+  public Set<String> findInt96Paths() {
+    Set<String> paths = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    Set<String> otherPaths = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    if (handle.formatName().equals(TableHandle.DIRECTORY_FORMAT)
+        && getFields().stream().anyMatch(field -> field.type().containsType(Type.TIMESTAMP::equals))) {
+      for (FileSegment segment : files.getSegments()) {
+        segment.visitColumns((column, _) -> {
+          switch (column.domain()) {
+            case UNDECLARED_INT96 -> paths.add(column.name());
+            case NULL_TYPE, ONLY_NULLS -> {}
+            default -> otherPaths.add(column.name());
+          }
+        });
+      }
+    }
+    paths.removeIf(otherPaths::contains);
+    return paths;
   }
 
   /** Returns the number of rows in the files, including those that delete files remove. */

@@ -19,6 +19,11 @@ public interface TableVersion {
     return List.of();
   }
 
+  /** Returns whether scans read only some files of this version, although no filter says so. */
+  default boolean isRestricted() {
+    return false;
+  }
+
   /** Returns another version of the same table, named {@code tableName}. It blocks on the store. */
   TableSnapshot resolveVersion(String tableName, TimeTravel target);
 }
