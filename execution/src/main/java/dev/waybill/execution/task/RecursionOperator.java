@@ -1,5 +1,6 @@
 package dev.waybill.execution.task;
 
+import dev.waybill.common.vector.VectorSelector;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.memory.MemoryReservation;
@@ -83,7 +84,10 @@ final class RecursionOperator implements Operator {
     reservation.close();
   }
 
-  /** Returns normalized values, which do not depend on which of two equal rows arrives first. */
+  /**
+   * Returns normalized values, which do not depend on which of two equal rows arrives first. Intervals
+   * keep their fields, so a plan with intervals makes the rows of each iteration distinct.
+   */
   private Batch removeDuplicates(Batch batch, KeyTable table) {
     Vector[] keys = batch.columns().clone();
     for (int index = 0; index < keys.length; index++) {
@@ -93,7 +97,8 @@ final class RecursionOperator implements Operator {
       }
     }
     int previousCount = table.getKeyCount();
-    table.addKeys(keys, batch.rowCount(), new int[batch.rowCount()]);
+    int[] keyIds = new int[batch.rowCount()];
+table.addKeys(keys, batch.rowCount(), keyIds);
     if (table.getRetainedBytes() <= MIN_TABLE_BYTES) {
       reservation.forceResize(table.getRetainedBytes());
     } else if (!reservation.tryResize(table.getRetainedBytes())) {
@@ -103,8 +108,21 @@ final class RecursionOperator implements Operator {
               .formatted(table.getKeyCount()));
     }
     int addedCount = table.getKeyCount() - previousCount;
-    return addedCount == 0
-        ? new Batch(0)
-        : new Batch(addedCount, table.readKeys(previousCount, addedCount));
+    if (addedCount == 0) {
+      return new Batch(0);
+    }
+    int[] addedRows = new int[addedCount];
+    for (int row = 0; row < keyIds.length; row++) {
+      if (keyIds[row] >= previousCount) {
+        addedRows[keyIds[row] - previousCount] = row;
+      }
+    }
+    Vector[] columns = table.readKeys(previousCount, addedCount).clone();
+    for (int index = 0; index < columns.length; index++) {
+      if (types.get(index).containsType(Type::isInterval)) {
+        columns[index] = new VectorSelector(types.get(index)).selectRows(batch.getColumn(index), addedRows, 0, addedCount);
+      }
+    }
+    return new Batch(addedCount, columns);
   }
 }

@@ -1,5 +1,8 @@
 package dev.waybill.sql.optimizer;
 
+import dev.waybill.common.type.Type;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.vector.KeyNormalizer;
 import dev.waybill.plan.expression.AggregateHandle;
 import dev.waybill.plan.expression.Call;
@@ -155,6 +158,14 @@ final class NestedKeyRewriter {
           && KeyNormalizer.isRequired(column.type())) {
         if (KEYED_EXTREMES.containsKey(function)) {
           result.add(normalizeColumn(column));
+        } else if (index == 0
+            && function.hasTrait(AggregateHandle.Trait.REQUIRES_VALUE_ORDER)
+            && function != AggregateHandle.ENTROPY
+            && column.type().containsType(Type::isInterval)) {
+          // The result would be a normalized value, in which 30 days are 1 month.
+          throw new WaybillException(
+              ErrorCode.UNSUPPORTED_FEATURE,
+              "%s of %s is not supported, because the value contains an INTERVAL".formatted(function.displayName(), column.type()));
         } else if (index > 0
             || isDistinct
             || function.hasTrait(AggregateHandle.Trait.REQUIRES_VALUE_ORDER)) {

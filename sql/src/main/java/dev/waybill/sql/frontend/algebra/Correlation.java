@@ -24,8 +24,9 @@ public final class Correlation {
   private final List<Column> outerColumns;
   private final IdentityHashMap<PlanNode, Boolean> isCorrelatedByNode = new IdentityHashMap<>();
 
-  Correlation(PlanNode outer, PlanNode subquery) {
-    Set<Column> freeColumns = findFreeColumns(subquery);
+  /** {@code extraColumns} of {@code outer} count as referenced. */
+  Correlation(PlanNode outer, PlanNode subquery, List<Column> extraColumns) { Set<Column> freeColumns = findFreeColumns(subquery);
+  freeColumns.addAll(extraColumns);
     outerColumns = outer.outputs().stream().filter(freeColumns::contains).toList();
   }
 

@@ -1,5 +1,9 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.sql.frontend.algebra.LogicalPlans;
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.node.PlanNode;
+import java.util.function.UnaryOperator;
 import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
@@ -72,11 +76,15 @@ final class RecursionBinder {
                         queries.getState().getQueryRules()::resolveRecursiveColumnType,
                         queries.getState().getDialect())
                     .getLast());
-    var plan =
-        new RecursiveUnion(
-            anchor.projectValues(columnFactory),
-            new Project(step.plan(), stepValues, columnFactory.createColumns(stepValues)),
-            operators.getLast().ALL() == null,
+    boolean isDistinct = operators.getLast().ALL() == null;
+    // An aggregate chooses among equal intervals independently of the row order.
+    UnaryOperator<PlanNode> selectRepresentatives =
+        rows -> isDistinct && stepValues.stream().anyMatch(value -> value.type().containsType(Type::isInterval))
+            ? LogicalPlans.createDistinct(rows, rows.outputs()) : rows;
+    var plan = new RecursiveUnion(
+            selectRepresentatives.apply(anchor.projectValues(columnFactory)),
+            selectRepresentatives.apply(new Project(step.plan(), stepValues, columnFactory.createColumns(stepValues))),
+            isDistinct,
             columnFactory.createColumns(stepValues));
     return Relation.of(queries.getState().checkDepth(plan), anchor.getNames());
   }

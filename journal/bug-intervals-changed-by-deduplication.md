@@ -1,0 +1,9 @@
+# Deduplication replaced 1 month by 30 days
+
+- **Found by** the independent tester of SQL (a model). Script: `bugs/sql/intervals_changed_by_deduplication.py`.
+- **Symptom.** A recursive UNION, a correlated subquery, `list(DISTINCT ...)` and `mode` of a list returned an equal interval that gives another date.
+- **Cause.** Each returned its normalized key instead of an input value.
+- **Fix.** A recursive UNION keeps the input's intervals, after an aggregate has chosen among equal ones. A subquery's domain includes the text of each interval. The two aggregates are refused, like the other DISTINCT aggregates of intervals.
+- **Failed attempts.** None.
+- **Cost.** Those two forms require a subquery.
+- **Test.** `equal_intervals.sql`.
