@@ -143,3 +143,6 @@ SELECT d.id, e.key, e.value, e.type FROM (FROM documents WHERE id < 4) d, json_e
 
 SELECT json_group_array(id) FROM documents;
 -- expected: [1,2,3,4]
+
+SELECT '{"a": -0}' ->> 'a', '[0.000001, 1e22, 12]'::JSON::VARCHAR[]::VARCHAR;
+-- expected: 0 | [1e-06, 1e+22, 12]

@@ -28,8 +28,12 @@ final class JsonTokens {
     output.writeByte('"');
   }
 
-  /** Rewrites a finite number that has a fraction or exponent, and copies any other token. */
+  /** Rewrites -0 and a finite number with a fraction or exponent, and copies any other token. */
   static void writeCanonicalToken(byte[] data, int start, int end, ByteOutput output) {
+    if (end - start == 2 && data[start] == '-' && data[start + 1] == '0') {
+      output.writeByte('0');
+      return;
+    }
     int point = -1;
     boolean hasExponent = false;
     for (int position = start; position < end - 1; position++) {
