@@ -48,9 +48,14 @@ final class ValueConverter {
 
   private final boolean isIdentity;
 
+  /** Whether a table declares a narrower integer type than its file, so that each value is checked. */
+  private final boolean isNarrowing;
+
   ValueConverter(ParquetColumn column, Type tableType, boolean truncatesNanoseconds) {
     Type fileType = column.type();
-    if (!TypeWidening.isConvertible(fileType, tableType)) {
+    boolean isWidening = TypeWidening.isConvertible(fileType, tableType);
+    isNarrowing = !isWidening && tableType.isInteger() && (fileType.isInteger() || column.layout() == ValueLayout.UNSIGNED_INTEGER);
+    if (!isWidening && !isNarrowing) {
       throw new WaybillException(
           ErrorCode.SCHEMA_CONFLICT,
           "column %s has type %s; expected %s".formatted(column.name(), fileType, tableType));
@@ -73,8 +78,7 @@ final class ValueConverter {
           case SIGNED_INTEGER, NANOSECONDS ->
               isStoredValue
                   && column.calendar() == null
-                  && !convertsToDouble
-                  && multiplier.equals(BigInteger.ONE)
+                  && !convertsToDouble && !isNarrowing && multiplier.equals(BigInteger.ONE)
                   && tableType.getPhysicalType() == PhysicalType.LONG;
           default -> false;
         };
@@ -122,6 +126,10 @@ final class ValueConverter {
   private void convertToLongs(ByteReader input, byte[] target, int size) {
     long factor = multiplier.longValueExact();
     WriterCalendar calendar = column.calendar();
+    if (calendar != null && calendar.isLocalTime() && tableType.equals(Type.TIMESTAMPTZ)) {
+      // The stored value is already the instant.
+      calendar = null;
+    }
     boolean isDate = column.type().equals(Type.DATE);
     for (int offset = 0; offset < size; offset += Long.BYTES) {
       int length = inputWidth > 0 ? inputWidth : input.readInt();
@@ -130,13 +138,21 @@ final class ValueConverter {
       if (calendar != null) {
         value = isDate ? calendar.convertDays(value) : calendar.convertMicros(value);
       }
-      if (Math.multiplyHigh(value, factor) != (value * factor) >> 63) {
+      if (Math.multiplyHigh(value, factor) != (value * factor) >> 63 || (isNarrowing && !fitsTableType(value))) {
         throw createConflictError("a value outside the range of");
       }
       long extraNanos =
           keepsInt96Nanoseconds ? LittleEndian.getLong(input.getBuffer(), start) % 1000 : 0;
       LittleEndian.putLong(target, offset, value * factor + extraNanos);
     }
+  }
+
+  private boolean fitsTableType(long value) {
+    boolean exceedsType =
+        (tableType.equals(Type.TINYINT) && value != (byte) value)
+            || (tableType.equals(Type.SMALLINT) && value != (short) value)
+            || (tableType.equals(Type.INTEGER) && value != (int) value);
+    return !exceedsType && (value >= 0 || layout != ValueLayout.UNSIGNED_INTEGER);
   }
 
   private void convertToDoubles(ByteReader input, byte[] target, int size) {
@@ -160,7 +176,7 @@ final class ValueConverter {
   private WaybillException createConflictError(String problem) {
     return new WaybillException(
         ErrorCode.SCHEMA_CONFLICT,
-        "column %s has %s %s, its type in other files of the table"
+        "column %s has %s %s, its type in the table"
             .formatted(column.name(), problem, tableType));
   }
 

@@ -38,7 +38,7 @@ public final class DeltaFormat extends LakeFormat {
     DeltaVersion version = DeltaVersion.parseState(state, index);
     TableSnapshot snapshot =
         version.resolveVersion(tableName, new TimeTravel.Version(version.version()));
-    if (!version.equals(snapshot.version())) {
+    if (!(snapshot.version() instanceof DeltaVersion current && version.hasSameCommit(current))) {
       throw ObjectStores.createInputChangedError(version.uri(), "replaced");
     }
     return snapshot;

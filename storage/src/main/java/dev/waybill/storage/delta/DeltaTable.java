@@ -1,5 +1,7 @@
 package dev.waybill.storage.delta;
 
+import io.delta.kernel.internal.SnapshotImpl;
+import io.delta.kernel.utils.FileStatus;
 import com.google.common.base.Throwables;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -46,8 +48,8 @@ final class DeltaTable {
   TableSnapshot readSnapshot(@Nullable TimeTravel target) {
     try {
       Snapshot snapshot = loadVersion(target);
-      var version =
-          new DeltaVersion(snapshot.getVersion(), snapshot.getMetadata().getId(), uri, index);
+      FileStatus commit = ((SnapshotImpl) snapshot).getLogSegment().getDeltaFileAtEndVersion();
+var version = new DeltaVersion(snapshot.getVersion(), snapshot.getMetadata().getId(), commit.getSize() + "@" + commit.getModificationTime(), uri, index);
       return index
           .findSnapshot(name, uri, version.getState())
           .orElseGet(() -> replayLog(snapshot, version));

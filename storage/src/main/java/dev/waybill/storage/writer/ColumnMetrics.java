@@ -79,13 +79,24 @@ public record ColumnMetrics(
 
   private static ColumnMetrics describeChunk(ColumnMetaData chunk) {
     Statistics statistics = chunk.getStatistics();
+boolean isFloatingPoint = statistics.isSetIs_min_value_exact() && (chunk.getType() == Type.FLOAT || chunk.getType() == Type.DOUBLE);
     return new ColumnMetrics(
         String.join(FieldPaths.SEPARATOR, chunk.getPath_in_schema()),
         chunk.getTotal_compressed_size(),
         chunk.getNum_values(),
         statistics.getNull_count(),
-        statistics.getMin_value(),
-        statistics.getMax_value());
+        isFloatingPoint ? restoreSign(statistics.getMin_value(), statistics.is_min_value_exact) : statistics.getMin_value(),
+        isFloatingPoint ? restoreSign(statistics.getMax_value(), statistics.is_max_value_exact) : statistics.getMax_value());
+  }
+
+  /** Parquet prescribes the sign of a zero bound, but Spark returns a table's bounds as values. */
+  private static byte @Nullable [] restoreSign(byte @Nullable [] bound, boolean isExact) {
+    if (bound == null || isExact) {
+      return bound;
+    }
+    byte[] negated = bound.clone();
+    negated[negated.length - 1] ^= Byte.MIN_VALUE;
+    return negated;
   }
 
   private ColumnMetrics mergeWith(ColumnMetrics other, Type physicalType) {

@@ -116,6 +116,8 @@ sealed interface PlainEncoder {
       if (!Double.isNaN(minimum)) {
         statistics.setMin_value(toLittleEndian(toBits(minimum == 0 ? -0.0 : minimum), width));
         statistics.setMax_value(toLittleEndian(toBits(maximum == 0 ? 0.0 : maximum), width));
+        statistics.setIs_min_value_exact(Double.compare(minimum, 0.0) != 0);
+        statistics.setIs_max_value_exact(Double.compare(maximum, -0.0) != 0);
       }
     }
 

@@ -1,5 +1,8 @@
 package dev.waybill.testing.lake;
 
+import dev.waybill.storage.table.FileCatalog;
+import java.util.Map;
+import java.util.List;
 import static dev.waybill.testing.lake.IcebergFixture.ID;
 import static dev.waybill.testing.lake.IcebergFixture.loadSnapshot;
 import static dev.waybill.testing.lake.IcebergFixture.readRows;
@@ -105,6 +108,21 @@ class DeltaReadTest {
         .hasMessageContaining("01.json")
         .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_FILE);
   }
+
+
+  @Test
+  void rereadsAVersionWhoseCommitWasReplaced() throws IOException {
+    var catalog = new FileCatalog(List.of());
+    for (int id : List.of(1, 22)) {
+      Path file = IcebergFixture.writeFile(directory.resolve(id + ".parquet"), ID, id);
+      writeCommit(0, createProtocol("deletionVectors") + METADATA
+          + "{\"add\": {\"path\": \"%s\", \"partitionValues\": {}, \"size\": %d, \"modificationTime\": 0, \"dataChange\": true}}".formatted(file.toUri(), Files.size(file)));
+
+      assertThat(IcebergFixture.readRows(catalog.openSnapshotSet(Map.of("t", directory.resolve("t").toString())).findTable("t").orElseThrow()))
+          .containsExactly("[" + id + "]");
+    }
+  }
+
 
   private static String createProtocol(String feature) {
     return """

@@ -1,5 +1,12 @@
 package dev.waybill.testing.lake;
 
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.file.DataFileStream;
+import java.io.ByteArrayInputStream;
+import java.io.File;
 import static dev.waybill.testing.lake.IcebergFixture.ID;
 import static dev.waybill.testing.lake.IcebergFixture.ID_AND_NAME;
 import static dev.waybill.testing.lake.IcebergFixture.SCHEMA;
@@ -232,6 +239,45 @@ class IcebergReadTest {
       assertThat(cluster.queryRows(query, Map.of())).containsExactly(List.of(1L, 1L, 1L));
     }
   }
+
+
+  @Test
+  void distinguishesLetterCaseInTheNameMapping() throws IOException {
+    fixture.appendRows(1, 7, "a");
+    fixture.table.updateSchema().renameColumn("name", "label").commit();
+    fixture.table.updateSchema().addColumn("NAME", Types.StringType.get()).commit();
+
+    assertThat(readRows(fixture.loadSnapshot())).containsExactly("[7, a, 1, null]");
+  }
+
+  @Test
+  void readsWiderIntegersWhoseValuesFitTheDeclaredType() throws IOException {
+    fixture.table.updateSchema().updateColumnDoc("id", "Waybill type: SMALLINT").commit();
+    fixture.appendRows(1, -32768, "a");
+    assertThat(readRows(fixture.loadSnapshot())).containsExactly("[-32768, a, 1]");
+
+    fixture.appendRows(1, 32768, "b");
+    assertThatThrownBy(() -> readRows(fixture.loadSnapshot())).hasMessageContaining("outside the range of SMALLINT");
+  }
+
+  /** PyIceberg 0.11 replaces a minimum of 0 with the sequence number of its commit. */
+  @Test
+  void appliesDeletesDespiteAnImpossibleMinimumSequenceNumber() throws IOException {
+    fixture.appendRows(1, 1, "a", 2, "b");
+    fixture.deleteKeys(1, ID, 2);
+    fixture.table.rewriteManifests().clusterBy(_ -> 0).commit();
+    File manifestList = new File(fixture.table.currentSnapshot().manifestListLocation());
+    try (var reader = new DataFileStream<GenericRecord>(new ByteArrayInputStream(Files.readAllBytes(manifestList.toPath())), new GenericDatumReader<>());
+        var writer = new DataFileWriter<GenericRecord>(new GenericDatumWriter<>()).create(reader.getSchema(), manifestList)) {
+      for (GenericRecord manifest : reader) {
+        manifest.put("min_sequence_number", manifest.get("sequence_number"));
+        writer.append(manifest);
+      }
+    }
+
+    assertThat(readRows(fixture.loadSnapshot())).containsExactly("[1, a, 1]");
+  }
+
 
   private static FileSelection selectFiles(TableSnapshot snapshot, int fieldIndex, long value) {
     return snapshot.selectFiles(
