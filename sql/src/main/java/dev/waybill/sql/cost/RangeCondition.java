@@ -1,5 +1,6 @@
 package dev.waybill.sql.cost;
 
+import dev.waybill.function.FunctionRegistry;
 import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.ComparisonOperator;
@@ -88,6 +89,10 @@ record RangeCondition(Column column, List<Range> ranges) {
 
   /** Returns a condition on the column of which {@code operand} is an order-preserving cast. */
   static Optional<RangeCondition> ofOperand(Expression operand, List<Range> ranges) {
+    if (FunctionRegistry.canFail(operand)) {
+      // Skipping a file would hide the error for its values.
+      return Optional.empty();
+    }
     Expression value = removeIntegerCast(operand);
     if (value instanceof Column column) {
       return column.type().isInterval() || column.type().isNested()

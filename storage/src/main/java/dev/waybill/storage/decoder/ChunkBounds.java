@@ -108,7 +108,8 @@ public record ChunkBounds(Object minimum, Object maximum) {
         && !calendar.preservesMicrosFrom(LittleEndian.getLong(bytes, 0))) {
       return null;
     }
-    var converter = new ValueConverter(column, tableType, true);
+    // Truncation would round a negative number of nanoseconds up, and bounds may only round down.
+    var converter = new ValueConverter(column, tableType, /* truncatesNanoseconds= */ bytes[bytes.length - 1] >= 0);
     var plain =
         new ByteReader(
             Arrays.copyOf(bytes, bytes.length + PageBuffer.PADDING_BYTES), 0, bytes.length);
