@@ -1,6 +1,5 @@
 package dev.waybill.execution.task;
 
-import dev.waybill.common.vector.VectorSelector;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.memory.MemoryReservation;
@@ -10,6 +9,7 @@ import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.KeyNormalizer;
 import dev.waybill.common.vector.Vector;
+import dev.waybill.common.vector.VectorSelector;
 import dev.waybill.execution.Operator;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.hash.KeyTable;
@@ -85,8 +85,9 @@ final class RecursionOperator implements Operator {
   }
 
   /**
-   * Returns normalized values, which do not depend on which of two equal rows arrives first. Intervals
-   * keep their fields, so a plan with intervals makes the rows of each iteration distinct.
+   * Returns normalized values, which do not depend on which of two equal rows arrives first.
+   * Intervals keep their fields, so a plan with intervals makes the rows of each iteration
+   * distinct.
    */
   private Batch removeDuplicates(Batch batch, KeyTable table) {
     Vector[] keys = batch.columns().clone();
@@ -98,7 +99,7 @@ final class RecursionOperator implements Operator {
     }
     int previousCount = table.getKeyCount();
     int[] keyIds = new int[batch.rowCount()];
-table.addKeys(keys, batch.rowCount(), keyIds);
+    table.addKeys(keys, batch.rowCount(), keyIds);
     if (table.getRetainedBytes() <= MIN_TABLE_BYTES) {
       reservation.forceResize(table.getRetainedBytes());
     } else if (!reservation.tryResize(table.getRetainedBytes())) {
@@ -120,7 +121,9 @@ table.addKeys(keys, batch.rowCount(), keyIds);
     Vector[] columns = table.readKeys(previousCount, addedCount).clone();
     for (int index = 0; index < columns.length; index++) {
       if (types.get(index).containsType(Type::isInterval)) {
-        columns[index] = new VectorSelector(types.get(index)).selectRows(batch.getColumn(index), addedRows, 0, addedCount);
+        columns[index] =
+            new VectorSelector(types.get(index))
+                .selectRows(batch.getColumn(index), addedRows, 0, addedCount);
       }
     }
     return new Batch(addedCount, columns);

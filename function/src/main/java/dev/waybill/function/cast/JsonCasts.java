@@ -227,9 +227,15 @@ public final class JsonCasts {
     } else if (target.isInteger && !document.isInteger(entry) && document.isNumber(entry)) {
       double rounded = Math.rint(parseDouble(entry));
       replacement = Double.isFinite(rounded) ? new BigDecimal(rounded).toPlainString() : null;
-    } else if (target.type.equals(Type.VARCHAR) && document.isNumber(entry) && !document.isInteger(entry)) {
+    } else if (target.type.equals(Type.VARCHAR)
+        && document.isNumber(entry)
+        && !document.isInteger(entry)) {
       double value = parseDouble(entry);
-      replacement = Double.isFinite(value) ? ValueFormatter.formatValue(Type.DOUBLE, Values.createVector(Type.DOUBLE, List.of(value)), 0) : null;
+      replacement =
+          Double.isFinite(value)
+              ? ValueFormatter.formatValue(
+                  Type.DOUBLE, Values.createVector(Type.DOUBLE, List.of(value)), 0)
+              : null;
     }
     leafText.setSize(0);
     if (replacement != null) {

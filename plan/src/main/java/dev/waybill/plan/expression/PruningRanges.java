@@ -93,8 +93,14 @@ public final class PruningRanges {
       case LESS -> Map.of(column, new Bounds(null, findAdjacentValue(literal, -1)));
       case LESS_OR_EQUAL -> Map.of(column, new Bounds(null, literal));
       // A file's maximum may be rounded down to microseconds, and its nanoseconds must be refused.
-      case GREATER -> Map.of(column, new Bounds(
-          List.of(Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(literal.type()) ? literal : findAdjacentValue(literal, 1), null));
+      case GREATER ->
+          Map.of(
+              column,
+              new Bounds(
+                  List.of(Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(literal.type())
+                      ? literal
+                      : findAdjacentValue(literal, 1),
+                  null));
       case GREATER_OR_EQUAL -> Map.of(column, new Bounds(literal, null));
       case NOT_EQUAL -> Map.of();
     };

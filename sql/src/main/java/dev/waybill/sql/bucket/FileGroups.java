@@ -29,9 +29,10 @@ public final class FileGroups {
   /** Returns groups of all files of {@code table}, with about {@code groupRowCount} rows each. */
   public static List<FileGroup> divideFiles(TableSnapshot table, long groupRowCount) {
     if (table.isRestricted()) {
-throw new IllegalArgumentException("The snapshot of " + table.name() + " has only some of its files");
-}
-return GROUPS.get(
+      throw new IllegalArgumentException(
+          "The snapshot of " + table.name() + " has only some of its files");
+    }
+    return GROUPS.get(
         List.of(table.getContentId(), groupRowCount),
         _ -> computeGroups(table.selectFiles(FileFilter.ALL_FILES), groupRowCount));
   }

@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * @param nonNullColumns the columns in which the scan's filter rejects NULL
  */
 public record ScanRequest(FileSelection files, List<Field> columns, List<Field> nonNullColumns) {
-  /** Returns the request of {@code scan}, or null if it depends on the order of the files or must not read whole file groups. */
+  /**
+   * Returns the request of {@code scan}, or null if it depends on the order of the files or must
+   * not read whole file groups.
+   */
   public static @Nullable ScanRequest describeScan(
       PlanNode root, Scan scan, TableSnapshot table, QuerySettings settings) {
     boolean isLimited =
@@ -32,7 +35,9 @@ public record ScanRequest(FileSelection files, List<Field> columns, List<Field> 
             .anyMatch(limit ->
                 PlanNodes.isScanPipeline(limit.input())
                     && limit.findNodes(Scan.class).contains(scan));
-    if (isLimited || table.isRestricted() || scan.columnNames().contains(Scan.ROW_POSITION_COLUMN)
+    if (isLimited
+        || table.isRestricted()
+        || scan.columnNames().contains(Scan.ROW_POSITION_COLUMN)
         || table.schema().getPartitionFields().containsAll(scan.getFields())) {
       return null;
     }

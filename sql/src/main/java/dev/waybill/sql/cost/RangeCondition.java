@@ -1,7 +1,7 @@
 package dev.waybill.sql.cost;
 
-import dev.waybill.function.FunctionRegistry;
 import dev.waybill.common.type.Type;
+import dev.waybill.function.FunctionRegistry;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.ComparisonOperator;
 import dev.waybill.plan.expression.Expression;

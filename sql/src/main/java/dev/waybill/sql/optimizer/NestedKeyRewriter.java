@@ -1,8 +1,8 @@
 package dev.waybill.sql.optimizer;
 
-import dev.waybill.common.type.Type;
-import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.KeyNormalizer;
 import dev.waybill.plan.expression.AggregateHandle;
 import dev.waybill.plan.expression.Call;
@@ -165,7 +165,8 @@ final class NestedKeyRewriter {
           // The result would be a normalized value, in which 30 days are 1 month.
           throw new WaybillException(
               ErrorCode.UNSUPPORTED_FEATURE,
-              "%s of %s is not supported, because the value contains an INTERVAL".formatted(function.displayName(), column.type()));
+              "%s of %s is not supported, because the value contains an INTERVAL"
+                  .formatted(function.displayName(), column.type()));
         } else if (index > 0
             || isDistinct
             || function.hasTrait(AggregateHandle.Trait.REQUIRES_VALUE_ORDER)) {

@@ -109,7 +109,9 @@ public record ChunkBounds(Object minimum, Object maximum) {
       return null;
     }
     // Truncation would round a negative number of nanoseconds up, and bounds may only round down.
-    var converter = new ValueConverter(column, tableType, /* truncatesNanoseconds= */ bytes[bytes.length - 1] >= 0);
+    var converter =
+        new ValueConverter(
+            column, tableType, /* truncatesNanoseconds= */ bytes[bytes.length - 1] >= 0);
     var plain =
         new ByteReader(
             Arrays.copyOf(bytes, bytes.length + PageBuffer.PADDING_BYTES), 0, bytes.length);

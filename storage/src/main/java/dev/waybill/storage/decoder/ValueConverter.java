@@ -48,13 +48,18 @@ final class ValueConverter {
 
   private final boolean isIdentity;
 
-  /** Whether a table declares a narrower integer type than its file, so that each value is checked. */
+  /**
+   * Whether a table declares a narrower integer type than its file, so that each value is checked.
+   */
   private final boolean isNarrowing;
 
   ValueConverter(ParquetColumn column, Type tableType, boolean truncatesNanoseconds) {
     Type fileType = column.type();
     boolean isWidening = TypeWidening.isConvertible(fileType, tableType);
-    isNarrowing = !isWidening && tableType.isInteger() && (fileType.isInteger() || column.layout() == ValueLayout.UNSIGNED_INTEGER);
+    isNarrowing =
+        !isWidening
+            && tableType.isInteger()
+            && (fileType.isInteger() || column.layout() == ValueLayout.UNSIGNED_INTEGER);
     if (!isWidening && !isNarrowing) {
       throw new WaybillException(
           ErrorCode.SCHEMA_CONFLICT,
@@ -78,7 +83,9 @@ final class ValueConverter {
           case SIGNED_INTEGER, NANOSECONDS ->
               isStoredValue
                   && column.calendar() == null
-                  && !convertsToDouble && !isNarrowing && multiplier.equals(BigInteger.ONE)
+                  && !convertsToDouble
+                  && !isNarrowing
+                  && multiplier.equals(BigInteger.ONE)
                   && tableType.getPhysicalType() == PhysicalType.LONG;
           default -> false;
         };
@@ -138,7 +145,8 @@ final class ValueConverter {
       if (calendar != null) {
         value = isDate ? calendar.convertDays(value) : calendar.convertMicros(value);
       }
-      if (Math.multiplyHigh(value, factor) != (value * factor) >> 63 || (isNarrowing && !fitsTableType(value))) {
+      if (Math.multiplyHigh(value, factor) != (value * factor) >> 63
+          || (isNarrowing && !fitsTableType(value))) {
         throw createConflictError("a value outside the range of");
       }
       long extraNanos =
@@ -176,8 +184,7 @@ final class ValueConverter {
   private WaybillException createConflictError(String problem) {
     return new WaybillException(
         ErrorCode.SCHEMA_CONFLICT,
-        "column %s has %s %s, its type in the table"
-            .formatted(column.name(), problem, tableType));
+        "column %s has %s %s, its type in the table".formatted(column.name(), problem, tableType));
   }
 
   private long convertNanosToMicros(long nanos) {

@@ -1,7 +1,5 @@
 package dev.waybill.storage.delta;
 
-import io.delta.kernel.internal.SnapshotImpl;
-import io.delta.kernel.utils.FileStatus;
 import com.google.common.base.Throwables;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -22,8 +20,10 @@ import io.delta.kernel.engine.Engine;
 import io.delta.kernel.exceptions.UnsupportedProtocolVersionException;
 import io.delta.kernel.exceptions.UnsupportedTableFeatureException;
 import io.delta.kernel.internal.ScanImpl;
+import io.delta.kernel.internal.SnapshotImpl;
 import io.delta.kernel.internal.actions.AddFile;
 import io.delta.kernel.internal.util.Utils;
+import io.delta.kernel.utils.FileStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
@@ -49,7 +49,13 @@ final class DeltaTable {
     try {
       Snapshot snapshot = loadVersion(target);
       FileStatus commit = ((SnapshotImpl) snapshot).getLogSegment().getDeltaFileAtEndVersion();
-var version = new DeltaVersion(snapshot.getVersion(), snapshot.getMetadata().getId(), commit.getSize() + "@" + commit.getModificationTime(), uri, index);
+      var version =
+          new DeltaVersion(
+              snapshot.getVersion(),
+              snapshot.getMetadata().getId(),
+              commit.getSize() + "@" + commit.getModificationTime(),
+              uri,
+              index);
       return index
           .findSnapshot(name, uri, version.getState())
           .orElseGet(() -> replayLog(snapshot, version));

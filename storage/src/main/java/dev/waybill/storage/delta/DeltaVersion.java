@@ -17,27 +17,39 @@ import java.util.Objects;
 record DeltaVersion(long version, String tableId, String commitStamp, String uri, FileIndex index)
     implements TableVersion {
   private static final String CONFINED_SUFFIX = " confined";
-private static final String STAMP_SEPARATOR = "\t";
+  private static final String STAMP_SEPARATOR = "\t";
 
   static DeltaVersion parseState(String state, FileIndex index) {
     String[] lines = state.split("\n", 3);
     String[] identity = (lines[1] + STAMP_SEPARATOR).split(STAMP_SEPARATOR, -1);
-return new DeltaVersion(Long.parseLong(lines[0].replace(CONFINED_SUFFIX, "")),
-        identity[0], identity[1], lines[2],
+    return new DeltaVersion(
+        Long.parseLong(lines[0].replace(CONFINED_SUFFIX, "")),
+        identity[0],
+        identity[1],
+        lines[2],
         lines[0].endsWith(CONFINED_SUFFIX) ? index.confineTables(true) : index);
   }
 
   boolean hasSameCommit(DeltaVersion current) {
-    return tableId.equals(current.tableId) && (commitStamp.isEmpty() || commitStamp.equals(current.commitStamp));
+    return tableId.equals(current.tableId)
+        && (commitStamp.isEmpty() || commitStamp.equals(current.commitStamp));
   }
 
-  @Override public long getSnapshotId() {
+  @Override
+  public long getSnapshotId() {
     return version;
   }
 
   @Override
   public String getState() {
-    return version + (index.confinesTables() ? CONFINED_SUFFIX : "") + "\n" + tableId + STAMP_SEPARATOR + commitStamp + "\n" + uri;
+    return version
+        + (index.confinesTables() ? CONFINED_SUFFIX : "")
+        + "\n"
+        + tableId
+        + STAMP_SEPARATOR
+        + commitStamp
+        + "\n"
+        + uri;
   }
 
   @Override

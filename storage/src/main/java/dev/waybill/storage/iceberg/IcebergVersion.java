@@ -34,11 +34,11 @@ record IcebergVersion(
   }
 
   @Override
-public boolean isRestricted() {
-return state.retainedFiles() != null;
-}
+  public boolean isRestricted() {
+    return state.retainedFiles() != null;
+  }
 
-/** As in Spark, a branch has the current schema, and any other version has its own. */
+  /** As in Spark, a branch has the current schema, and any other version has its own. */
   @Override
   public TableSnapshot resolveVersion(String tableName, TimeTravel target) {
     if (state.metadataLocation() == null) {

@@ -218,7 +218,10 @@ final class ManifestSegments {
   private List<ManifestFile> findDeleteManifests(
       ManifestFile data, Map<String, ColumnBounds> summary) {
     // Existing files precede their manifest. PyIceberg 0.11 records the manifest's number for 0.
-    long minSequenceNumber = data.hasExistingFiles() && data.minSequenceNumber() >= data.sequenceNumber() ? 0 : data.minSequenceNumber();
+    long minSequenceNumber =
+        data.hasExistingFiles() && data.minSequenceNumber() >= data.sequenceNumber()
+            ? 0
+            : data.minSequenceNumber();
     return deleteSummaries.entrySet().stream()
         .filter(entry -> entry.getKey().sequenceNumber() >= minSequenceNumber)
         .filter(entry ->

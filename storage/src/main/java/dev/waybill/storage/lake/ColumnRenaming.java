@@ -67,7 +67,8 @@ final class ColumnRenaming {
   private void renameFields(SchemaElement struct, List<MappedColumn> fields) {
     Map<Integer, MappedColumn> fieldsById = new HashMap<>();
     // Iceberg's name mapping distinguishes letter case, and Delta Lake's column names do not.
-    Map<String, MappedColumn> fieldsByStoredName = usesFieldIds ? new HashMap<>() : new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    Map<String, MappedColumn> fieldsByStoredName =
+        usesFieldIds ? new HashMap<>() : new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     for (MappedColumn field : fields) {
       fieldsById.put(field.id(), field);
       field.storedNames().forEach(name -> fieldsByStoredName.put(name, field));

@@ -1,6 +1,5 @@
 package dev.waybill.storage.listing;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonArray;
@@ -19,13 +18,12 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The marker files with which writers state which of their visible files are committed. Call {@link
@@ -152,7 +150,11 @@ final class CommitMarkers {
     return !unloadPrefixes.isEmpty()
         && IntStream.range(0, key.length())
             .filter(prefixLength -> unloadPrefixes.contains(key.substring(0, prefixLength)))
-            .anyMatch(prefixLength -> UNLOADED_FILE.matcher(key).region(Math.max(prefixLength, nameStart), key.length()).matches());
+            .anyMatch(prefixLength ->
+                UNLOADED_FILE
+                    .matcher(key)
+                    .region(Math.max(prefixLength, nameStart), key.length())
+                    .matches());
   }
 
   private void readMarker(ObjectInfo marker) {

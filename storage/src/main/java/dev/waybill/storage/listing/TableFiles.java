@@ -1,6 +1,5 @@
 package dev.waybill.storage.listing;
 
-import java.util.Locale;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.storage.store.BackgroundReads;
@@ -12,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -93,8 +93,8 @@ public final class TableFiles {
   }
 
   /**
-   * Returns the key of the first file below {@code table} that may hold rows, with at most
-   * one request.
+   * Returns the key of the first file below {@code table} that may hold rows, with at most one
+   * request.
    */
   public static Optional<String> findFirstFile(ObjectStore table) {
     Stream<ObjectInfo> objects =
@@ -103,7 +103,9 @@ public final class TableFiles {
             : table.findObject("").isPresent() ? Stream.empty() : streamLocalFiles(table, "");
     return objects
         .filter(object -> object.size() > 0 && findHiddenSegmentEnd(object.key()) < 0)
-        .map(ObjectInfo::key).filter(key -> !hasTemporaryName(key) && !key.endsWith(CommitMarkers.MANIFEST_SUFFIX)).findFirst();
+        .map(ObjectInfo::key)
+        .filter(key -> !hasTemporaryName(key) && !key.endsWith(CommitMarkers.MANIFEST_SUFFIX))
+        .findFirst();
   }
 
   private static Stream<ObjectInfo> streamLocalFiles(ObjectStore table, String directory) {
@@ -202,7 +204,8 @@ public final class TableFiles {
           key.substring(0, nameStart) + key.substring(nameStart + REPLACEMENT_PREFIX.length());
       if (table.findObject(replacedKey).isPresent()) {
         // Nothing shows that a text file is incomplete.
-        boolean isText = !key.endsWith(".parquet") && key.toLowerCase(Locale.ROOT).matches(DATA_FILE);
+        boolean isText =
+            !key.endsWith(".parquet") && key.toLowerCase(Locale.ROOT).matches(DATA_FILE);
         if (isText || isCompleteParquet(table, object)) {
           throw new WaybillException(
               ErrorCode.UNSUPPORTED_FEATURE,
@@ -215,13 +218,15 @@ public final class TableFiles {
     if (!key.endsWith(".parquet") && POSSIBLY_STAGED_FILE.matcher(key).matches()) {
       throw new WaybillException(
           ErrorCode.UNSUPPORTED_FEATURE,
-          "%s is either a data file or an unfinished download of the AWS CLI; rename or delete it".formatted(table.resolveUri(key)));
+          "%s is either a data file or an unfinished download of the AWS CLI; rename or delete it"
+              .formatted(table.resolveUri(key)));
     }
     return hasTemporaryName(key);
   }
 
   private static boolean hasTemporaryName(String key) {
-    return !key.endsWith(".parquet") && (IGNORED_SUFFIXES.stream().anyMatch(key::endsWith)
+    return !key.endsWith(".parquet")
+        && (IGNORED_SUFFIXES.stream().anyMatch(key::endsWith)
             || STAGED_FILE.matcher(key).matches());
   }
 

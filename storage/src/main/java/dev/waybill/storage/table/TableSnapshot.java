@@ -1,7 +1,5 @@
 package dev.waybill.storage.table;
 
-import java.util.TreeSet;
-import java.util.Set;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.TableHandle;
@@ -12,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,11 +81,11 @@ public record TableSnapshot(
   }
 
   /** See {@link TableVersion#isRestricted}. The content id is that of the whole table. */
-public boolean isRestricted() {
-return version != null && version.isRestricted();
-}
+  public boolean isRestricted() {
+    return version != null && version.isRestricted();
+  }
 
-public String uri() {
+  public String uri() {
     return handle.uri();
   }
 
@@ -126,7 +126,8 @@ public String uri() {
     Set<String> paths = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     Set<String> otherPaths = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     if (handle.formatName().equals(TableHandle.DIRECTORY_FORMAT)
-        && getFields().stream().anyMatch(field -> field.type().containsType(Type.TIMESTAMP::equals))) {
+        && getFields().stream()
+            .anyMatch(field -> field.type().containsType(Type.TIMESTAMP::equals))) {
       for (FileSegment segment : files.getSegments()) {
         segment.visitColumns((column, _) -> {
           switch (column.domain()) {

@@ -89,11 +89,12 @@ final class ColumnProfile {
         untestedMask &= ~getImpliedFormats(format, text);
       }
     }
-    }
+  }
 
   /** Keeps {@code text}, the latest value, if it is the first that has two possible meanings. */
   void recordAmbiguousValue(String text, long lineNumber) {
-    if (example == null && findRivalFormat().filter(rival -> !hasSameMeaning(text, rival)).isPresent()) {
+    if (example == null
+        && findRivalFormat().filter(rival -> !hasSameMeaning(text, rival)).isPresent()) {
       example = new Example(text, "", lineNumber);
     }
   }

@@ -1,12 +1,12 @@
 package dev.waybill.storage.text;
 
-import java.util.EnumSet;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +32,11 @@ final class CsvHeader {
       text -> TextValues.parseNumber(text) != null || TextValues.parseTimestamp(text) != null;
 
   private static final Predicate<String> IS_FORMATTED_VALUE =
-      Pattern.compile("\\d+").asMatchPredicate().or(text ->
-          EnumSet.range(ValueFormat.BOOLEAN, ValueFormat.MONTH_FIRST_TIMESTAMP).stream().anyMatch(format -> format.parseValue(text) != null));
+      Pattern.compile("\\d+")
+          .asMatchPredicate()
+          .or(text ->
+              EnumSet.range(ValueFormat.BOOLEAN, ValueFormat.MONTH_FIRST_TIMESTAMP).stream()
+                  .anyMatch(format -> format.parseValue(text) != null));
 
   private CsvHeader() {}
 
@@ -164,9 +167,7 @@ final class CsvHeader {
     var indexes = new BitSet();
     for (int index = 0; index < fields.getFieldCount(); index++) {
       String text = fields.getTrimmedText(index);
-      indexes.set(
-          index,
-          !fields.isQuoted(index) && !text.isEmpty() && isTyped.test(text));
+      indexes.set(index, !fields.isQuoted(index) && !text.isEmpty() && isTyped.test(text));
     }
     return indexes;
   }

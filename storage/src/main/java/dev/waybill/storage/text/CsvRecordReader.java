@@ -123,7 +123,11 @@ final class CsvRecordReader implements RecordReader {
   private void profileField(int fieldIndex, ColumnProfile profile) {
     String text = profile.requiresParsing() ? fields.getTrimmedText(fieldIndex) : "";
     if (!text.isEmpty()) {
-      profile.addText(text, syntax.delimiter() == ',' ? ALL_FORMATS & ~ValueFormat.DECIMAL_COMMA.getMask() : ALL_FORMATS);
+      profile.addText(
+          text,
+          syntax.delimiter() == ','
+              ? ALL_FORMATS & ~ValueFormat.DECIMAL_COMMA.getMask()
+              : ALL_FORMATS);
       if (!hasOrdinaryDecimalPoint(text, profile)) {
         profile.recordAmbiguousValue(text, fields.getLineNumber());
       }
@@ -135,7 +139,9 @@ final class CsvRecordReader implements RecordReader {
    * delimiters, {@code 1.234} is ambiguous only beside a number with a comma.
    */
   private boolean hasOrdinaryDecimalPoint(String text, ColumnProfile profile) {
-    return syntax.delimiter() != ';' && profile.getFormat().getType().isNumeric() && !text.contains(",");
+    return syntax.delimiter() != ';'
+        && profile.getFormat().getType().isNumeric()
+        && !text.contains(",");
   }
 
   private RecordException createMismatchError(String reason) {

@@ -1,7 +1,7 @@
 package dev.waybill.storage.text;
 
-import dev.waybill.common.io.ByteOutput;
 import com.google.common.base.Utf8;
+import dev.waybill.common.io.ByteOutput;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -88,7 +88,8 @@ final class RecordStream extends InputStream {
       nonAsciiBytes.writeByte(next);
     } else if (nonAsciiBytes.getSize() > 0) {
       if (!Utf8.isWellFormed(nonAsciiBytes.getArray(), 0, nonAsciiBytes.getSize())) {
-        throw new RecordException(recordLineNumber, "it is not valid UTF-8; save the file with the UTF-8 encoding");
+        throw new RecordException(
+            recordLineNumber, "it is not valid UTF-8; save the file with the UTF-8 encoding");
       }
       nonAsciiBytes.setSize(0);
     }

@@ -1,6 +1,5 @@
 package dev.waybill.storage.text;
 
-import java.io.CharConversionException;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.type.Field;
@@ -18,6 +17,7 @@ import dev.waybill.storage.scan.ScanCursor;
 import dev.waybill.storage.scan.TableReader;
 import dev.waybill.storage.store.RangeInputStream;
 import dev.waybill.storage.store.ReadCounters;
+import java.io.CharConversionException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -67,7 +67,7 @@ final class TextReader implements TableReader {
 
   private InputStream input = InputStream.nullInputStream();
   private @Nullable TextFile file;
-private @Nullable RecordReader records;
+  private @Nullable RecordReader records;
   private long remainingRowCount;
   private long nextRowPosition;
   private int maxBatchRowCount;
@@ -128,9 +128,14 @@ private @Nullable RecordReader records;
     } catch (IOException | RuntimeException e) {
       // Every record was valid when the table was resolved, so closing reports INPUT_CHANGED.
       close();
-throw e instanceof CharConversionException failure && file != null ? file.translateFailure(failure) : WaybillException.from(e); } }
+      throw e instanceof CharConversionException failure && file != null
+          ? file.translateFailure(failure)
+          : WaybillException.from(e);
+    }
+  }
 
-@Override public Vector readColumn(int columnIndex) {
+  @Override
+  public Vector readColumn(int columnIndex) {
     return builders[columnIndex].build();
   }
 
@@ -199,8 +204,7 @@ throw e instanceof CharConversionException failure && file != null ? file.transl
       }
     }
     file = new TextFile(split.uri(), split.fileSize(), split.version());
-input = file
-            .openRange(block.startOffset(), block.endOffset());
+    input = file.openRange(block.startOffset(), block.endOffset());
     records =
         block
             .syntax()

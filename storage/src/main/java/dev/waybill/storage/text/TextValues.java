@@ -86,7 +86,9 @@ final class TextValues {
   private static String normalizeNumber(String text, char groupSeparator) {
     String signed = NEGATIVE_NUMBER.matcher(text).replaceFirst("-$1$2$3");
     // Beside a space, groupSeparator can only precede a fraction.
-    return signed.indexOf(groupSeparator) >= 0 ? signed : GROUP_SEPARATORS.replaceFrom(signed, groupSeparator);
+    return signed.indexOf(groupSeparator) >= 0
+        ? signed
+        : GROUP_SEPARATORS.replaceFrom(signed, groupSeparator);
   }
 
   static @Nullable Double parseDecimalComma(String formattedText) {

@@ -79,14 +79,20 @@ public record ColumnMetrics(
 
   private static ColumnMetrics describeChunk(ColumnMetaData chunk) {
     Statistics statistics = chunk.getStatistics();
-boolean isFloatingPoint = statistics.isSetIs_min_value_exact() && (chunk.getType() == Type.FLOAT || chunk.getType() == Type.DOUBLE);
+    boolean isFloatingPoint =
+        statistics.isSetIs_min_value_exact()
+            && (chunk.getType() == Type.FLOAT || chunk.getType() == Type.DOUBLE);
     return new ColumnMetrics(
         String.join(FieldPaths.SEPARATOR, chunk.getPath_in_schema()),
         chunk.getTotal_compressed_size(),
         chunk.getNum_values(),
         statistics.getNull_count(),
-        isFloatingPoint ? restoreSign(statistics.getMin_value(), statistics.is_min_value_exact) : statistics.getMin_value(),
-        isFloatingPoint ? restoreSign(statistics.getMax_value(), statistics.is_max_value_exact) : statistics.getMax_value());
+        isFloatingPoint
+            ? restoreSign(statistics.getMin_value(), statistics.is_min_value_exact)
+            : statistics.getMin_value(),
+        isFloatingPoint
+            ? restoreSign(statistics.getMax_value(), statistics.is_max_value_exact)
+            : statistics.getMax_value());
   }
 
   /** Parquet prescribes the sign of a zero bound, but Spark returns a table's bounds as values. */

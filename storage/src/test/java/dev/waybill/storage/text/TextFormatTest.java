@@ -1,7 +1,7 @@
 package dev.waybill.storage.text;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static dev.waybill.storage.ScanFixture.createRow;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -246,9 +246,15 @@ class TextFormatTest {
     assertThat(ScanFixture.readRows(current)).containsExactly(List.of("text"));
   }
 
-
   @ParameterizedTest
-  @ValueSource(strings = {"1/31/2024,Austin\n2/28/2024,Boston", "sep=;\nBerlin;12,5\nBonn;13,5", "007,a\n008,b", "31 Jan 2024,a\n1 Feb 2024,b", "1,x\n2,true"})
+  @ValueSource(
+      strings = {
+        "1/31/2024,Austin\n2/28/2024,Boston",
+        "sep=;\nBerlin;12,5\nBonn;13,5",
+        "007,a\n008,b",
+        "31 Jan 2024,a\n1 Feb 2024,b",
+        "1,x\n2,true"
+      })
   void refusesAFirstLineWithValuesOfAnyFormat(String content) {
     assertThatThrownBy(() -> loadTable("t.csv", content)).hasMessageContaining("add a header");
   }
@@ -256,34 +262,45 @@ class TextFormatTest {
   @ParameterizedTest
   @ValueSource(strings = {"Total amount", "TOTAL (EUR)", "Subtotal"})
   void refusesALastLineThatStartsWithTotal(String label) {
-    assertThatThrownBy(() -> loadTable("t.csv", "item,amount\na,1\n" + label + ",1")).hasMessageContaining("may be a total");
+    assertThatThrownBy(() -> loadTable("t.csv", "item,amount\na,1\n" + label + ",1"))
+        .hasMessageContaining("may be a total");
   }
 
   @Test
   void neverGuessesTheMeaningOfASeparator() throws IOException {
-    assertThat(loadTable("a.tsv", "id\tweight\n1\t1.234\n2\t12,500").schema().unsupportedColumns()).containsOnlyKeys("weight");
-    assertThat(ScanFixture.readRows(loadTable("b.tsv", "v\n1.234\n2.500"))).hasToString("[[1.234], [2.5]]");
-    assertThat(ScanFixture.readRows(loadTable("c.tsv", "v\n1.234\n2,5"))).hasToString("[[1234.0], [2.5]]");
+    assertThat(loadTable("a.tsv", "id\tweight\n1\t1.234\n2\t12,500").schema().unsupportedColumns())
+        .containsOnlyKeys("weight");
+    assertThat(ScanFixture.readRows(loadTable("b.tsv", "v\n1.234\n2.500")))
+        .hasToString("[[1.234], [2.5]]");
+    assertThat(ScanFixture.readRows(loadTable("c.tsv", "v\n1.234\n2,5")))
+        .hasToString("[[1234.0], [2.5]]");
   }
 
   @Test
   void distinguishesAFractionFromSpacesBetweenThousands() throws IOException {
-    assertThat(loadTable("a.csv", "v,w\n\"1\u202f234,567\",1").getFields().getFirst().type()).isEqualTo(Type.VARCHAR);
-    assertThat(ScanFixture.readRows(loadTable("b.csv", "v;w\n1\u202f234,567;1\u202f234.567"))).hasToString("[[1234.567, 1234.567]]");
+    assertThat(loadTable("a.csv", "v,w\n\"1\u202f234,567\",1").getFields().getFirst().type())
+        .isEqualTo(Type.VARCHAR);
+    assertThat(ScanFixture.readRows(loadTable("b.csv", "v;w\n1\u202f234,567;1\u202f234.567")))
+        .hasToString("[[1234.567, 1234.567]]");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"\300\257", "\355\240\200", "\\ud800"})
   void refusesJsonStringsThatAreNotUnicode(String text) throws IOException {
-    Path file = Files.writeString(directory.resolve("t.jsonl"), "{\"v\": \"a\"}\n{\"v\": \"" + text + "\"}", ISO_8859_1);
+    Path file =
+        Files.writeString(
+            directory.resolve("t.jsonl"), "{\"v\": \"a\"}\n{\"v\": \"" + text + "\"}", ISO_8859_1);
 
-    assertThatThrownBy(() -> ScanFixture.readRows(ScanFixture.loadTable(file))).hasMessageContaining("t.jsonl").hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_FILE);
+    assertThatThrownBy(() -> ScanFixture.readRows(ScanFixture.loadTable(file)))
+        .hasMessageContaining("t.jsonl")
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_FILE);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"0.csv.tmp", "0.csv.3fA9c01B", "0001_part_00.csv"})
   void skipsUncommittedTextFiles(String name) throws IOException {
-    Files.writeString(directory.resolve("manifest"), "{\"entries\": [{\"url\": \"s3://b/u/0000_part_00.csv\"}]}");
+    Files.writeString(
+        directory.resolve("manifest"), "{\"entries\": [{\"url\": \"s3://b/u/0000_part_00.csv\"}]}");
     Files.writeString(directory.resolve("0000_part_00.csv"), "id\n1");
     Files.writeString(directory.resolve(name), "id\n2");
 
@@ -296,9 +313,9 @@ class TextFormatTest {
     Files.writeString(directory.resolve("a.csv"), "id\n1");
     Files.writeString(directory.resolve(name), "id\n2");
 
-    assertThatThrownBy(() -> ScanFixture.loadTable(directory)).hasMessageContaining(name + " is either a data file or");
+    assertThatThrownBy(() -> ScanFixture.loadTable(directory))
+        .hasMessageContaining(name + " is either a data file or");
   }
-
 
   private TableSnapshot loadTable(String name, String content) throws IOException {
     Files.createDirectories(directory.resolve(name).getParent());

@@ -1,8 +1,5 @@
 package dev.waybill.testing.lake;
 
-import dev.waybill.storage.table.FileCatalog;
-import java.util.Map;
-import java.util.List;
 import static dev.waybill.testing.lake.IcebergFixture.ID;
 import static dev.waybill.testing.lake.IcebergFixture.loadSnapshot;
 import static dev.waybill.testing.lake.IcebergFixture.readRows;
@@ -11,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.storage.table.ColumnBounds;
+import dev.waybill.storage.table.FileCatalog;
 import dev.waybill.storage.table.FileFilter;
 import dev.waybill.storage.table.FileSelection;
 import io.delta.kernel.internal.deletionvectors.Base85Codec;
@@ -21,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,20 +109,27 @@ class DeltaReadTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_FILE);
   }
 
-
   @Test
   void rereadsAVersionWhoseCommitWasReplaced() throws IOException {
     var catalog = new FileCatalog(List.of());
     for (int id : List.of(1, 22)) {
       Path file = IcebergFixture.writeFile(directory.resolve(id + ".parquet"), ID, id);
-      writeCommit(0, createProtocol("deletionVectors") + METADATA
-          + "{\"add\": {\"path\": \"%s\", \"partitionValues\": {}, \"size\": %d, \"modificationTime\": 0, \"dataChange\": true}}".formatted(file.toUri(), Files.size(file)));
+      writeCommit(
+          0,
+          createProtocol("deletionVectors")
+              + METADATA
+              + "{\"add\": {\"path\": \"%s\", \"partitionValues\": {}, \"size\": %d, \"modificationTime\": 0, \"dataChange\": true}}"
+                  .formatted(file.toUri(), Files.size(file)));
 
-      assertThat(IcebergFixture.readRows(catalog.openSnapshotSet(Map.of("t", directory.resolve("t").toString())).findTable("t").orElseThrow()))
+      assertThat(
+              IcebergFixture.readRows(
+                  catalog
+                      .openSnapshotSet(Map.of("t", directory.resolve("t").toString()))
+                      .findTable("t")
+                      .orElseThrow()))
           .containsExactly("[" + id + "]");
     }
   }
-
 
   private static String createProtocol(String feature) {
     return """

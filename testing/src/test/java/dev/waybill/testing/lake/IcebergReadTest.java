@@ -1,12 +1,5 @@
 package dev.waybill.testing.lake;
 
-import org.apache.avro.generic.GenericDatumWriter;
-import org.apache.avro.generic.GenericDatumReader;
-import org.apache.avro.generic.GenericRecord;
-import org.apache.avro.file.DataFileWriter;
-import org.apache.avro.file.DataFileStream;
-import java.io.ByteArrayInputStream;
-import java.io.File;
 import static dev.waybill.testing.lake.IcebergFixture.ID;
 import static dev.waybill.testing.lake.IcebergFixture.ID_AND_NAME;
 import static dev.waybill.testing.lake.IcebergFixture.SCHEMA;
@@ -22,6 +15,8 @@ import dev.waybill.storage.table.FileSelection;
 import dev.waybill.storage.table.TableSnapshot;
 import dev.waybill.storage.table.TableSnapshotCodec;
 import dev.waybill.testing.EmbeddedCluster;
+import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +26,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -240,7 +240,6 @@ class IcebergReadTest {
     }
   }
 
-
   @Test
   void distinguishesLetterCaseInTheNameMapping() throws IOException {
     fixture.appendRows(1, 7, "a");
@@ -257,7 +256,8 @@ class IcebergReadTest {
     assertThat(readRows(fixture.loadSnapshot())).containsExactly("[-32768, a, 1]");
 
     fixture.appendRows(1, 32768, "b");
-    assertThatThrownBy(() -> readRows(fixture.loadSnapshot())).hasMessageContaining("outside the range of SMALLINT");
+    assertThatThrownBy(() -> readRows(fixture.loadSnapshot()))
+        .hasMessageContaining("outside the range of SMALLINT");
   }
 
   /** PyIceberg 0.11 replaces a minimum of 0 with the sequence number of its commit. */
@@ -267,8 +267,13 @@ class IcebergReadTest {
     fixture.deleteKeys(1, ID, 2);
     fixture.table.rewriteManifests().clusterBy(_ -> 0).commit();
     File manifestList = new File(fixture.table.currentSnapshot().manifestListLocation());
-    try (var reader = new DataFileStream<GenericRecord>(new ByteArrayInputStream(Files.readAllBytes(manifestList.toPath())), new GenericDatumReader<>());
-        var writer = new DataFileWriter<GenericRecord>(new GenericDatumWriter<>()).create(reader.getSchema(), manifestList)) {
+    try (var reader =
+            new DataFileStream<GenericRecord>(
+                new ByteArrayInputStream(Files.readAllBytes(manifestList.toPath())),
+                new GenericDatumReader<>());
+        var writer =
+            new DataFileWriter<GenericRecord>(new GenericDatumWriter<>())
+                .create(reader.getSchema(), manifestList)) {
       for (GenericRecord manifest : reader) {
         manifest.put("min_sequence_number", manifest.get("sequence_number"));
         writer.append(manifest);
@@ -277,7 +282,6 @@ class IcebergReadTest {
 
     assertThat(readRows(fixture.loadSnapshot())).containsExactly("[1, a, 1]");
   }
-
 
   private static FileSelection selectFiles(TableSnapshot snapshot, int fieldIndex, long value) {
     return snapshot.selectFiles(

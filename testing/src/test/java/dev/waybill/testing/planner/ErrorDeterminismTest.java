@@ -110,17 +110,19 @@ class ErrorDeterminismTest {
     assertThat(PlanFailures.canTreeFail(plan.stages().getLast().root())).isEqualTo(canFail);
   }
 
-
   @Test
-  void failsOnANarrowingCastInFilesThatItsBoundsExclude(@TempDir Path tableDirectory) throws IOException {
+  void failsOnANarrowingCastInFilesThatItsBoundsExclude(@TempDir Path tableDirectory)
+      throws IOException {
     try (var tables = new PlannerFixture(tableDirectory)) {
       tables.setUsesTrueTables(true);
       tables.createTable("wide_ids", 40, "i + (i % 2 << 40) AS id");
 
-      assertThat(tables.assertOutcomesAgree("SELECT count(*) FROM wide_ids WHERE CAST(id AS INTEGER) < 100", 8)).isEqualTo("INVALID_CAST");
+      assertThat(
+              tables.assertOutcomesAgree(
+                  "SELECT count(*) FROM wide_ids WHERE CAST(id AS INTEGER) < 100", 8))
+          .isEqualTo("INVALID_CAST");
     }
   }
-
 
   /** Returns the outcomes without and with file bounds. */
   private static Stream<String> countRows(String from) {

@@ -19,7 +19,9 @@ class TimestampFileTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) {
-    cluster = new EmbeddedCluster(directory, Path.of("src/test/resources/timestamps").toAbsolutePath(), 1, 2, 512L << 20);
+    cluster =
+        new EmbeddedCluster(
+            directory, Path.of("src/test/resources/timestamps").toAbsolutePath(), 1, 2, 512L << 20);
   }
 
   @AfterAll
@@ -28,7 +30,11 @@ class TimestampFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
           spark   | t FROM int96                                      | 2023-12-31 19:00:00
           spark   | nested[0].t FROM int96                            | 2023-12-31 19:00:00
           spark   | max(t) FROM hive WHERE t < '2024-01-01'           | 2023-12-31 19:00:00
@@ -39,14 +45,23 @@ class TimestampFileTest {
           default | t FROM hive                                       | 2024-01-01 12:00:00
           """)
   void readsInt96AsAnInstantInTheSparkDialect(String dialect, String sql, String expected) {
-    assertThat(cluster.queryRows("SELECT CAST(v AS STRING) FROM (SELECT %s) AS q(v)".formatted(sql),
-        dialect.equals("spark") ? Map.of("sql.dialect", dialect, "sql.time_zone", "America/Los_Angeles") : Map.of()))
+    assertThat(
+            cluster.queryRows(
+                "SELECT CAST(v AS STRING) FROM (SELECT %s) AS q(v)".formatted(sql),
+                dialect.equals("spark")
+                    ? Map.of("sql.dialect", dialect, "sql.time_zone", "America/Los_Angeles")
+                    : Map.of()))
         .hasToString("[[" + expected + "]]");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"after_epoch WHERE t > '1970-01-01 00:00:00.000005'", "before_epoch WHERE t < '1969-12-31 23:59:59.999995'"})
+  @ValueSource(
+      strings = {
+        "after_epoch WHERE t > '1970-01-01 00:00:00.000005'",
+        "before_epoch WHERE t < '1969-12-31 23:59:59.999995'"
+      })
   void neverSkipsMatchingNanosecondsByRoundedBounds(String source) {
-    assertThatThrownBy(() -> cluster.queryRows("SELECT count(*) FROM " + source, Map.of())).hasMessageContaining("scan.truncate_nanoseconds");
+    assertThatThrownBy(() -> cluster.queryRows("SELECT count(*) FROM " + source, Map.of()))
+        .hasMessageContaining("scan.truncate_nanoseconds");
   }
 }

@@ -13,12 +13,17 @@ class CompactionReuseTest extends WriteFixture {
       "SELECT count(*) FROM (SELECT *, rank() OVER (PARTITION BY day ORDER BY id) AS r FROM t) WHERE r > 0";
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           INSERT INTO t VALUES (-1, 1000)         | false | 300001
           DELETE FROM t WHERE id < 60 AND day > 9 | true  | 299950
           """)
-  void keepsTheRowsOfATableWithCachedBuckets(String changeSql, boolean refreshesBuckets, int expectedRowCount) {
-    runSql("CREATE TABLE t PARTITIONED BY (day) AS SELECT i AS id, i % 60 AS day FROM range(300000) r(i)");
+  void keepsTheRowsOfATableWithCachedBuckets(
+      String changeSql, boolean refreshesBuckets, int expectedRowCount) {
+    runSql(
+        "CREATE TABLE t PARTITIONED BY (day) AS SELECT i AS id, i % 60 AS day FROM range(300000) r(i)");
     cluster.runQuery(REPORT, USE_BUCKETS);
     runSql(changeSql);
     if (refreshesBuckets) {

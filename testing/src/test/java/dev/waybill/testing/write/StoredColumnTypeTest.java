@@ -1,10 +1,5 @@
 package dev.waybill.testing.write;
 
-import dev.waybill.storage.iceberg.ObjectStoreFileIo;
-import org.apache.iceberg.types.Conversions;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.DataFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.benchmark.reference.DuckDb;
@@ -13,12 +8,17 @@ import dev.waybill.common.id.QueryId;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.ParameterValue;
 import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.storage.iceberg.ObjectStoreFileIo;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.AfterEach;
@@ -54,9 +54,13 @@ class StoredColumnTypeTest extends WriteFixture {
   QueryId submitStatement(String sql) {
     var request =
         new QueryRequest(
-            UUID.randomUUID().toString(), "", sql,
+            UUID.randomUUID().toString(),
+            "",
+            sql,
             sql.contains(":month") ? Map.of("month", ParameterValue.ofUntyped("9")) : Map.of(),
-            QuerySettings.DEFAULTS, Map.of("lake.*", server.getUrl()), "");
+            QuerySettings.DEFAULTS,
+            Map.of("lake.*", server.getUrl()),
+            "");
     return cluster.getService().submitQuery(request).queryId();
   }
 
@@ -103,7 +107,8 @@ class StoredColumnTypeTest extends WriteFixture {
     runSql("CREATE TABLE t PARTITIONED BY (month) AS FROM events UNION ALL SELECT 7, '007'");
 
     assertError("TRUNCATE t PARTITION (month = 7)", ErrorCode.INVALID_QUERY, "different widths");
-    assertThat(runSql("SELECT id FROM t WHERE month > :month ORDER BY id")).isEqualTo("[[10], [12]]");
+    assertThat(runSql("SELECT id FROM t WHERE month > :month ORDER BY id"))
+        .isEqualTo("[[10], [12]]");
   }
 
   @Test
@@ -124,7 +129,10 @@ class StoredColumnTypeTest extends WriteFixture {
             "SELECT id FROM events WHERE nullif(month, '03') = :month");
 
     assertThat(statements).allSatisfy(sql -> assertThat(runSql(sql)).isEqualTo("[[9]]"));
-    assertError("FROM events WHERE list_has_any([month], [:month])", ErrorCode.INVALID_QUERY, "zero-padded");
+    assertError(
+        "FROM events WHERE list_has_any([month], [:month])",
+        ErrorCode.INVALID_QUERY,
+        "zero-padded");
   }
 
   @ParameterizedTest
@@ -137,26 +145,44 @@ class StoredColumnTypeTest extends WriteFixture {
               NestedField.optional(3, "parcel_count", Types.LongType.get()),
               NestedField.optional(4, "opening", Types.LongType.get()));
       server.catalog.createTable(
-          TABLE_ID, new Schema(NestedField.optional(1, "pickup", struct, "Waybill type: TIME; BIGINT; TIME")));
+          TABLE_ID,
+          new Schema(
+              NestedField.optional(1, "pickup", struct, "Waybill type: TIME; BIGINT; TIME")));
     } else {
-      runSql("CREATE TABLE lake.db.t (pickup STRUCT(cutoff TIME, parcel_count BIGINT, opening TIME))");
+      runSql(
+          "CREATE TABLE lake.db.t (pickup STRUCT(cutoff TIME, parcel_count BIGINT, opening TIME))");
     }
     runSql("INSERT INTO lake.db.t VALUES (row(TIME '10:00', 7, TIME '08:00'))");
     server.catalog.loadTable(TABLE_ID).updateSchema().deleteColumn("pickup.cutoff").commit();
 
-    assertThat(runSql("INSERT INTO lake.db.t VALUES (row(8, TIME '09:00'))", "SELECT pickup::VARCHAR FROM lake.db.t ORDER BY 1"))
-        .isEqualTo("[[{'parcel_count': 7, 'opening': '08:00:00'}], [{'parcel_count': 8, 'opening': '09:00:00'}]]");
+    assertThat(
+            runSql(
+                "INSERT INTO lake.db.t VALUES (row(8, TIME '09:00'))",
+                "SELECT pickup::VARCHAR FROM lake.db.t ORDER BY 1"))
+        .isEqualTo(
+            "[[{'parcel_count': 7, 'opening': '08:00:00'}], [{'parcel_count': 8, 'opening': '09:00:00'}]]");
   }
-
 
   @ParameterizedTest
   @ValueSource(doubles = {0.0, -0.0})
   void recordsTheSignOfAZeroBound(double zero) {
     runSql("CREATE TABLE lake.db.t AS SELECT '%s'::DOUBLE AS amount".formatted(zero));
 
-    DataFile file = server.catalog.loadTable(TABLE_ID).currentSnapshot().dataManifests(new ObjectStoreFileIo()).stream()
-        .map(manifest -> ManifestFiles.read(manifest, new ObjectStoreFileIo(), Map.of(0, PartitionSpec.unpartitioned())).iterator().next()).findFirst().orElseThrow();
-    assertThat(List.of(file.lowerBounds().get(1), file.upperBounds().get(1))).containsOnly(Conversions.toByteBuffer(Types.DoubleType.get(), zero));
+    DataFile file =
+        server
+            .catalog
+            .loadTable(TABLE_ID)
+            .currentSnapshot()
+            .dataManifests(new ObjectStoreFileIo())
+            .stream()
+            .map(manifest ->
+                ManifestFiles.read(
+                        manifest, new ObjectStoreFileIo(), Map.of(0, PartitionSpec.unpartitioned()))
+                    .iterator()
+                    .next())
+            .findFirst()
+            .orElseThrow();
+    assertThat(List.of(file.lowerBounds().get(1), file.upperBounds().get(1)))
+        .containsOnly(Conversions.toByteBuffer(Types.DoubleType.get(), zero));
   }
-
 }

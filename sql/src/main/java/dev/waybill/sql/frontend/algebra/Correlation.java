@@ -25,8 +25,9 @@ public final class Correlation {
   private final IdentityHashMap<PlanNode, Boolean> isCorrelatedByNode = new IdentityHashMap<>();
 
   /** {@code extraColumns} of {@code outer} count as referenced. */
-  Correlation(PlanNode outer, PlanNode subquery, List<Column> extraColumns) { Set<Column> freeColumns = findFreeColumns(subquery);
-  freeColumns.addAll(extraColumns);
+  Correlation(PlanNode outer, PlanNode subquery, List<Column> extraColumns) {
+    Set<Column> freeColumns = findFreeColumns(subquery);
+    freeColumns.addAll(extraColumns);
     outerColumns = outer.outputs().stream().filter(freeColumns::contains).toList();
   }
 

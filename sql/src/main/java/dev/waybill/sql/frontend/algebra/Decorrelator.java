@@ -1,10 +1,10 @@
 package dev.waybill.sql.frontend.algebra;
 
-import dev.waybill.function.SpecialForms;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.function.FunctionRegistry;
+import dev.waybill.function.SpecialForms;
 import dev.waybill.plan.expression.AggregateHandle;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.CoreFunction;
@@ -42,12 +42,16 @@ public final class Decorrelator {
   public Decorrelator(PlanNode outer, PlanNode subquery, ColumnFactory columnFactory) {
     // 1 month equals 30 days, but a subquery can tell them apart. Their texts keep them distinct.
     List<Expression> intervalTexts =
-        new Correlation(outer, subquery, List.of()).getOuterColumns().stream()
-            .filter(column -> column.type().containsType(Type.INTERVAL::equals))
-            .map(column -> SpecialForms.createCast(column, Type.VARCHAR))
-            .toList();
+        new Correlation(outer, subquery, List.of())
+            .getOuterColumns().stream()
+                .filter(column -> column.type().containsType(Type.INTERVAL::equals))
+                .map(column -> SpecialForms.createCast(column, Type.VARCHAR))
+                .toList();
     List<Column> textColumns = columnFactory.createColumns(intervalTexts);
-    this.outer = textColumns.isEmpty() ? outer : LogicalPlans.appendColumns(outer, intervalTexts, textColumns);
+    this.outer =
+        textColumns.isEmpty()
+            ? outer
+            : LogicalPlans.appendColumns(outer, intervalTexts, textColumns);
     this.subquery = subquery;
     this.columnFactory = columnFactory;
     this.correlation = new Correlation(this.outer, subquery, textColumns);

@@ -267,7 +267,7 @@ final class FunctionBinder {
 
   /** Deduplication normalizes intervals, so it would turn 40 days into 1 month 10 days. */
   private void validateDistinctCall(AggregateFunction function) {
-    if (!function.ignoresDuplicates() && function.resultType().isInterval()) {
+    if (!function.ignoresDuplicates() && function.resultType().containsType(Type::isInterval)) {
       throw createUnsupported(call, name + "(DISTINCT INTERVAL)");
     }
   }

@@ -1,18 +1,17 @@
 package dev.waybill.sql.frontend.binder;
 
-import dev.waybill.sql.frontend.algebra.LogicalPlans;
-import dev.waybill.common.type.Type;
-import dev.waybill.plan.node.PlanNode;
-import java.util.function.UnaryOperator;
 import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 
+import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.RecursiveUnion;
 import dev.waybill.plan.node.WorkingTable;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
+import dev.waybill.sql.frontend.algebra.LogicalPlans;
 import dev.waybill.sql.frontend.parser.SqlParser.CommonTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
@@ -23,6 +22,7 @@ import dev.waybill.sql.frontend.parser.TableReferences;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Translates the common table expressions that reference themselves. */
 final class RecursionBinder {
@@ -79,11 +79,17 @@ final class RecursionBinder {
     boolean isDistinct = operators.getLast().ALL() == null;
     // An aggregate chooses among equal intervals independently of the row order.
     UnaryOperator<PlanNode> selectRepresentatives =
-        rows -> isDistinct && stepValues.stream().anyMatch(value -> value.type().containsType(Type::isInterval))
-            ? LogicalPlans.createDistinct(rows, rows.outputs()) : rows;
-    var plan = new RecursiveUnion(
+        rows ->
+            isDistinct
+                    && stepValues.stream()
+                        .anyMatch(value -> value.type().containsType(Type::isInterval))
+                ? LogicalPlans.createDistinct(rows, rows.outputs())
+                : rows;
+    var plan =
+        new RecursiveUnion(
             selectRepresentatives.apply(anchor.projectValues(columnFactory)),
-            selectRepresentatives.apply(new Project(step.plan(), stepValues, columnFactory.createColumns(stepValues))),
+            selectRepresentatives.apply(
+                new Project(step.plan(), stepValues, columnFactory.createColumns(stepValues))),
             isDistinct,
             columnFactory.createColumns(stepValues));
     return Relation.of(queries.getState().checkDepth(plan), anchor.getNames());

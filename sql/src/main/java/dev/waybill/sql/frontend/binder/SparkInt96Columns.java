@@ -29,18 +29,28 @@ final class SparkInt96Columns {
     List<NamedColumn> columns = new ArrayList<>(relation.columns());
     for (int index = 0; index < table.getFields().size(); index++) {
       Field field = table.getFields().get(index);
-      outputs.set(index, new Column(outputs.get(index).id(), convertType(field.type(), field.name(), paths)));
+      outputs.set(
+          index,
+          new Column(outputs.get(index).id(), convertType(field.type(), field.name(), paths)));
       columns.set(index, NamedColumn.of(field.name(), outputs.get(index)));
     }
-    return new Relation(scan.withColumns(scan.columnNames(), outputs), columns, relation.ordering());
+    return new Relation(
+        scan.withColumns(scan.columnNames(), outputs), columns, relation.ordering());
   }
 
   private static Type convertType(Type type, String path, Set<String> paths) {
     if (type instanceof StructType(List<Field> fields)) {
       return new StructType(
-          Lists.map(fields, field -> new Field(field.name(), convertType(field.type(), FieldPaths.appendField(path, field.name()), paths))));
+          Lists.map(
+              fields,
+              field ->
+                  new Field(
+                      field.name(),
+                      convertType(
+                          field.type(), FieldPaths.appendField(path, field.name()), paths))));
     } else if (type.isNested()) {
-      Type element = convertType(ListType.getElementType(type), FieldPaths.appendElement(path), paths);
+      Type element =
+          convertType(ListType.getElementType(type), FieldPaths.appendElement(path), paths);
       return type instanceof MapType
           ? new MapType(element.getChildTypes().getFirst(), element.getChildTypes().getLast())
           : new ListType(element);

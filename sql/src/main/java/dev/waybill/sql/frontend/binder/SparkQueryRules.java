@@ -211,7 +211,8 @@ record SparkQueryRules(SparkDialect dialect) implements QueryRules {
   }
 
   @Override
-  public Relation convertColumns(Relation scan, TableSnapshot table) {
+  public Relation convertColumns(Relation storedScan, TableSnapshot table) {
+    Relation scan = SparkInt96Columns.convertColumns(storedScan, table);
     // Spark stores only year-month and day-time intervals, and the reader does not retain their
     // fields.
     List<NamedColumn> columns =
