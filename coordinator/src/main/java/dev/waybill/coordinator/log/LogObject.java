@@ -19,7 +19,7 @@ import java.util.zip.CRC32C;
  * @param skippedCount the number of indexes directly before this entry that are not part of the log
  */
 record LogObject(long epoch, int skippedCount, long index, List<byte[]> records) {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   private static final int FIXED_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
 
