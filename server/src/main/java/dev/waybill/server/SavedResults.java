@@ -9,7 +9,6 @@ import dev.waybill.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -34,19 +33,15 @@ public final class SavedResults {
     Map<String, ObjectInfo> objectsByKey =
         objects.stream().collect(Collectors.toMap(ObjectInfo::key, Function.identity()));
     List<ObjectInfo> committedObjects = new ArrayList<>();
-    String tableName = Objects.requireNonNull(query.result()).createdTable();
     for (ResultFile file : files) {
       ObjectInfo object = objectsByKey.get(file.key());
       if (object == null || object.size() != file.sizeBytes()) {
         throw new WaybillException(
             ErrorCode.CORRUPT_FILE,
-            "File %s of query %s is missing or has another size%s"
+            "File %s of query %s is missing or has another size"
                 .formatted(
                     store.resolveUri(file.key()),
-                    query.queryId(),
-                    tableName == null
-                        ? ""
-                        : "; table " + tableName + " may have been dropped or replaced"));
+                    query.queryId()));
       }
       committedObjects.add(object);
     }

@@ -79,8 +79,6 @@ class CoordinatorStatementTest {
     assertThat(creation.result().createdTable()).isEqualTo("totals");
     assertError(
         () -> runStatement("CREATE TABLE Totals AS SELECT 1"), ErrorCode.TABLE_ALREADY_EXISTS);
-    assertError(
-        () -> cluster.getService().deleteQuery(creation.queryId()), ErrorCode.INVALID_ARGUMENT);
     assertThat(
             runStatement("CREATE TABLE IF NOT EXISTS totals AS SELECT 1").result().createdTable())
         .isNull();
@@ -402,7 +400,7 @@ class CoordinatorStatementTest {
   private static void awaitDeletion(QueryInfo query) {
     Polling.waitUntil(
         "the files are deleted",
-        () -> cluster.getResultFiles(query).stream().noneMatch(Files::exists));
+        () -> Files.notExists(cluster.getResultFiles(query).getFirst().resolveSibling("data")));
   }
 
   private static void assertError(Runnable action, ErrorCode expectedCode) {

@@ -105,7 +105,7 @@ final class StatementRunner {
     if (result.createdTable() != null) {
       System.err.printf(
           "Created table %s with %d rows%n",
-          Terminals.escapeControlCharacters(result.createdTable()), result.rowCount());
+          Terminals.escapeControlCharacters(result.createdTable()), result.getStatementRowCount());
     } else {
       printResult(query);
     }

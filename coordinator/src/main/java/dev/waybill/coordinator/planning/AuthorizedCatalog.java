@@ -20,12 +20,12 @@ import java.util.Optional;
  * The tables and views that one statement may use. The binder sees no other catalog, so rights hold
  * for every kind of statement, and for the tables behind views.
  */
-record AuthorizedCatalog(TableCatalog tables, Submission submission, Rights rights)
+record AuthorizedCatalog(TableCatalog tables, Submission submission, Rights rights, ExternalLocations locations)
     implements TableCatalog {
   @Override
   public Optional<TableSnapshot> findTable(String name) {
     checkPrivilege(Privilege.READ, name);
-    return tables.findTable(name);
+    return tables.findTable(name).map(snapshot -> locations.confineSnapshot(name, snapshot));
   }
 
   @Override

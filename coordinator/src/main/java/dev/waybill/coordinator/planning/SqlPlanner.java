@@ -77,7 +77,7 @@ public final class SqlPlanner implements Planner {
       IcebergCatalogs catalogs,
       Function<Principal, Rights> rightsOfPrincipal) {
     this.rightsOfPrincipal = rightsOfPrincipal;
-    loader = new TableLoader(store, catalogs);
+    loader = new TableLoader(store, files.getDataRoots(), catalogs);
     this.files = files;
     this.store = store;
   }
@@ -131,6 +131,7 @@ public final class SqlPlanner implements Planner {
                   TextStages.PLAN_COLUMN, PlanPrinter.formatPlan(plan.queryPlan()), settings);
           default -> effect.addChange(plan, writePlanner);
         };
+    authorizeCatalog(submission, tables).locations().checkWrite(finalPlan.record());
     return finalPlan.withContentIds(contentIds);
   }
 
@@ -265,14 +266,16 @@ public final class SqlPlanner implements Planner {
   }
 
   private AuthorizedCatalog authorizeCatalog(Submission submission, TableCatalog tables) {
-    return new AuthorizedCatalog(tables, submission, getRights(submission.getPrincipal()));
+    Rights rights = getRights(submission.getPrincipal());
+    return new AuthorizedCatalog(tables, submission, rights,
+        new ExternalLocations(loader.addCatalogs(submission), submission, rights, files.getIndex().confinesTables()));
   }
 
   private AnalyzedStatement analyzeStatement(
       Submission submission, QueryCatalog tables, Catalog catalog) {
     // A CREATE reads its own table at the current version, not at the run's snapshot.
     Optional.ofNullable(
-            SqlFrontend.findCreatedName(
+            submission.hasWrite() ? submission.getWrite().getName() : SqlFrontend.findCreatedName(
                 submission.getSql(), DialectOptions.of(submission.getSettingsMap())))
         .filter(tables.getLoader()::isExternal)
         .ifPresent(tables::loadTarget);

@@ -2,6 +2,7 @@ package dev.waybill.coordinator.planning;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.id.Principal;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.QuerySummary;
@@ -12,10 +13,10 @@ import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.write.Compaction;
 import dev.waybill.coordinator.write.TableDefinitions;
 import dev.waybill.coordinator.write.WritePlanner;
-import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.sql.frontend.AnalyzedStatement;
+import dev.waybill.sql.frontend.AnalyzedStatement.Query;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.List;
 import java.util.Map;
@@ -77,13 +78,13 @@ final class StatementEffect {
   boolean validateChange() {
     if (change != null) {
       NameChanges.checkSupport(change, tables);
+      checkCatalogName(change);
     }
     if (change == null || change.getIsInPlace()) {
       return true;
     } else if (NameChanges.isBuiltInSchema(change.getName())) {
       return false;
     } else if (!change.getIsExternal()) {
-      checkCatalogName(change);
       return tables.isSourceTable(change.getName())
           ? validateSourceTableChange(change)
           : catalog.validateChange(change, submission);
@@ -107,7 +108,8 @@ final class StatementEffect {
                 present.change(),
                 readsCurrentVersion(present) ? tables.loadTarget(present.name()) : Optional.empty(),
                 tables.getLoader(),
-                submission));
+                submission,
+                present.input() == null ? List.of() : present.input().query().tables().values()));
   }
 
   /** Returns the query that the statement executes. */
@@ -144,7 +146,7 @@ final class StatementEffect {
     if (target != null && readsCurrentVersion(write)) {
       writePlan
           .setReadSnapshotId(target.findSnapshotId().orElseThrow())
-          .setReadDigest(computeReadDigest(plan, write, target));
+          .setReadDigest(ReadDigests.computeDigest(plan, Objects.requireNonNull(write.input()).query(), write.name()));
     }
     boolean isOverwrite =
         write.change() instanceof TableChange.Overwrite
@@ -187,7 +189,8 @@ final class StatementEffect {
     CatalogEntry entry = catalog.entries().get(change.getName());
     boolean isRepeated =
         entry != null
-            && !entry.getSpansRuns()
+            && Catalog.isWrittenOnlyByRun(
+                entry, submission.getRunKey(), Principal.decodeName(submission.getPrincipal()))
             && !submission.getRunKey().isEmpty()
             && entry.getOriginRunKey().equals(submission.getRunKey());
     return change.toBuilder()
@@ -196,14 +199,30 @@ final class StatementEffect {
         .build();
   }
 
-  /** Without the option for its catalog, a new table would silently go to the built-in one. */
+  /**
+   * Without the option for its catalog, a statement would silently change the built-in one. With
+   * it, the entry that records an external write would replace a built-in table of the same name.
+   */
   private void checkCatalogName(CatalogChange change) {
     String[] parts = change.getName().split("\\.", -1);
-    if (parts.length > 2 && write != null && !catalog.entries().containsKey(change.getName())) {
+    CatalogEntry entry = catalog.entries().get(change.getName());
+    boolean isBuiltIn =
+        entry != null
+            && (entry.hasViewText() || (entry.hasTable() && !entry.hasState())
+                || !entry.getState().getMetadataPath().isEmpty());
+    if (change.getIsExternal() && isBuiltIn) {
+      throw new WaybillException(
+          ErrorCode.SCHEMA_CONFLICT,
+          "The built-in catalog also has %s. Drop it without the --catalog option for %s"
+              .formatted(change.getName(), parts[0]));
+    } else if (!change.getIsExternal()
+        && !isBuiltIn
+        && parts.length > 2
+        && (write != null || entry != null || (change.getIsDrop() && !change.getIsView()))) {
       throw new WaybillException(
           ErrorCode.INVALID_QUERY,
-          "Cannot create %s, because no --catalog option names %s"
-              .formatted(change.getName(), parts[0]));
+          "Cannot %s %s, because no --catalog option names %s"
+              .formatted(change.getIsDrop() ? "drop" : "create", change.getName(), parts[0]));
     }
   }
 
@@ -211,20 +230,6 @@ final class StatementEffect {
   private boolean readsCurrentVersion(AnalyzedStatement.Write write) {
     return !(write.change() instanceof TableChange.Create)
         || tables.getLoader().isExternal(write.name());
-  }
-
-  /**
-   * With several scans of the table, the optimizer may restrict one by the statistics of another.
-   */
-  private static String computeReadDigest(
-      ExecutablePlan plan, AnalyzedStatement.Write write, InputTable target) {
-    long scanCount =
-        Objects.requireNonNull(write.input()).query().root().findNodes(Scan.class).stream()
-            .filter(scan -> scan.tableName().equals(write.name()))
-            .count();
-    return scanCount == 1
-        ? plan.computeInputDigest(write.name())
-        : target.snapshot().getContentId();
   }
 
   private AnalyzedStatement.Query selectCompactedFiles(

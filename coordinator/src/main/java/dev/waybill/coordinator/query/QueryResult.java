@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A saved result: the concatenation of {@code files}, of which there is at least one.
  *
- * @param createdTable the name of the table that consists of these files, for CREATE TABLE AS
+ * @param createdTable the name of the built-in table that the statement created
  * @param write present if the files hold a report of a write instead of its rows
  */
 public record QueryResult(

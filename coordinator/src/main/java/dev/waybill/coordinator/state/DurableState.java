@@ -366,9 +366,6 @@ public final class DurableState {
     QueryId queryId = QueryRecords.getQueryId(summary);
     commitAttempts.remove(queryId);
     finishedQueries.put(queryId, summary);
-    if (summary.getIsDeleted()) {
-      removeDroppedTable(queryId);
-    }
     LoggedQuery finishedQuery = unfinishedQueries.remove(queryId);
     if (finishedQuery == null) {
       return;

@@ -15,9 +15,11 @@ import dev.waybill.coordinator.record.AuditPage;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RunOverview;
 import dev.waybill.coordinator.record.RunRecord;
+import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.protocol.StoreKeys;
 import dev.waybill.storage.store.BackgroundThreads;
 import dev.waybill.storage.store.ObjectStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,6 +39,7 @@ public final class QueryArchive {
   private static final String RUN_PREFIX = "runs/";
   private static final String RUN_ID_PREFIX = "run-ids/";
   private static final int OVERVIEW_READER_COUNT = 16;
+  private static final int MAX_PLAIN_TOMBSTONE_BYTES = 64;
   private static final String SUMMARY_PREFIX = "queries/";
 
   private final ObjectStore store;
@@ -99,18 +102,19 @@ public final class QueryArchive {
     }
   }
 
-  /** Deletes the query's files that {@code summary}, which must be durable, does not name. */
+  /** Deletes the query's files that the durable {@code summary} does not name. It has no table. */
   public void deleteExcludedFiles(QuerySummary summary) {
-    String directory = StoreKeys.getResultDirectory(summary.getSubmission().getQueryId());
-    WriteCleanup.deleteUnusedFiles(summary.getWriteDirectories());
-    if (!summary.hasResult()) {
-      store.deleteDirectory(directory);
-      return;
+    if (summary.hasResult()) {
+      deleteExcludedFiles(summary, SavedResult.getDefaultInstance());
+    } else {
+      store.deleteDirectory(StoreKeys.getResultDirectory(summary.getSubmission().getQueryId()));
     }
-    Set<String> committedKeys =
-        summary.getResult().getFilesList().stream()
-            .map(file -> directory + "/" + file.getName())
-            .collect(Collectors.toSet());
+  }
+
+  /** Also keeps the subdirectories, and the files of the {@code table} that the query created. */
+  public void deleteExcludedFiles(QuerySummary summary, SavedResult table) {
+    String directory = StoreKeys.getResultDirectory(summary.getSubmission().getQueryId());
+    Set<String> committedKeys = listKeys(directory, summary.getResult().toBuilder().mergeFrom(table).build());
     // Other statements write to the subdirectories of a table's directory.
     store.visitObjects(
         directory,
@@ -120,14 +124,46 @@ public final class QueryArchive {
             store.deleteObject(object.key());
           }
         });
-    if (!summary.hasCatalogChange() || summary.getCatalogChange().getIsInPlace()) {
+    if (summary.hasResult() && (!summary.hasCatalogChange() || summary.getCatalogChange().getIsInPlace())) {
       store.deleteUnfinishedWrites(directory);
     }
   }
 
-  /** Deletes the files of a dropped table, whose release must be durable. */
-  public void deleteAllFiles(QueryId queryId) {
-    store.deleteDirectory(StoreKeys.getResultDirectory(queryId.value()));
+  /** Deletes a dropped table, whose release must be durable, but not the {@code result} of its CREATE. */
+  public void deleteTableFiles(QueryId queryId, SavedResult result) {
+    String directory = StoreKeys.getResultDirectory(queryId.value());
+    Set<String> resultKeys = listKeys(directory, result);
+    if (resultKeys.isEmpty()) {
+      store.deleteDirectory(directory);
+      return;
+    }
+    for (String child : store.listChildren(directory)) {
+      String key = directory + "/" + child;
+      if (child.endsWith("/") && resultKeys.stream().noneMatch(kept -> kept.startsWith(key))) {
+        store.deleteDirectory(key.substring(0, key.length() - 1));
+      }
+    }
+    store.listObjects(directory).stream()
+        .filter(object -> !resultKeys.contains(object.key()))
+        .forEach(object -> store.deleteObject(object.key()));
+  }
+
+  /** Returns the archived queries, except those whose tombstone has nothing but their id. */
+  public List<QueryId> listArchivedQueryIds() {
+    List<QueryId> queryIds = new ArrayList<>();
+    store.visitObjects(
+        SUMMARY_PREFIX.replace("/", ""),
+        object -> {
+          String name = object.key().substring(SUMMARY_PREFIX.length());
+          if (object.size() > MAX_PLAIN_TOMBSTONE_BYTES && IdDigests.isValid(name)) {
+            queryIds.add(new QueryId(name));
+          }
+        });
+    return queryIds;
+  }
+
+  private static Set<String> listKeys(String directory, SavedResult result) {
+    return result.getFilesList().stream().map(file -> directory + "/" + file.getName()).collect(Collectors.toSet());
   }
 
   /** Returns the ids of the queries that have a result directory. */

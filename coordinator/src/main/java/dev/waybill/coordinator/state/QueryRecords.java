@@ -189,7 +189,8 @@ public final class QueryRecords {
             && !change.getIsView()
             && change.getSourceName().isEmpty()
             && !Catalog.isSchema(change.getName())
-            && !summary.getResult().hasAffectedRowCount();
+            && !change.getIsInPlace()
+            && !change.getIsExternal();
     return new QueryResult(
         decodeFields(summary.getResult()),
         files.stream().mapToLong(SavedResult.File::getRowCount).sum(),

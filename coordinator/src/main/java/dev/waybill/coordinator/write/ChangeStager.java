@@ -22,6 +22,7 @@ import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.ReplacePartitions;
 import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
@@ -33,7 +34,6 @@ import org.apache.iceberg.util.SnapshotUtil;
 
 /** Applies a {@link TableChange} and its files to a {@link StagedTable}. */
 final class ChangeStager {
-  private static final String QUERY_ID_PROPERTY = "waybill.query-id";
   private static final int FILES_PER_MANIFEST = 4096;
 
   private final StagedTable staged;
@@ -60,14 +60,18 @@ final class ChangeStager {
    */
   boolean tryStageChange(TableChange change) {
     switch (change) {
-      case TableChange.Create _, TableChange.Append _ -> commitSnapshot(createAppend());
+      case TableChange.Create creation ->
+          appendFiles(files.streamDataFiles(staged,
+              TableDefinitions.findPartitionIndexes(creation.definition(), staged.current())::get));
+      case TableChange.Append _ -> appendFiles(files.streamDataFiles(staged, index -> index));
       case TableChange.Overwrite(var values) ->
           overwriteRows(PartitionFilters.createFilter(values));
       case TableChange.ReplacePartitions _ -> replacePartitions();
       case TableChange.ChangeRows rowChange -> {
         var changes = new RowChanges(staged, files, rowChange, obsoletePaths::add);
-        commitSnapshot(changes.createUpdate());
+        RowDelta update = changes.createUpdate();
         affectedRowCount += changes.getDeletedRowCount();
+        commitSnapshot(update);
       }
       case TableChange.AddColumns(var fields) -> {
         TableDefinitions.addColumns(table, fields);
@@ -79,7 +83,7 @@ final class ChangeStager {
       case TableChange.Expire(long retentionMillis) -> {
         SnapshotExpiry.expireSnapshots(
             staged,
-            request.timeMillis() - retentionMillis,
+            request.timeMillis(), retentionMillis,
             request.pinnedSnapshotIds().get(),
             obsoletePaths::add);
       }
@@ -90,7 +94,7 @@ final class ChangeStager {
 
   /**
    * Returns the files to delete, including the metadata files that have left a built-in table's
-   * metadata log. The saved result of the table's CREATE keeps its files.
+   * metadata log. Before log format 4, the saved result of the table's CREATE consists of its first files, which it keeps.
    */
   List<String> listObsoleteUris() {
     TargetTable base = staged.getBase();
@@ -114,18 +118,17 @@ final class ChangeStager {
     return affectedRowCount;
   }
 
-  private AppendFiles createAppend() {
+  private void appendFiles(Stream<DataFile> dataFiles) {
     AppendFiles append = table.newAppend();
     if (files.fitsInHeap()) {
-      files.streamDataFiles(staged).forEach(append::appendFile);
+      dataFiles.forEach(append::appendFile);
     } else {
-      files
-          .streamDataFiles(staged)
+      dataFiles
           .gather(Gatherers.windowFixed(FILES_PER_MANIFEST))
           .map(this::writeManifest)
           .forEach(append::appendManifest);
     }
-    return append;
+    commitSnapshot(append);
   }
 
   private ManifestFile writeManifest(List<DataFile> dataFiles) {
@@ -197,7 +200,7 @@ final class ChangeStager {
   }
 
   private void commitSnapshot(SnapshotUpdate<?> update) {
-    update.set(QUERY_ID_PROPERTY, request.submission().getQueryId());
+    CommitIds.markSnapshot(update, request.submission(), affectedRowCount);
     LaterWrites.recordOwner(update, request.submission());
     update.commit();
   }

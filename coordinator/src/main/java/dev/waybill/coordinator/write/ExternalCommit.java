@@ -4,8 +4,13 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CommitAttempt;
+import dev.waybill.coordinator.write.TableCommitter.AttemptStatus;
 import dev.waybill.storage.iceberg.CatalogTable;
 import dev.waybill.storage.iceberg.IcebergErrors;
+import dev.waybill.storage.iceberg.ObjectStoreFileIo;
+import dev.waybill.storage.table.TableVersion;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.MetadataUpdateParser;
 import org.apache.iceberg.Snapshot;
@@ -21,12 +27,15 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirementParser;
 import org.apache.iceberg.UpdateRequirements;
+import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.ServiceUnavailableException;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +47,6 @@ import org.jspecify.annotations.Nullable;
  * or the schema or partitioning that it replaces has changed.
  */
 final class ExternalCommit {
-  private enum Status {
-    APPLIED,
-    NEVER_APPLIED,
-    UNDECIDED
-  }
-
   private final TableLoader tables;
   private final CommitAttempt attempt;
   private final CatalogChange change;
@@ -57,12 +60,13 @@ final class ExternalCommit {
   }
 
   /** Describes the request that turns {@code current}, which may be absent, into {@code staged}. */
-  static CommitAttempt.Builder describeAttempt(@Nullable TargetTable current, StagedTable staged) {
+  static CommitAttempt.Builder describeAttempt(@Nullable TargetTable current, StagedTable staged, TableClock clock) {
     TableMetadata base = current == null ? staged.getBase().metadata() : current.metadata();
     var attempt =
         CommitAttempt.newBuilder().setBaseSnapshotId(TargetTable.of(base).getSnapshotId());
     List<MetadataUpdate> updates =
-        staged.current().changes().stream().skip(base.changes().size()).toList();
+        staged.current().changes().stream().skip(base.changes().size())
+.map(update -> adaptUpdate(update, base, clock)).toList();
     updates.stream().map(MetadataUpdateParser::toJson).forEach(attempt::addUpdates);
     if (current == null) {
       return attempt.setCreatedMetadata(TableMetadataParser.toJson(base));
@@ -73,33 +77,47 @@ final class ExternalCommit {
     return attempt.setTableUuid(base.uuid());
   }
 
+  /** A replacement removes the main branch and adds it again, which must keep its retention. */
+  private static MetadataUpdate adaptUpdate(MetadataUpdate update, TableMetadata base, TableClock clock) {
+    SnapshotRef main = base.ref(SnapshotRef.MAIN_BRANCH);
+    return switch (update) {
+      case MetadataUpdate.AddSnapshot addition ->
+          new MetadataUpdate.AddSnapshot(clock.toTableTime(addition.snapshot()));
+      case MetadataUpdate.SetSnapshotRef branch when main != null ->
+          new MetadataUpdate.SetSnapshotRef(branch.name(), branch.snapshotId(), main.type(),
+              main.minSnapshotsToKeep(), main.maxSnapshotAgeMs(), main.maxRefAgeMs());
+      default -> update;
+    };
+  }
+
   /** See {@link TableCommitter#applyAttempt}. */
-  boolean applyAttempt(boolean mayHaveBeenSent) {
+  AttemptStatus applyAttempt(boolean mayHaveBeenSent) {
     boolean isUncertain = mayHaveBeenSent;
     try {
       CatalogTable table = tables.getExternalTable(change.getName());
       TableOperations operations = findOperations(table);
-      Status status = findStatus(operations, isUncertain);
-      if (status != Status.UNDECIDED) {
-        return status == Status.APPLIED;
+      Optional<AttemptStatus> status = findStatus(operations, isUncertain);
+      if (status.isPresent()) {
+        return status.get();
       }
-      Runnable request = createRequest(Objects.requireNonNull(operations));
+      UpdateTableRequest request = createRequest(Objects.requireNonNull(operations).current());
       isUncertain = true;
       try {
-        request.run();
-        return true;
+        CatalogTable.sendUpdate(operations, request);
+        return AttemptStatus.APPLIED;
       } catch (RuntimeException e) {
-        // The HTTP client may have repeated the request, so even a rejection is checked.
+        // A gateway may have repeated the request, so even a rejection is checked.
         boolean isRejected = isRejection(e);
         status = findStatus(findOperations(table), mayHaveBeenSent || !isRejected);
-        if (status != Status.UNDECIDED) {
-          return status == Status.APPLIED;
+        if (status.isPresent()) {
+          return status.get();
         }
         isUncertain = mayHaveBeenSent || !isRejected;
-        if (e instanceof CommitFailedException && !isUncertain) {
-          return false;
+        if (e instanceof CommitFailedException) {
+          // The requirements hold, so the conflict can be with a copy that is still in progress.
+          throw createUnknownStateError(String.valueOf(e.getMessage()), e);
         }
-        throw isRejected && !(e instanceof CommitFailedException) ? e : createUnansweredError(e);
+        throw isRejected ? translateRejection(e) : createUnansweredError(e);
       }
     } catch (RuntimeException | Error e) {
       WaybillException error =
@@ -109,15 +127,21 @@ final class ExternalCommit {
       throw isUncertain
               && !error.getCode().isRetryable()
               && error.getCode() != ErrorCode.COMMIT_STATE_UNKNOWN
-          ? createUnknownStateError(error.getMessage())
+          ? createUnknownStateError(error.getMessage(), error)
           : error;
     }
   }
 
   /** Returns the outcome of an attempt of which no copy can be applied any more. */
-  boolean isApplied() {
-    return findStatus(findOperations(tables.getExternalTable(change.getName())), true)
-        == Status.APPLIED;
+  AttemptStatus getFinalStatus() {
+    return findStatus(findOperations(tables.getExternalTable(change.getName())), true).orElseThrow();
+  }
+
+  /** The library reports status 400 with the exception class that the catalog names. */
+  static RuntimeException translateRejection(RuntimeException rejection) {
+    return rejection instanceof IllegalArgumentException
+        ? new BadRequestException("Malformed request: %s", rejection.getMessage())
+        : rejection;
   }
 
   /** Returns whether {@code failure} states that the catalog did not apply the request. */
@@ -125,6 +149,8 @@ final class ExternalCommit {
     ErrorCode code = IcebergErrors.translateFailure("", failure).getCode();
     return code == ErrorCode.TABLE_ALREADY_EXISTS
         || code == ErrorCode.UNSUPPORTED_FEATURE
+        || code == ErrorCode.INVALID_ARGUMENT
+        || failure instanceof IllegalArgumentException
         || (failure instanceof CleanableFailure
             && !(failure instanceof ServiceUnavailableException));
   }
@@ -144,47 +170,70 @@ final class ExternalCommit {
     }
   }
 
-  /** If {@code isUncertain}, a request may have been applied, so only evidence decides. */
-  private Status findStatus(@Nullable TableOperations operations, boolean isUncertain) {
+  /**
+   * Returns empty if the request must be sent. If {@code isUncertain}, a copy may have been applied
+   * or be in flight, so only evidence decides.
+   */
+  private Optional<AttemptStatus> findStatus(@Nullable TableOperations operations, boolean isUncertain) {
     TableMetadata table = operations == null ? null : operations.current();
-    boolean createsTable = attempt.getTableUuid().isEmpty();
-    boolean isSameTable = table != null && table.uuid().equals(attempt.getTableUuid());
-
-    Optional<Status> status = Optional.empty();
-    if (table != null && (isSameTable || createsTable)) {
-      status =
-          updates.stream().anyMatch(MetadataUpdate.AddSnapshot.class::isInstance)
-              ? findSnapshotStatus(table)
-              : Optional.of(findExpiryStatus(table));
+    if (table == null
+        || !(attempt.getTableUuid().isEmpty() || table.uuid().equals(attempt.getTableUuid()))) {
+      return Optional.of(getStatusWithoutEvidence(isUncertain));
     }
-    return status
-        .or(() -> Optional.of(Status.NEVER_APPLIED).filter(_ -> !isUncertain))
-        .orElseThrow(() ->
-            createUnknownStateError(
-                "The snapshots that would show it have expired, or the table was replaced"));
+    for (MetadataUpdate update : updates) {
+      if (update instanceof MetadataUpdate.AddSnapshot addition) {
+        return findSnapshotStatus(table, addition.snapshot(), isUncertain)
+            .map(status -> isUncertain || status == AttemptStatus.APPLIED ? status : AttemptStatus.FAILED);
+      }
+    }
+    return findExpiryStatus(table);
   }
 
-  private Optional<Status> findSnapshotStatus(TableMetadata table) {
-    Long snapshotId = change.getState().getSnapshotId();
-    long sequenceNumber = change.getState().getSequenceNumber();
+  private AttemptStatus getStatusWithoutEvidence(boolean isUncertain) {
+    if (isUncertain) {
+      throw createUnknownStateError(
+          "The snapshots that would show it have expired, or the table was replaced", null);
+    }
+    return AttemptStatus.FAILED;
+  }
+
+  private Optional<AttemptStatus> findSnapshotStatus(TableMetadata table, Snapshot added, boolean isUncertain) {
+    Long snapshotId = added.snapshotId();
     if (table.snapshot(snapshotId) != null
         || table.snapshots().stream().map(Snapshot::parentId).anyMatch(snapshotId::equals)) {
-      return Optional.of(Status.APPLIED);
+      return Optional.of(AttemptStatus.APPLIED);
     }
-    // From format version 2 on, only one snapshot ever has a given sequence number.
-    boolean hasRival =
-        table.snapshots().stream()
-            .anyMatch(snapshot ->
-                sequenceNumber > 0
-                    ? snapshot.sequenceNumber() == sequenceNumber
-                    : Objects.equals(snapshot.parentId(), attempt.getBaseSnapshotId()));
     boolean isBaseCurrent =
         !attempt.getTableUuid().isEmpty()
-            && TargetTable.of(table).getSnapshotId() == attempt.getBaseSnapshotId()
-            && (sequenceNumber == 0 || table.lastSequenceNumber() < sequenceNumber);
-    return isBaseCurrent
-        ? Optional.of(meetsRequirements(table) ? Status.UNDECIDED : Status.NEVER_APPLIED)
-        : Optional.of(Status.NEVER_APPLIED).filter(_ -> hasRival);
+            && TargetTable.of(table).getSnapshotId() == attempt.getBaseSnapshotId();
+    boolean isNumberUsed = added.sequenceNumber() > 0 && table.lastSequenceNumber() >= added.sequenceNumber();
+    if (isBaseCurrent && !isNumberUsed) {
+      // The files are missing if the attempt was refused after the backup of a restored store.
+      boolean canSend =
+          meetsRequirements(table)
+              && (!isUncertain || new ObjectStoreFileIo().newInputFile(added.manifestListLocation()).exists());
+      return canSend ? Optional.empty() : Optional.of(AttemptStatus.ABANDONED);
+    } else if (table.snapshots().stream().noneMatch(other -> isRival(other, added, table))) {
+      return Optional.of(getStatusWithoutEvidence(isUncertain));
+    } else if (isNumberUsed && added.parentId() != null) {
+      return Optional.of(AttemptStatus.FAILED);
+    }
+    // Catalogs accept a used sequence number for a snapshot without a parent.
+    return Optional.of(isBaseCurrent ? AttemptStatus.OUTDATED : AttemptStatus.ABANDONED);
+  }
+
+  /** Returns whether {@code other} was committed instead of {@code added}. */
+  private boolean isRival(Snapshot other, Snapshot added, TableMetadata table) {
+    long baseId = attempt.getBaseSnapshotId();
+    if (added.sequenceNumber() > 0) {
+      return other.sequenceNumber() == added.sequenceNumber();
+    } else if (other.parentId() != null) {
+      return other.parentId() == baseId;
+    }
+    return baseId == TableVersion.NO_SNAPSHOT_ID
+        || Collections.indexOfSubList(
+                table.snapshotLog().stream().map(HistoryEntry::snapshotId).toList(),
+                List.of(baseId, other.snapshotId())) >= 0;
   }
 
   /**
@@ -206,7 +255,7 @@ final class ExternalCommit {
    * An expiry is idempotent. It is abandoned if a rollback or a tag has revived one of its
    * snapshots.
    */
-  private Status findExpiryStatus(TableMetadata table) {
+  private Optional<AttemptStatus> findExpiryStatus(TableMetadata table) {
     Set<Long> expiredIds = new HashSet<>();
     Map<String, SnapshotRef> references = new HashMap<>(table.refs());
     for (MetadataUpdate update : updates) {
@@ -217,17 +266,20 @@ final class ExternalCommit {
       }
     }
     if (references.values().stream().map(SnapshotRef::snapshotId).anyMatch(expiredIds::contains)) {
-      return Status.NEVER_APPLIED;
+      return Optional.of(AttemptStatus.FAILED);
     }
-    return expiredIds.stream().map(table::snapshot).allMatch(Objects::isNull)
-        ? Status.APPLIED
-        : Status.UNDECIDED;
+    return Optional.of(AttemptStatus.APPLIED)
+        .filter(_ -> expiredIds.stream().map(table::snapshot).allMatch(Objects::isNull));
   }
 
-  private Runnable createRequest(TableOperations operations) {
-    TableMetadata base = operations.current();
-    TableMetadata updated = applyUpdates(base);
-    return () -> operations.commit(base, updated);
+  /** A delayed expiry would otherwise remove the snapshot to which a reference was rolled back. */
+  private UpdateTableRequest createRequest(TableMetadata table) {
+    List<UpdateRequirement> requirements = new ArrayList<>(UpdateRequirements.forUpdateTable(table, updates));
+    if (updates.stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance)) {
+      table.refs().forEach((name, reference) ->
+          requirements.add(new UpdateRequirement.AssertRefSnapshotID(name, reference.snapshotId())));
+    }
+    return new UpdateTableRequest(requirements, updates);
   }
 
   TableMetadata applyUpdates(TableMetadata base) {
@@ -236,10 +288,10 @@ final class ExternalCommit {
     return builder.build();
   }
 
-  private WaybillException createUnknownStateError(String cause) {
+  private WaybillException createUnknownStateError(String reason, @Nullable Throwable cause) {
     return new WaybillException(
         ErrorCode.COMMIT_STATE_UNKNOWN,
         "It is unknown whether the catalog applied snapshot %d to %s, so its files are kept. %s"
-            .formatted(change.getState().getSnapshotId(), change.getName(), cause));
+            .formatted(change.getState().getSnapshotId(), change.getName(), reason), cause);
   }
 }

@@ -5,6 +5,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CommitAttempt;
+import dev.waybill.coordinator.write.TableCommitter.AttemptStatus;
 import dev.waybill.storage.iceberg.CatalogTable;
 import dev.waybill.storage.iceberg.IcebergErrors;
 import java.util.List;
@@ -60,15 +61,20 @@ final class ExternalCreation {
   }
 
   /** See {@link TableCommitter#applyAttempt}. */
-  boolean applyAttempt(boolean mayHaveBeenSent) {
+  AttemptStatus applyAttempt(boolean mayHaveBeenSent) {
     try {
       if (attempt.getIsStaged()) {
         return renameStagingTable();
       } else if (mayHaveBeenSent) {
-        return staging.loadMetadata().isPresent();
+        // In a restored store, even the rename may have been applied.
+        long snapshotId = attempt.getOutcome().getCatalogChange().getState().getSnapshotId();
+        return staging.loadMetadata().isPresent()
+                || table.loadMetadata().map(metadata -> metadata.snapshot(snapshotId)).isPresent()
+            ? AttemptStatus.APPLIED
+            : AttemptStatus.ABANDONED;
       }
       createStagingTable();
-      return true;
+      return AttemptStatus.APPLIED;
     } catch (RuntimeException e) {
       WaybillException error =
           IcebergErrors.translateFailure(
@@ -94,14 +100,17 @@ final class ExternalCreation {
     try {
       creation.underlyingOps().commit(null, created);
     } catch (RuntimeException e) {
-      throw ExternalCommit.isRejection(e) ? e : commit.createUnansweredError(e);
+      // Only a copy of this request, which a gateway may have sent, can conflict with it.
+      throw ExternalCommit.isRejection(e) && !(e instanceof AlreadyExistsException)
+          ? ExternalCommit.translateRejection(e)
+          : commit.createUnansweredError(e);
     }
   }
 
-  private boolean renameStagingTable() {
+  private AttemptStatus renameStagingTable() {
     try {
       table.catalog().renameTable(staging.identifier(), table.identifier());
-      return true;
+      return AttemptStatus.APPLIED;
     } catch (RuntimeException e) {
       if (!ExternalCommit.isRejection(e)) {
         throw commit.createUnansweredError(e);
@@ -109,11 +118,11 @@ final class ExternalCreation {
       // Either the drop or one copy of the rename removes the staging table.
       if (e instanceof NoSuchTableException
           || !table.catalog().dropTable(staging.identifier(), /* purge= */ false)) {
-        return commit.isApplied();
+        return commit.getFinalStatus();
       } else if (e instanceof AlreadyExistsException) {
-        return false;
+        return AttemptStatus.FAILED;
       }
-      throw e;
+      throw ExternalCommit.translateRejection(e);
     }
   }
 }

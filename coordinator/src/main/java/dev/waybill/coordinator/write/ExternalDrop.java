@@ -4,6 +4,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.coordinator.record.CommitAttempt;
+import dev.waybill.coordinator.write.TableCommitter.AttemptStatus;
 import dev.waybill.storage.iceberg.CatalogTable;
 import dev.waybill.storage.iceberg.IcebergErrors;
 import java.util.List;
@@ -39,19 +40,33 @@ final class ExternalDrop {
         new CatalogTable(table.catalog(), TableIdentifier.of(table.identifier().namespace(), name));
   }
 
+  /** Throws if {@code tableName} is that of a tombstone, which is its request's only fence. */
+  static void checkNotTombstone(String tableName) {
+    if (tableName.matches(".*\\." + TOMBSTONE_PREFIX + "[0-9a-f]{24}")) {
+      throw new WaybillException(
+          ErrorCode.INVALID_QUERY,
+          "Cannot drop %s, because it keeps a delayed request of an earlier DROP from removing a newer table"
+              .formatted(tableName));
+    }
+  }
+
   /** See {@link TableCommitter#applyAttempt}. */
-  boolean applyAttempt(boolean mayHaveBeenSent) {
+  AttemptStatus applyAttempt(boolean mayHaveBeenSent) {
+    boolean isUncertain = mayHaveBeenSent;
     try {
-      if (mayHaveBeenSent && tombstone.loadMetadata().isPresent()) {
-        return true;
-      } else if (table.loadMetadata().map(TableMetadata::uuid).equals(Optional.of(tableUuid))) {
-        table.catalog().renameTable(table.identifier(), tombstone.identifier());
-        return true;
-      } else if (mayHaveBeenSent) {
-        // The table is gone, but a rename may still be in flight.
-        table.catalog().createTable(tombstone.identifier(), EMPTY_TOMBSTONE_SCHEMA);
+      if (!mayHaveBeenSent || tombstone.loadMetadata().isEmpty()) {
+        if (table.loadMetadata().map(TableMetadata::uuid).equals(Optional.of(tableUuid))) {
+          table.catalog().renameTable(table.identifier(), tombstone.identifier());
+        } else if (mayHaveBeenSent) {
+          // The table is gone, but a rename may still be in flight.
+          createTombstone();
+        } else {
+          return AttemptStatus.FAILED;
+        }
       }
-      return mayHaveBeenSent;
+      isUncertain = true;
+      restoreOtherTable();
+      return AttemptStatus.APPLIED;
     } catch (AlreadyExistsException | NoSuchTableException e) {
       throw new WaybillException(
           ErrorCode.IO_ERROR, "Another request has changed " + table.identifier(), e);
@@ -60,10 +75,32 @@ final class ExternalDrop {
           IcebergErrors.translateFailure(
               "Cannot drop %s by renaming it to %s"
                   .formatted(table.identifier(), tombstone.identifier()),
-              e);
-      throw mayHaveBeenSent && !error.getCode().isRetryable()
+              ExternalCommit.translateRejection(e));
+      throw isUncertain && !error.getCode().isRetryable()
           ? new WaybillException(ErrorCode.COMMIT_STATE_UNKNOWN, error.getMessage(), e)
           : error;
+    }
+  }
+
+  /** Creates an empty tombstone unless one exists. */
+  void createTombstone() {
+    try {
+      table.catalog().createTable(tombstone.identifier(), EMPTY_TOMBSTONE_SCHEMA);
+    } catch (AlreadyExistsException _) {
+      // A copy of the rename has been applied.
+    } catch (RuntimeException e) {
+      throw IcebergErrors.translateFailure("Cannot create " + tombstone.identifier(), e);
+    }
+  }
+
+  /** Reverts the rename of a table that another engine created while the request was in flight. */
+  private void restoreOtherTable() {
+    if (tombstone.loadMetadata()
+        .filter(renamed ->
+            !renamed.uuid().equals(tableUuid) && !renamed.schema().sameSchema(EMPTY_TOMBSTONE_SCHEMA))
+        .isPresent()) {
+      table.catalog().renameTable(tombstone.identifier(), table.identifier());
+      createTombstone();
     }
   }
 

@@ -11,6 +11,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -35,13 +36,15 @@ final class FileDescriptions {
 
   private FileDescriptions() {}
 
-  static DataFile describeDataFile(WrittenFile file, String path, TableMetadata table) {
+  /** {@code partitionIndexes} maps each partition value of {@code file} to its field of the spec. */
+  static DataFile describeDataFile(WrittenFile file, String path, TableMetadata table, IntUnaryOperator partitionIndexes) {
     PartitionSpec spec = table.spec();
     var partition = new PartitionData(spec.partitionType());
     for (int index = 0; index < file.partition().size(); index++) {
-      Type type = partition.getType(index);
+      int fieldIndex = partitionIndexes.applyAsInt(index);
+      Type type = partition.getType(fieldIndex);
       partition.set(
-          index, file.partition().get(index).map(bytes -> decodeKey(type, bytes)).orElse(null));
+          fieldIndex, file.partition().get(index).map(bytes -> decodeKey(type, bytes)).orElse(null));
     }
     return DataFiles.builder(spec)
         .withPath(path)

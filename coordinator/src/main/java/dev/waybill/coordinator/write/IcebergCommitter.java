@@ -18,12 +18,12 @@ import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableState;
 import dev.waybill.coordinator.record.WriteDirectories;
 import dev.waybill.coordinator.record.WritePlan;
+import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryRecords;
-import dev.waybill.coordinator.state.WriteCleanup;
+import dev.waybill.coordinator.write.TableCommitter.AttemptStatus;
 import dev.waybill.coordinator.write.TableCommitter.Conflict;
 import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.stage.TableChange;
-import dev.waybill.storage.iceberg.StoredTypes;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.table.TableVersion;
 import dev.waybill.storage.writer.ParquetWriter;
@@ -34,6 +34,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.NotFoundException;
@@ -42,12 +43,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits writes to the Iceberg tables of the built-in catalog and of REST catalogs. */
 public final class IcebergCommitter implements TableCommitter {
-  /** The result of a write whose files are not the result themselves. */
+  /** The result of a write. */
   public static final List<Field> REPORT_FIELDS =
       List.of(new Field("row_count", Type.BIGINT), new Field("snapshot_id", Type.BIGINT));
-
-  /** A table of more files is not also the result of its CREATE, which one log record lists. */
-  private static final int MAX_RESULT_FILE_COUNT = 20_000;
 
   private final TableLoader tables;
 
@@ -78,7 +76,29 @@ public final class IcebergCommitter implements TableCommitter {
   }
 
   @Override
-  public boolean applyAttempt(
+  public PlanRecord adoptPlan(PlanRecord plan) {
+    if (plan.getCatalogChange().getIsExternal()) {
+      return WritePlanner.renewWriteId(plan);
+    }
+    String rootUri = plan.getWrite().getRootUri();
+    if (!rootUri.isEmpty() && !rootUri.equals(tables.getRootUri(WriteCleanup.getFileName(rootUri)))) {
+      throw new WaybillException(ErrorCode.INPUT_CHANGED, "The plan writes to " + rootUri + ", but the store was moved or copied");
+    }
+    return plan;
+  }
+
+  @Override
+  public void deleteUnusedFiles(QuerySummary summary, Catalog catalog) {
+    new WriteCleanup(tables.addCatalogs(summary.getSubmission()), summary, catalog).deleteUnusedFiles();
+  }
+
+  @Override
+  public void fenceDrop(Submission submission, CommitAttempt attempt) {
+    new ExternalDrop(tables.addCatalogs(submission), attempt).createTombstone();
+  }
+
+  @Override
+  public AttemptStatus applyAttempt(
       Submission submission, CommitAttempt attempt, boolean mayHaveBeenSent) {
     TableLoader loader = tables.addCatalogs(submission);
     if (attempt.getOutcome().getCatalogChange().getIsDrop()) {
@@ -99,13 +119,24 @@ public final class IcebergCommitter implements TableCommitter {
     CatalogChange catalogChange = request.plan().getCatalogChange();
     TableChange change = PlanCodec.decodeChange(write.getChange().toByteArray());
     String resultUri = tables.getRootUri(request.submission().getQueryId());
-    TargetTable current =
+    TargetTable loaded =
         write.getRootUri().isEmpty()
             ? null
             : tables
                 .addCatalogs(request.submission())
                 .loadTable(catalogChange.getName(), request.entry())
                 .orElse(null);
+    TableClock clock = TableClock.of(loaded);
+    TargetTable current = loaded == null ? null : clock.toHostTime(loaded);
+    if (current != null) {
+      Optional<Snapshot> committed = CommitIds.findSnapshot(current.metadata(), request.submission());
+      if (committed.isPresent()) {
+        return new Complete(describeEarlierCommit(request, current, committed.get()));
+      } else if (!WritePlanner.listDirectoryUris(current, change, write.getWriteId())
+          .equals(write.getDirectoryUrisList())) {
+        return Conflict.INVALID_FILES;
+      }
+    }
     TargetTable base = current;
     if (change instanceof TableChange.Create creation) {
       String rootUri = write.getRootUri().isEmpty() ? resultUri : write.getRootUri();
@@ -139,49 +170,71 @@ public final class IcebergCommitter implements TableCommitter {
     if (!stager.tryStageChange(change)) {
       return Conflict.INVALID_FILES;
     }
-    TableState state =
-        saveState(
-            staged,
-            Objects.requireNonNullElse(request.entry(), CatalogEntry.getDefaultInstance())
-                .getState(),
-            catalogChange.getIsExternal());
+    TableState state = saveState(staged, clock, request);
     QuerySummary outcome =
         QuerySummary.newBuilder()
             .setCatalogChange(catalogChange.toBuilder().setState(state))
             .putAllContentIdsByInput(request.plan().getContentIdsByInputMap())
             .setResult(
-                listResultFiles(write, staged, files)
-                    .orElseGet(
-                        () -> writeReport(resultUri, staged, stager.getAffectedRowCount(), state)))
+writeReport(resultUri, staged, stager.getAffectedRowCount(), state))
             .setWriteDirectories(
-                describeDirectories(write, staged, files, stager.listObsoleteUris()))
+                describeDirectories(request.plan(), change, staged, stager.listObsoleteUris())
+                    .addAllCommittedPrefixes(files.listAttemptNames())
+                    .setFirstSequenceNumber(
+                        change instanceof TableChange.Expire ? 0 : staged.current().lastSequenceNumber()))
             .build();
     boolean requiresRequest =
         catalogChange.getIsExternal()
             && (catalogChange.getIsDrop() || !staged.current().changes().isEmpty());
     return requiresRequest
         ? new Pending(
-            ExternalCommit.describeAttempt(current, staged)
+            ExternalCommit.describeAttempt(current, staged, clock)
                 .setQueryId(request.submission().getQueryId())
                 .setOutcome(outcome)
                 .build())
         : new Complete(outcome);
   }
 
-  /** Describes the staged version. For a built-in table it also writes the metadata file. */
-  private TableState saveState(StagedTable staged, TableState previous, boolean isExternal) {
-    TableMetadata metadata = staged.current();
-    var state =
-        TableState.newBuilder()
-            .setSnapshotId(TargetTable.of(metadata).getSnapshotId())
+  /** Returns the outcome of a statement that a delayed request or a copy of the store committed. */
+  private QuerySummary describeEarlierCommit(CommitRequest request, TargetTable table, Snapshot snapshot) {
+    PlanRecord plan = request.plan();
+    var staged = new StagedTable(table, plan.getWrite().getWriteId());
+    TableState.Builder written = describeState(table.metadata(), request).setSnapshotId(snapshot.snapshotId());
+    if (snapshot.sequenceNumber() > 0) {
+      written.setSequenceNumber(snapshot.sequenceNumber());
+    }
+    CatalogChange change = plan.getCatalogChange();
+    return QuerySummary.newBuilder()
+        .setCatalogChange(
+            change.toBuilder().setState(change.getIsExternal() ? written.build() : getEntryState(request)))
+        .putAllContentIdsByInput(plan.getContentIdsByInputMap())
+        .setResult(
+            writeReport(tables.getRootUri(request.submission().getQueryId()), staged,
+                CommitIds.getRowCount(snapshot), written.build()))
+        .setWriteDirectories(describeDirectories(plan, new TableChange.Append(), staged, List.of()))
+        .build();
+  }
 
-            // Format version 1 has no sequence numbers.
-            .setSequenceNumber(
-                metadata.formatVersion() == 1
-                    ? previous.getSequenceNumber() + 1
-                    : metadata.lastSequenceNumber())
-            .setOldestSequenceNumber(SnapshotExpiry.getOldestSequenceNumber(metadata));
-    if (!isExternal) {
+  private static TableState getEntryState(CommitRequest request) {
+    return Objects.requireNonNullElse(request.entry(), CatalogEntry.getDefaultInstance()).getState();
+  }
+
+  private static TableState.Builder describeState(TableMetadata metadata, CommitRequest request) {
+    return TableState.newBuilder()
+        .setSnapshotId(TargetTable.of(metadata).getSnapshotId())
+        // Format version 1 has no sequence numbers.
+        .setSequenceNumber(
+            metadata.formatVersion() == 1
+                ? getEntryState(request).getSequenceNumber() + 1
+                : metadata.lastSequenceNumber())
+        .setOldestSequenceNumber(SnapshotExpiry.getOldestSequenceNumber(metadata));
+  }
+
+  /** Describes the staged version. For a built-in table it also writes the metadata file. */
+  private TableState saveState(StagedTable staged, TableClock clock, CommitRequest request) {
+    TableState.Builder state = describeState(staged.current(), request);
+    if (!request.plan().getCatalogChange().getIsExternal()) {
+      TableMetadata metadata = clock.toTableTime(staged.current());
       String path = staged.metadataFileLocation("metadata.json");
       writeFile(staged, path, TableMetadataParser.toJson(metadata));
       tables.cacheMetadata(
@@ -191,9 +244,8 @@ public final class IcebergCommitter implements TableCommitter {
     return state.build();
   }
 
-  private static WriteDirectories describeDirectories(
-      WritePlan write, StagedTable staged, TaskFiles files, List<String> obsoleteUris) {
-    TargetTable table = staged.getBase();
+  private static WriteDirectories.Builder describeDirectories(
+      PlanRecord plan, TableChange change, StagedTable staged, List<String> obsoleteUris) {
     if (!obsoleteUris.isEmpty()) {
       writeFile(
           staged,
@@ -201,39 +253,9 @@ public final class IcebergCommitter implements TableCommitter {
           String.join("\n", obsoleteUris));
     }
     return WriteDirectories.newBuilder()
-        .addAllUris(WritePlanner.listDirectoryUris(table, write.getWriteId()))
-        .addAllCommittedPrefixes(files.listAttemptNames())
+        .addAllUris(WritePlanner.listDirectoryUris(staged.getBase(), change, plan.getWrite().getWriteId()))
         .addCommittedPrefixes(staged.getFilePrefix())
-        .build();
-  }
-
-  /** Returns the data files of a new built-in table, if they can also serve as a query result. */
-  private static Optional<SavedResult> listResultFiles(
-      WritePlan write, StagedTable staged, TaskFiles files) {
-    if (!write.getRootUri().isEmpty()) {
-      return Optional.empty();
-    }
-    List<Field> fields = TableDefinitions.describeTable(staged.current()).fields();
-    if (files.countInsertedRows() == 0) {
-      return Optional.of(writeResult(staged.getBase().rootUri(), staged, fields, List.of()));
-    }
-    return Optional.of(
-            files
-                .streamFiles()
-                .limit(MAX_RESULT_FILE_COUNT + 1L)
-                .map(file ->
-                    SavedResult.File.newBuilder()
-                        .setName(
-                            staged.getBase().relativizePath(staged.getDataFilePath(file.name())))
-                        .setSizeBytes(file.sizeBytes())
-                        .setRowCount(file.rowCount())
-                        .build())
-                .toList())
-        .filter(list ->
-            !list.isEmpty()
-                && list.size() <= MAX_RESULT_FILE_COUNT
-                && !StoredTypes.requiresDeclaration(fields))
-        .map(list -> QueryRecords.encodeResult(fields, list));
+        .setTableUuid(Objects.toString(staged.current().uuid(), ""));
   }
 
   private static SavedResult writeReport(
@@ -243,16 +265,9 @@ public final class IcebergCommitter implements TableCommitter {
             1,
             Values.createVector(Type.BIGINT, List.of(rowCount)),
             Values.createVector(Type.BIGINT, List.of(state.getSnapshotId())));
-    return writeResult(directoryUri, staged, REPORT_FIELDS, List.of(row)).toBuilder()
-        .setAffectedRowCount(rowCount)
-        .build();
-  }
-
-  private static SavedResult writeResult(
-      String directoryUri, StagedTable staged, List<Field> fields, List<Batch> batches) {
     var content = new ByteArrayOutputStream();
-    var writer = new ParquetWriter(fields, content);
-    batches.forEach(writer::addBatch);
+    var writer = new ParquetWriter(REPORT_FIELDS, content);
+    writer.addBatch(row);
     SavedResult.File file =
         SavedResult.File.newBuilder()
             .setName(staged.getFilePrefix() + ".parquet")
@@ -260,7 +275,7 @@ public final class IcebergCommitter implements TableCommitter {
             .setRowCount(writer.getRowCount())
             .build();
     ObjectStores.open(directoryUri).putObject(file.getName(), content.toByteArray());
-    return QueryRecords.encodeResult(fields, List.of(file));
+    return QueryRecords.encodeResult(REPORT_FIELDS, List.of(file)).toBuilder().setAffectedRowCount(rowCount).build();
   }
 
   private static void writeFile(StagedTable staged, String path, String text) {

@@ -1,21 +1,25 @@
 package dev.waybill.coordinator.write;
 
+import dev.waybill.plan.stage.TableChange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.StreamSupport;
 import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
-import org.apache.iceberg.Table;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.util.SnapshotUtil;
@@ -23,43 +27,93 @@ import org.apache.iceberg.util.SnapshotUtil;
 /** Removes old snapshots from a staged table, and finds the files that only they reference. */
 final class SnapshotExpiry {
 
+  private static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
   private static final long HEAP_BYTES_PER_PATH = 256;
 
   private SnapshotExpiry() {}
 
   /**
-   * Keeps the snapshots that were current after {@code cutoffMillis}, those from the oldest of
-   * {@code pinnedIds} on, and those that other branches and tags retain.
+   * Keeps the snapshots that were current within {@code retentionMillis}, those from the oldest of
+   * {@code pinnedIds} on, and those that the retention policies of the table and its references
+   * keep.
    */
   static void expireSnapshots(
       StagedTable staged,
-      long cutoffMillis,
+      long nowMillis,
+      long retentionMillis,
       Set<Long> pinnedIds,
       Consumer<String> obsoleteFileListener) {
-    Table table = staged.getTable();
-    List<Snapshot> history =
-        StreamSupport.stream(SnapshotUtil.currentAncestors(table).spliterator(), false).toList();
-    int retainedCount = 1;
-    for (int index = 1; index < history.size(); index++) {
-      if (pinnedIds.contains(CommitRequest.ALL_SNAPSHOTS)
-          || pinnedIds.contains(history.get(index).snapshotId())
-          || history.get(index - 1).timestampMillis() > cutoffMillis) {
-        retainedCount = index + 1;
-      }
-    }
+    TableMetadata table = staged.current();
+    long cutoffMillis =
+        nowMillis
+            - (retentionMillis == TableChange.Expire.TABLE_RETENTION ? getRetentionMillis(table) : retentionMillis);
     long oldestPinnedMillis =
         pinnedIds.stream()
             .map(table::snapshot)
             .filter(Objects::nonNull)
             .mapToLong(Snapshot::timestampMillis)
             .reduce(cutoffMillis + 1, Math::min);
-    table
+    // The library applies the policies, by which a snapshot's age counts from its creation.
+    var byPolicy = new StagedTable(staged.getBase(), "");
+    byPolicy
+        .getTable()
         .expireSnapshots()
         .expireOlderThan(oldestPinnedMillis)
-        .retainLast(retainedCount)
         .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
         .commit();
+    if (pinnedIds.contains(CommitRequest.ALL_SNAPSHOTS)) {
+      return;
+    }
+    Set<Long> retainedIds = findRetainedIds(table, cutoffMillis, pinnedIds);
+    TableMetadata.Builder expired = TableMetadata.buildFrom(table);
+    table.refs().keySet().stream()
+        .filter(name -> byPolicy.current().ref(name) == null)
+        .forEach(expired::removeRef);
+    expired.removeSnapshots(
+        table.snapshots().stream()
+            .filter(snapshot ->
+                byPolicy.current().snapshot(snapshot.snapshotId()) == null
+                    && !retainedIds.contains(snapshot.snapshotId()))
+            .toList());
+    staged.commit(table, expired.build());
     findUnreachableFiles(staged).forEach(obsoleteFileListener);
+  }
+
+  private static long getRetentionMillis(TableMetadata table) {
+    return Optional.ofNullable(table.ref(SnapshotRef.MAIN_BRANCH))
+        .map(SnapshotRef::maxSnapshotAgeMs)
+        .orElseGet(() ->
+            table.propertyAsLong(TableProperties.MAX_SNAPSHOT_AGE_MS, DEFAULT_RETENTION.toMillis()));
+  }
+
+  /** Returns the pinned snapshots, their successors, and those replaced after {@code cutoffMillis}. */
+  private static Set<Long> findRetainedIds(TableMetadata table, long cutoffMillis, Set<Long> pinnedIds) {
+    Set<Long> retainedIds = new HashSet<>(pinnedIds);
+    Set<Long> undatedIds =
+        table.snapshots().stream().map(Snapshot::snapshotId).collect(Collectors.toCollection(HashSet::new));
+    List<HistoryEntry> log = table.snapshotLog();
+    for (int index = 1; index < log.size(); index++) {
+      undatedIds.remove(log.get(index - 1).snapshotId());
+      if (log.get(index).timestampMillis() > cutoffMillis) {
+        retainedIds.add(log.get(index - 1).snapshotId());
+      }
+    }
+    List<Long> ancestorIds = SnapshotUtil.ancestorIds(table.currentSnapshot(), table::snapshot);
+    boolean isRetained = false;
+    for (int index = ancestorIds.size() - 1; index > 0; index--) {
+      undatedIds.remove(ancestorIds.get(index));
+      isRetained |=
+          retainedIds.contains(ancestorIds.get(index))
+              || table.snapshot(ancestorIds.get(index - 1)).timestampMillis() > cutoffMillis;
+      if (isRetained) {
+        retainedIds.add(ancestorIds.get(index));
+      }
+    }
+    // Some catalogs clear the log in a replacement, so others were current until its start at most.
+    if (!log.isEmpty() && log.getFirst().timestampMillis() > cutoffMillis) {
+      retainedIds.addAll(undatedIds);
+    }
+    return retainedIds;
   }
 
   /**
@@ -93,6 +147,31 @@ final class SnapshotExpiry {
     before.statisticsFiles().forEach(file -> paths.add(file.path()));
     after.statisticsFiles().forEach(file -> paths.remove(file.path()));
     return paths;
+  }
+
+  /**
+   * Visits the files that {@code table} uses. Without {@code readsManifests} it omits manifests and
+   * their files, and otherwise those with a sequence number below {@code firstSequenceNumber}.
+   */
+  static void visitUsedFiles(
+      TargetTable table, boolean readsManifests, long firstSequenceNumber, Consumer<String> visitor) {
+    TableMetadata metadata = table.metadata();
+    Optional.ofNullable(metadata.metadataFileLocation()).ifPresent(visitor);
+    metadata.previousFiles().forEach(file -> visitor.accept(file.file()));
+    metadata.statisticsFiles().forEach(file -> visitor.accept(file.path()));
+    metadata.partitionStatisticsFiles().forEach(file -> visitor.accept(file.path()));
+    metadata.snapshots().stream().map(Snapshot::manifestListLocation).filter(Objects::nonNull).forEach(visitor);
+    var staged = new StagedTable(table, "");
+    List<Snapshot> snapshots =
+        metadata.snapshots().stream()
+            .filter(snapshot -> readsManifests && snapshot.sequenceNumber() >= firstSequenceNumber)
+            .toList();
+    for (ManifestFile manifest : listManifests(snapshots, staged.io())) {
+      if (manifest.sequenceNumber() >= firstSequenceNumber) {
+        visitor.accept(manifest.path());
+        visitPaths(manifest, staged, visitor);
+      }
+    }
   }
 
   private static Set<ManifestFile> listManifests(List<Snapshot> snapshots, FileIO io) {

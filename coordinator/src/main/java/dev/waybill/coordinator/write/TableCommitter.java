@@ -6,6 +6,7 @@ import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.Submission;
 import org.jspecify.annotations.Nullable;
+import dev.waybill.coordinator.state.Catalog;
 
 /** Performs the I/O of table commits for the scheduler. Thread-safe; methods block. */
 public interface TableCommitter {
@@ -26,6 +27,36 @@ public interface TableCommitter {
     INVALID_FILES
   }
 
+  /** The result of {@link #applyAttempt}. */
+  enum AttemptStatus {
+    APPLIED,
+    /** No copy of the request can be applied. */
+    FAILED,
+    /**
+     * The request is not applied, but its files must stay: a delayed copy can still create its
+     * staging table, or be applied after a rollback to its base.
+     */
+    ABANDONED,
+    /** The request cannot be sent again, but a delayed copy can be applied while its base is current. */
+    OUTDATED
+  }
+
+  /**
+   * Returns how this leader continues the write {@code plan}, which an earlier one of this build
+   * logged, or throws if the statement must be planned again. If the write id changes, the last
+   * stage must run again.
+   */
+  PlanRecord adoptPlan(PlanRecord plan);
+
+  /**
+   * Deletes the table files that the durable {@code summary} did not commit or made obsolete,
+   * unless their table uses them. {@code catalog} must be current. Repeating the call is harmless.
+   */
+  void deleteUnusedFiles(QuerySummary summary, Catalog catalog);
+
+  /** Makes every copy of the request of the DROP {@code attempt} fail, unless one is applied. */
+  void fenceDrop(Submission submission, CommitAttempt attempt);
+
   /** Writes the metadata that adds the files of {@code request} to the table's current version. */
   Preparation prepareCommit(CommitRequest request);
 
@@ -35,12 +66,11 @@ public interface TableCommitter {
   void verifyRepetition(Submission submission, PlanRecord plan, @Nullable CatalogEntry entry);
 
   /**
-   * Sends {@code attempt} unless its outcome is decided. Returns true if the catalog has applied
-   * it, and false if it never will. After a retryable error the caller repeats the call. After any
+   * Sends {@code attempt} unless its outcome is decided. After a retryable error the caller repeats the call, and also a limited number of times after a COMMIT_STATE_UNKNOWN that has a cause. After any
    * other error but COMMIT_STATE_UNKNOWN, the attempt is not applied. An attempt that creates a
    * table is applied twice: first as it is, and again once it is logged with {@code is_staged}.
    */
-  boolean applyAttempt(Submission submission, CommitAttempt attempt, boolean mayHaveBeenSent);
+  AttemptStatus applyAttempt(Submission submission, CommitAttempt attempt, boolean mayHaveBeenSent);
 
   /**
    * Drops the table that fences the applied DROP {@code attempt}, and returns whether it existed.

@@ -22,7 +22,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -94,8 +93,7 @@ public final class TableDefinitions {
 
       return replaced == null
           ? TableMetadata.newTableMetadata(schema, spec.build(), location, properties)
-          : replaced.buildReplacement(
-              schema, spec.build(), SortOrder.unsorted(), replaced.location(), properties);
+          : TableReplacement.replaceDefinition(replaced, spec.build(), properties);
     } catch (IllegalArgumentException | ValidationException e) {
       throw new WaybillException(
           ErrorCode.INVALID_QUERY, "Invalid table definition: " + e.getMessage(), e);
@@ -131,6 +129,14 @@ public final class TableDefinitions {
       return NestedCasts.mapChildTypes(type, TableDefinitions::widenSmallIntegers);
     }
     return type.equals(Type.TINYINT) || type.equals(Type.SMALLINT) ? Type.INTEGER : type;
+  }
+
+  /**
+   * Returns the index in the spec of {@code metadata} of each partition field of {@code
+   * definition}. A replacement in format version 1 keeps the earlier fields in their positions.
+   */
+  static List<Integer> findPartitionIndexes(TableDefinition definition, TableMetadata metadata) {
+    return definition.partitioning().stream().map(describeTable(metadata).partitioning()::indexOf).toList();
   }
 
   static void addColumns(Table table, List<Field> fields) {

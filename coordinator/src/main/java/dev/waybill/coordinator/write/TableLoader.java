@@ -47,14 +47,15 @@ public final class TableLoader {
   private static final int COMMITS_PER_PARSE = 16;
 
   private final ObjectStore store;
+  private final List<ObjectStore> dataRoots;
   private final IcebergCatalogs catalogs;
 
   /** The metadata files of built-in tables, which never change, by URI. */
   private final Cache<String, TableMetadata> metadataFiles;
 
-  public TableLoader(ObjectStore store, IcebergCatalogs catalogs) {
+  public TableLoader(ObjectStore store, List<ObjectStore> dataRoots, IcebergCatalogs catalogs) {
     this(
-        store,
+        store, dataRoots,
         catalogs,
         Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_SNAPSHOT_COUNT)
@@ -64,16 +65,21 @@ public final class TableLoader {
   }
 
   private TableLoader(
-      ObjectStore store, IcebergCatalogs catalogs, Cache<String, TableMetadata> metadataFiles) {
+      ObjectStore store, List<ObjectStore> dataRoots, IcebergCatalogs catalogs, Cache<String, TableMetadata> metadataFiles) {
     this.metadataFiles = metadataFiles;
     this.store = store;
+    this.dataRoots = dataRoots;
     this.catalogs = catalogs;
   }
 
   /** Returns a loader that also has the catalogs that {@code submission} adds. */
   public TableLoader addCatalogs(Submission submission) {
     return new TableLoader(
-        store, catalogs.addCatalogs(submission.getExtraTablesMap()), metadataFiles);
+        store, dataRoots, catalogs.addCatalogs(submission.getExtraTablesMap()), metadataFiles);
+  }
+
+  public ProtectedLocations findProtectedLocations(Submission submission) {
+    return new ProtectedLocations(store, dataRoots, submission);
   }
 
   public boolean isExternal(String name) {
@@ -88,16 +94,17 @@ public final class TableLoader {
           .map(json -> TargetTable.of(TableMetadataParser.fromJson(json)));
     } else if (isExternal(name)) {
       return getExternalTable(name).loadMetadata().map(TargetTable::of);
-    } else if (entry == null || !entry.hasTable()) {
-      return Optional.empty();
     }
+    return Optional.ofNullable(entry).filter(CatalogEntry::hasTable).map(this::loadBuiltInTable);
+  }
+
+  TargetTable loadBuiltInTable(CatalogEntry entry) {
     String rootUri = getRootUri(entry.getQueryId());
     String uri =
         rootUri
             + "/"
             + (entry.hasState() ? entry.getState().getMetadataPath() : ADOPTED_METADATA_PATH);
-    return Optional.of(
-        new TargetTable(
+    return new TargetTable(
             metadataFiles.get(
                 uri,
                 _ -> {
@@ -106,7 +113,7 @@ public final class TableLoader {
                   }
                   return IcebergSnapshots.readMetadata(uri);
                 }),
-            rootUri));
+            rootUri);
   }
 
   /** Returns the metadata of a built-in table, unless other engines would misread its files. */
@@ -189,7 +196,7 @@ public final class TableLoader {
                         file.getSizeBytes(),
                         parquet.getFooter().metadata().getRow_groups()),
                     directory.resolveUri(file.getName()),
-                    staged.current());
+                    staged.current(), index -> index);
               }
             })
         .forEach(append::appendFile);

@@ -7,7 +7,6 @@ import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Values;
 import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.state.QueryRecords;
-import dev.waybill.coordinator.state.WriteCleanup;
 import dev.waybill.plan.stage.TableOutput;
 import dev.waybill.storage.scan.ParquetFiles;
 import dev.waybill.storage.store.BackgroundThreads;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 
@@ -66,17 +66,17 @@ final class TaskFiles {
   }
 
   /** Returns the data files, which the caller must not all retain. */
-  Stream<DataFile> streamDataFiles(StagedTable table) {
+  Stream<DataFile> streamDataFiles(StagedTable table, IntUnaryOperator partitionIndexes) {
     return streamFiles()
         .filter(file -> !file.isDeleteFile())
         .map(file ->
             FileDescriptions.describeDataFile(
-                file, table.getDataFilePath(file.name()), table.current()));
+                file, table.getDataFilePath(file.name()), table.current(), partitionIndexes));
   }
 
   List<DataFile> listDataFiles(StagedTable table) {
     checkHeapBytes(EXPANSION_FACTOR * encodedBytes.get());
-    return streamDataFiles(table).toList();
+    return streamDataFiles(table, index -> index).toList();
   }
 
   Stream<WrittenFile> streamFiles() {

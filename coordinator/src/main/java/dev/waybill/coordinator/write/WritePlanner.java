@@ -5,19 +5,26 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.type.TableDefinition;
+import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableState;
 import dev.waybill.coordinator.record.WritePlan;
 import dev.waybill.plan.PlanCodec;
+import dev.waybill.plan.stage.QueryPlan;
+import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.plan.stage.TableOutput;
 import dev.waybill.plan.stage.TableRows;
 import dev.waybill.storage.iceberg.CatalogTable;
 import dev.waybill.storage.iceberg.IcebergErrors;
+import dev.waybill.storage.table.TableSnapshot;
 import dev.waybill.storage.table.TableVersion;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
@@ -32,16 +39,10 @@ public final class WritePlanner {
   private final TargetTable table;
   private final String writeId;
 
-  private WritePlanner(TableChange change, TargetTable table, Submission submission) {
+  private WritePlanner(TableChange change, TargetTable table, String writeId) {
     this.change = change;
     this.table = table;
-    // A plan may be prepared before its query has an id, and a statement starts at most one query.
-    writeId =
-        IdDigests.deriveId(
-            List.of(
-                "write",
-                submission.getSubmissionId(),
-                Integer.toString(submission.getStatementIndex())));
+    this.writeId = writeId;
   }
 
   /** {@code current} is the table that the change modifies or, in an external catalog, replaces. */
@@ -50,7 +51,75 @@ public final class WritePlanner {
       TableChange change,
       Optional<TargetTable> current,
       TableLoader tables,
-      Submission submission) {
+      Submission submission,
+      Collection<TableSnapshot> inputs) {
+    TargetTable table = prepareTable(name, change, current, tables);
+    if (!tables.isExternal(name)) {
+      // Caches identify a file by its table's UUID and its path, so a statement that a restored
+      // store executes on other inputs needs other paths.
+      List<String> parts = new ArrayList<>(List.of(CommitIds.getCommitId(submission)));
+      if (!(change instanceof TableChange.Create)) {
+        inputs.stream().map(TableSnapshot::getContentId).sorted().forEach(parts::add);
+      }
+      return new WritePlanner(change, table, IdDigests.deriveId(parts));
+    } else if (change instanceof TableChange.Drop) {
+      ExternalDrop.checkNotTombstone(name);
+    }
+    var planner = new WritePlanner(change, table, createWriteId());
+    ProtectedLocations protectedLocations = tables.findProtectedLocations(submission);
+    for (String uri : listDirectoryUris(table, change, planner.writeId)) {
+      if (protectedLocations.containsUri(uri)) {
+        throw new WaybillException(
+            ErrorCode.PERMISSION_DENIED,
+            "Cannot write %s, because its directory %s is in the store or in a source table"
+                .formatted(name, uri));
+      }
+    }
+    return planner;
+  }
+
+  /** Returns the external write {@code plan} of this build with new directories. */
+  static PlanRecord renewWriteId(PlanRecord plan) {
+    String oldId = plan.getWrite().getWriteId();
+    String newId = createWriteId();
+    QueryPlan query = PlanCodec.decodePlan(plan.getPlan().toByteArray());
+    List<Stage> stages = new ArrayList<>(query.stages());
+    if (stages.getLast().output() instanceof StageOutput.Result(var fields, var files) && files != null) {
+      Stage last = stages.removeLast();
+      var output =
+          new TableOutput(
+              files.directory().replace(oldId, newId),
+              files.isInResultDirectory(),
+              files.schema(),
+              files.requiredIndexes(),
+              files.rows(),
+              files.targetFileBytes());
+      stages.add(
+          new Stage(last.id(), last.root(), new StageOutput.Result(fields, output),
+              last.awaitedStageIds(), last.triggersReplan(), last.isSingleTask()));
+    }
+    return plan.toBuilder()
+        .setPlan(ByteString.copyFrom(PlanCodec.encodePlan(
+            new QueryPlan(stages, query.tables(), query.partitionCount(), query.logicalPlan()))))
+        .setWrite(
+            plan.getWrite().toBuilder()
+                .setWriteId(newId)
+                .clearDirectoryUris()
+                .addAllDirectoryUris(
+                    plan.getWrite().getDirectoryUrisList().stream().map(uri -> uri.replace(oldId, newId)).toList()))
+        .build();
+  }
+
+  /**
+   * Other clusters and copies of this store write to the same external tables, so no id that
+   * derives from the log names a directory that only this execution uses.
+   */
+  private static String createWriteId() {
+    return IdDigests.deriveId(List.of(UUID.randomUUID().toString()));
+  }
+
+  private static TargetTable prepareTable(
+      String name, TableChange change, Optional<TargetTable> current, TableLoader tables) {
     if (!(change instanceof TableChange.Create creation)) {
       TargetTable table = current.orElseThrow();
       if (change instanceof TableChange.ChangeRows && table.metadata().formatVersion() == 1) {
@@ -59,17 +128,17 @@ public final class WritePlanner {
             "DELETE, UPDATE and MERGE are not supported on Iceberg format version 1, which %s has. Upgrade it to version 2"
                 .formatted(name));
       }
-      return new WritePlanner(change, table, submission);
+      return table;
     }
     TableMetadata metadata =
         TableDefinitions.createMetadata(
-            creation, PROVISIONAL_LOCATION, current.map(TargetTable::metadata).orElse(null));
+            creation, PROVISIONAL_LOCATION, current.map(table -> TableClock.of(table).toHostTime(table).metadata()).orElse(null));
     if (tables.isExternal(name) && metadata.location().equals(PROVISIONAL_LOCATION)) {
       metadata =
           TableDefinitions.createMetadata(
               creation, requestLocation(tables.getExternalTable(name), metadata), null);
     }
-    return new WritePlanner(change, TargetTable.of(metadata), submission);
+    return TargetTable.of(metadata);
   }
 
   /** Returns the state that a check assumes after {@code change}, or empty if its columns stay. */
@@ -79,7 +148,8 @@ public final class WritePlanner {
     if (change instanceof TableChange.Create creation) {
       metadata = TableDefinitions.createMetadata(creation, PROVISIONAL_LOCATION, null);
     } else if (change instanceof TableChange.AddColumns(var fields)) {
-      var staged = new StagedTable(current.get(), "");
+      TargetTable table = current.get();
+      var staged = new StagedTable(TableClock.of(table).toHostTime(table), "");
       TableDefinitions.addColumns(staged.getTable(), fields);
       metadata =
           TableMetadata.buildFrom(staged.current()).removeRef(SnapshotRef.MAIN_BRANCH).build();
@@ -116,11 +186,11 @@ public final class WritePlanner {
             .setDefinitionDigest(TableDefinitions.computeDigest(table.metadata(), change));
     return isInResultDirectory()
         ? write
-        : write.setRootUri(table.rootUri()).addAllDirectoryUris(listDirectoryUris(table, writeId));
+        : write.setRootUri(table.rootUri()).addAllDirectoryUris(listDirectoryUris(table, change, writeId));
   }
 
-  static List<String> listDirectoryUris(TargetTable table, String writeId) {
-    return List.of(
+  static List<String> listDirectoryUris(TargetTable table, TableChange change, String writeId) {
+    return change instanceof TableChange.Drop ? List.of() : List.of(
         table.resolvePath(table.getDataPath(writeId)),
         table.resolvePath(table.getMetadataPath(writeId)));
   }

@@ -12,10 +12,12 @@ import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.StageInfo;
+import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.run.RunRecords;
 import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
 import dev.waybill.coordinator.simulation.SyntheticQuery.Volume;
+import dev.waybill.coordinator.state.QueryArchive;
 import dev.waybill.protocol.StoreKeys;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -245,6 +248,22 @@ class SchedulingTest {
         cluster.awaitOutcome(cluster.submitQuery(SyntheticQuery.createChain(1, 1, Volume.TINY)));
 
     assertThat(outcome.error().code()).isEqualTo(ErrorCode.NO_WORKERS);
+  }
+
+  @Test
+  void expiresRecentAndArchivedQueriesWithoutFiles() {
+    var cluster =
+        SimulatedCluster.start(new SchedulerOptions(4, 100, 2, 25, Duration.ofSeconds(10), Duration.ofMinutes(1), 1 << 20), 1, 1);
+    cluster.getWorkers().getFirst().process.crash();
+    List<SimulatedClient> clients =
+        Stream.generate(() -> cluster.submitQuery(SyntheticQuery.createChain(1, 1, Volume.TINY))).limit(4).toList();
+    List<QueryInfo> failures = clients.stream().map(cluster::awaitOutcome).toList();
+    clients.forEach(client -> client.isDeleteRequested = true);
+
+    cluster.events.runFor(100_000);
+
+    var archive = new QueryArchive(cluster.store);
+    assertThat(failures).allMatch(query -> archive.readSummary(query.queryId()).filter(QuerySummary::getIsDeleted).isPresent());
   }
 
   @Test

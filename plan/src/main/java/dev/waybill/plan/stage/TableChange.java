@@ -37,7 +37,10 @@ public sealed interface TableChange {
   record Compact(List<PartitionValue> values) implements TableChange {}
 
   /** Removes the snapshots that were replaced at least {@code retentionMillis} ago. */
-  record Expire(long retentionMillis) implements TableChange {}
+  record Expire(long retentionMillis) implements TableChange {
+    /** The value of {@code retentionMillis} that selects the table's own retention. */
+    public static final long TABLE_RETENTION = -1;
+  }
 
   /** A table property. */
   record Property(String key, String value) {}

@@ -70,6 +70,13 @@ public final class LogicalOptimizer {
     return new OptimizedPlan(optimizer.plan, tables);
   }
 
+  /** Returns {@code root} with its filters pushed down, and none that derives from statistics. */
+  public static PlanNode createNormalizedPlan(PlanNode root, Map<String, TableSnapshot> snapshots, QuerySettings settings) {
+    var optimizer = new LogicalOptimizer(root, settings);
+    optimizer.normalizePlan(snapshots);
+    return optimizer.plan;
+  }
+
   /** Applies the rules that no setting or estimate affects, and that fix ties and errors. */
   private void normalizePlan(Map<String, TableSnapshot> snapshots) {
     plan = StructKeySplitter.splitKeys(FieldPushdown.pushFields(plan, allocator), allocator);

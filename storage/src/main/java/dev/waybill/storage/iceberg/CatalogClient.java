@@ -2,14 +2,20 @@ package dev.waybill.storage.iceberg;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URL;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.CatalogProperties;
@@ -17,6 +23,7 @@ import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.rest.RESTCatalogProperties;
 import org.apache.iceberg.rest.RESTClient;
@@ -46,6 +53,8 @@ final class CatalogClient {
           "10000",
           "rest.client.socket-timeout-ms",
           "60000");
+
+  private static final int CLOSE_DELAY_MINUTES = 10;
 
   private final String name;
   private final String url;
@@ -98,60 +107,107 @@ final class CatalogClient {
   }
 
   /**
-   * Returns the table with the namespace and name {@code parts}, in another letter case if only
-   * that exists.
+   * Returns the table with the namespace and name {@code parts} in any letter case. An absent table
+   * has the spelling of its namespace.
    */
   CatalogTable locateTable(List<String> parts) {
     return runRequests(client -> {
-      var exact = new CatalogTable(client, TableIdentifier.of(parts.toArray(String[]::new)));
-      if (exact.loadMetadata().isPresent()) {
-        return exact;
-      }
-      String path = String.join(".", parts).toLowerCase(Locale.ROOT);
+      TableIdentifier requested = TableIdentifier.of(parts.toArray(String[]::new));
+      List<Namespace> namespaces = listSpellings(client, requested.namespace());
       List<TableIdentifier> matches =
-          listTables(
-                  client,
-                  Namespace.empty(),
-                  namespace -> path.startsWith(namespace.toString().toLowerCase(Locale.ROOT) + "."))
-              .stream()
-              .filter(table -> table.toString().equalsIgnoreCase(path))
+          namespaces.stream()
+              .flatMap(namespace -> listVisible(() -> client.listTables(namespace)).stream())
+              .filter(table -> table.name().equalsIgnoreCase(requested.name()))
+              .distinct()
               .toList();
+      if (matches.isEmpty()) {
+        matches =
+            namespaces.stream()
+                .map(namespace -> TableIdentifier.of(namespace, requested.name()))
+                .toList();
+      }
       if (matches.size() > 1) {
         throw new WaybillException(
             ErrorCode.SCHEMA_CONFLICT,
-            "Table name '%s.%s' is ambiguous: it names %s".formatted(name, path, matches));
+            "Table name '%s.%s' is ambiguous: it names %s".formatted(name, requested, matches));
       }
-      return matches.isEmpty() ? exact : new CatalogTable(client, matches.getFirst());
+      return new CatalogTable(client, matches.getFirst());
     });
+  }
+
+  /** Returns the namespaces that equal {@code namespace} in any letter case, or else itself. */
+  private static List<Namespace> listSpellings(RESTCatalog client, Namespace namespace) {
+    if (namespace.isEmpty()) {
+      return List.of(namespace);
+    }
+    List<Namespace> matches =
+        listSpellings(client, Namespace.of(Arrays.copyOf(namespace.levels(), namespace.length() - 1)))
+            .stream()
+            .flatMap(parent -> listVisible(() -> client.listNamespaces(parent)).stream())
+            .filter(child -> child.toString().equalsIgnoreCase(namespace.toString()))
+            .distinct()
+            .toList();
+    return matches.isEmpty() ? List.of(namespace) : matches;
+  }
+
+  /** A dropped or inaccessible namespace has no visible children. */
+  private static <T> List<T> listVisible(Supplier<List<T>> listing) {
+    try {
+      return listing.get();
+    } catch (NoSuchNamespaceException | ForbiddenException | UnsupportedOperationException _) {
+      return List.of();
+    }
   }
 
   List<String> listTableNames() {
     return runRequests(client ->
-        listTables(client, Namespace.empty(), _ -> true).stream()
+        listTables(client, Namespace.empty()).stream()
             .map(table -> name + "." + table)
             .toList());
   }
 
-  private static List<TableIdentifier> listTables(
-      RESTCatalog client, Namespace parent, Predicate<Namespace> filter) {
+  private static List<TableIdentifier> listTables(RESTCatalog client, Namespace parent) {
     List<TableIdentifier> tables = new ArrayList<>();
-    try {
-      if (!parent.isEmpty()) {
-        tables.addAll(client.listTables(parent));
-      }
-      client.listNamespaces(parent).stream()
-          .filter(child -> child.length() > parent.length() && filter.test(child))
-          .forEach(child -> tables.addAll(listTables(client, child, filter)));
-    } catch (NoSuchNamespaceException | ForbiddenException e) {
-      // A dropped or inaccessible namespace has no visible tables.
+    if (!parent.isEmpty()) {
+      tables.addAll(listVisible(() -> client.listTables(parent)));
     }
+    listVisible(() -> client.listNamespaces(parent)).stream()
+        .filter(child -> child.length() > parent.length())
+        .forEach(child -> tables.addAll(listTables(client, child)));
     return tables;
   }
 
   private <T> T runRequests(Function<RESTCatalog, T> requests) {
     String uri = parseUrl(name, url).get(CatalogProperties.URI);
     return IcebergErrors.runRead(
-        "the catalog %s at %s".formatted(name, uri), () -> requests.apply(connectCatalog()));
+        "the catalog %s at %s".formatted(name, uri), () -> {
+          RESTCatalog client = connectCatalog();
+          try {
+            return requests.apply(client);
+          } catch (RESTException e) {
+            if (!IcebergErrors.isAuthenticationFailure(e)) {
+              throw e;
+            }
+            // The library stops renewing a token after one renewal has failed.
+            discardClient(client);
+            return requests.apply(connectCatalog());
+          }
+        });
+  }
+
+  /** Closes {@code client} once the requests of other threads have ended. */
+  private synchronized void discardClient(RESTCatalog client) {
+    if (client.equals(catalog)) {
+      catalog = null;
+      CompletableFuture.delayedExecutor(CLOSE_DELAY_MINUTES, TimeUnit.MINUTES)
+          .execute(() -> {
+            try {
+              client.close();
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    }
   }
 
   private synchronized RESTCatalog connectCatalog() {
@@ -185,7 +241,7 @@ final class CatalogClient {
     @Override
     protected RESTSessionCatalog newSessionCatalog(
         Function<Map<String, String>, RESTClient> clientBuilder) {
-      return new RESTSessionCatalog(clientBuilder, (_, _) -> new ObjectStoreFileIo());
+      return new RESTSessionCatalog(clientBuilder.andThen(CatalogHttpClient::wrapTransport), (_, _) -> new ObjectStoreFileIo());
     }
   }
 }

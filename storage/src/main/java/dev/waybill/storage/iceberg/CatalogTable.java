@@ -3,10 +3,13 @@ package dev.waybill.storage.iceberg;
 import java.util.Optional;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 
 /** The name of a table in a REST catalog. The table need not exist. */
 public record CatalogTable(RESTCatalog catalog, TableIdentifier identifier) {
@@ -23,5 +26,14 @@ public record CatalogTable(RESTCatalog catalog, TableIdentifier identifier) {
             return Optional.empty();
           }
         });
+  }
+
+  /**
+   * Sends {@code request} once, through the {@code operations} of a loaded table. The library alone
+   * asserts no reference for an expiry, and validates timestamps against this host's clock.
+   */
+  public static void sendUpdate(TableOperations operations, UpdateTableRequest request) {
+    ScopedValue.where(CatalogHttpClient.REQUEST_BODY, UpdateTableRequestParser.toJson(request))
+        .run(() -> operations.commit(operations.current(), operations.current()));
   }
 }

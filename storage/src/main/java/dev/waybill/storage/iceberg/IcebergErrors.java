@@ -3,6 +3,7 @@ package dev.waybill.storage.iceberg;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ForbiddenException;
@@ -25,6 +26,18 @@ public final class IcebergErrors {
     }
   }
 
+  /** Returns whether the catalog refused the token of a request. */
+  static boolean isAuthenticationFailure(RuntimeException failure) {
+    return failure instanceof NotAuthorizedException || hasStatus(failure, "419");
+  }
+
+  /** A status without an exception class appears only in the library's message. */
+  private static boolean hasStatus(RuntimeException failure, String statusPattern) {
+    return Pattern.compile("\\(code: " + statusPattern + ",")
+        .matcher(String.valueOf(failure.getMessage()))
+        .find();
+  }
+
   public static WaybillException translateFailure(String context, RuntimeException failure) {
     Throwable rootCause = failure;
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
@@ -40,10 +53,9 @@ public final class IcebergErrors {
           case NoSuchNamespaceException _ -> ErrorCode.TABLE_NOT_FOUND;
           case AlreadyExistsException _ -> ErrorCode.TABLE_ALREADY_EXISTS;
           case NotFoundException _ -> ErrorCode.INPUT_CHANGED;
-          // The protocol's status for an unsupported operation appears only in the library's
-          // message.
-          case RESTException _ when String.valueOf(failure.getMessage()).contains("(code: 406,") ->
-              ErrorCode.UNSUPPORTED_FEATURE;
+          case RESTException _ when hasStatus(failure, "40[56]") -> ErrorCode.UNSUPPORTED_FEATURE;
+          case RESTException _ when hasStatus(failure, "(?!408|419|425|429)4..") ->
+              ErrorCode.INVALID_ARGUMENT;
           case RESTException _ -> ErrorCode.STORE_UNAVAILABLE;
           case UnsupportedOperationException _ -> ErrorCode.UNSUPPORTED_FEATURE;
           default -> ErrorCode.CORRUPT_FILE;

@@ -77,6 +77,16 @@ public final class IcebergSnapshots {
         snapshot.name(), () -> version.state().withRetainedFiles(fileIndexes), version.index());
   }
 
+  /** Returns {@code snapshot}, whose scans refuse the files outside {@code locations}. */
+  public static TableSnapshot confineFiles(TableSnapshot snapshot, List<String> locations) {
+    var version = (IcebergVersion) Objects.requireNonNull(snapshot.version());
+    // The index retains one snapshot per name.
+    TableSnapshot confined =
+        createSnapshot(snapshot.name() + " (confined)", () -> version.state().withConfinement(false, locations), version.index());
+    return new TableSnapshot(snapshot.name(), confined.handle(), snapshot.schema(), confined.files(),
+        confined.statistics(), snapshot.hasStableRowOrder(), confined.version());
+  }
+
   /** Reads a {@code *.metadata.json} file. */
   public static TableMetadata readMetadata(String location) {
     return IcebergErrors.runRead(

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param retainedFiles if present, scans read only the files whose indexes are in this bit set, in
  *     Base64
  * @param isConfined whether files outside {@code root} are refused
+ * @param allowedLocations if present, files that are below none of these URIs are refused
  */
 record IcebergState(
     @Nullable String metadataLocation,
@@ -45,7 +46,8 @@ record IcebergState(
     @Nullable String nameMapping,
     @Nullable String snapshot,
     @Nullable String retainedFiles,
-    boolean isConfined) {
+    boolean isConfined,
+    @Nullable List<String> allowedLocations) {
   private static final int MAX_FORMAT_VERSION = 3;
   private static final Gson GSON = new Gson();
 
@@ -78,7 +80,7 @@ record IcebergState(
         metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING),
         snapshot == null ? null : SnapshotParser.toJson(snapshot, false),
         null,
-        /* isConfined= */ false);
+        /* isConfined= */ false, null);
   }
 
   IcebergState withRetainedFiles(BitSet fileIndexes) {
@@ -93,10 +95,14 @@ record IcebergState(
         nameMapping,
         snapshot,
         Base64.getEncoder().encodeToString(fileIndexes.toByteArray()),
-        isConfined);
+        isConfined, allowedLocations);
   }
 
   IcebergState withConfinement(boolean isEnabled) {
+    return withConfinement(isEnabled, allowedLocations);
+  }
+
+  IcebergState withConfinement(boolean isEnabled, @Nullable List<String> locations) {
     return new IcebergState(
         metadataLocation,
         root,
@@ -108,7 +114,7 @@ record IcebergState(
         nameMapping,
         snapshot,
         retainedFiles,
-        isEnabled);
+        isEnabled, locations);
   }
 
   /** Returns those of {@code files} that {@link #retainedFiles} permits. */
@@ -146,6 +152,9 @@ record IcebergState(
             : ObjectStores.open(path).getUri();
     if (isConfined) {
       ExternalFiles.verifyInsideTable(root, result);
+    }
+    if (allowedLocations != null) {
+      ExternalFiles.verifyInsideLocations(root, result, allowedLocations);
     }
     return result;
   }

@@ -61,7 +61,7 @@ record IcebergVersion(
         tableName,
         () ->
             IcebergState.of(metadata, state.root(), schema, snapshot)
-                .withConfinement(state.isConfined()),
+                .withConfinement(state.isConfined(), state.allowedLocations()),
         index);
   }
 

@@ -246,7 +246,7 @@ final class ManifestSegments {
         "the Iceberg manifest " + file.path(),
         () ->
             LIVE_DELETE_MANIFESTS.get(
-                computeKey(Stream.of(file)),
+                computeKey(Stream.of(file)) + state.allowedLocations(),
                 key ->
                     RECENT_DELETE_MANIFESTS.get(
                         key, _ -> new DeleteManifest(state, columns, file))));
@@ -312,7 +312,7 @@ final class ManifestSegments {
       if (segments == null) {
         segments =
             SEGMENTS.get(
-                key + isLargeTable,
+                key + isLargeTable + state.allowedLocations(),
                 _ ->
                     IcebergErrors.runRead(
                         "the Iceberg manifest " + manifest.path(),

@@ -3,6 +3,7 @@ package dev.waybill.storage.table;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.storage.store.ConfinedPaths;
+import java.util.List;
 
 /**
  * Keeps the writer of a table's directory from reading other tables with the cluster's credentials.
@@ -20,6 +21,17 @@ public final class ExternalFiles {
           ErrorCode.PERMISSION_DENIED,
           "The metadata of %s refers to %s outside that directory, which requires the coordinator option --external-files and, for an added table, an administrator"
               .formatted(tableUri, DataFile.resolveUri(tableUri, path)));
+    }
+  }
+
+  /** Throws PERMISSION_DENIED unless a {@code path} of a table is below one of {@code locations}. */
+  public static void verifyInsideLocations(String tableUri, String path, List<String> locations) {
+    String uri = DataFile.resolveUri(tableUri, path);
+    if (locations.stream().noneMatch(location -> isInsideTable(location, uri))) {
+      throw new WaybillException(
+          ErrorCode.PERMISSION_DENIED,
+          "The metadata of %s refers to %s, which is outside that directory, in the store or in a source table. That requires a grant on the location, an administrator or the coordinator option --external-files"
+              .formatted(tableUri, uri));
     }
   }
 

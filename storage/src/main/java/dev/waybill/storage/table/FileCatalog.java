@@ -141,6 +141,10 @@ public final class FileCatalog {
     return TableFormats.findTableName(name).orElse(name);
   }
 
+  public List<ObjectStore> getDataRoots() {
+    return dataRoots;
+  }
+
   public FileIndex getIndex() {
     return index;
   }

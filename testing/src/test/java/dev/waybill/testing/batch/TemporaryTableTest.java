@@ -60,7 +60,7 @@ class TemporaryTableTest extends RunFixture {
     assertThat(copy.createdName()).isEqualTo("temp.history");
     Polling.waitUntil(
         "the table's files are deleted",
-        () -> !Files.exists(directory.resolve("store/results/" + copy.queryId())));
+        () -> !Files.exists(directory.resolve("store/results/" + copy.queryId() + "/data")));
   }
 
   @Test

@@ -39,6 +39,7 @@ class RestCatalogReadTest {
   private IcebergFixture fixture;
   private HttpServer server;
   private String url;
+  private volatile String validToken = "issued";
 
   @BeforeEach
   void startServer() throws IOException {
@@ -82,6 +83,16 @@ class RestCatalogReadTest {
   }
 
   @Test
+  void requestsAnotherTokenAfterItsExpiry() {
+    var catalogs = new IcebergCatalogs(Map.of("lake", url), Map.of("WAYBILL_CATALOG_LAKE_CREDENTIAL", "client:secret"));
+    assertThat(catalogs.listTableNames()).hasSize(1);
+
+    validToken = "renewed";
+
+    assertThat(catalogs.resolveSnapshot("lake.sales.orders", new FileIndex())).isPresent();
+  }
+
+  @Test
   void sendsSecretsOnlyToTheConfiguredUrl() {
     assertThat(openTables(TOKEN, Map.of("lake.*", url)).findTable("lake.sales.orders")).isPresent();
     assertThatThrownBy(() ->
@@ -118,7 +129,7 @@ class RestCatalogReadTest {
           exchange,
           isValid ? 200 : 401,
           isValid
-              ? "{'access_token': 'issued', 'token_type': 'bearer'}"
+              ? "{'access_token': '%s', 'token_type': 'bearer'}".formatted(validToken)
               : "{'error': 'invalid_client'}");
       return;
     }
@@ -137,7 +148,7 @@ class RestCatalogReadTest {
           default -> null;
         };
     int status =
-        !"Bearer issued".equals(exchange.getRequestHeaders().getFirst("Authorization"))
+        !("Bearer " + validToken).equals(exchange.getRequestHeaders().getFirst("Authorization"))
             ? 401
             : body == null ? 404 : 200;
     sendJson(

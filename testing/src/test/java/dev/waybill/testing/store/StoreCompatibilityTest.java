@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.common.id.Principal;
+import dev.waybill.common.id.QueryId;
 import dev.waybill.common.id.RunId;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.Interval;
@@ -23,9 +24,11 @@ import dev.waybill.coordinator.state.QueryArchive;
 import dev.waybill.server.SavedResults;
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.writer.ParquetConcatenator;
 import dev.waybill.storage.writer.ParquetPartStream;
 import dev.waybill.testing.EmbeddedCluster;
+import dev.waybill.testing.Polling;
 import dev.waybill.testing.ResultFiles;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
@@ -40,6 +43,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -219,6 +223,28 @@ class StoreCompatibilityTest {
               List.of("INTERVAL '2-0' YEAR TO MONTH", "INTERVAL '0 05' DAY TO HOUR"));
       assertThat(cluster.queryRows("FROM sales.contract_ids ORDER BY id", Map.of()))
           .hasToString("[[1], [2]]");
+    }
+  }
+
+  /** In version 3, the result of a CREATE TABLE AS consists of the table's first files. */
+  @ParameterizedTest
+  @CsvSource({"FROM parcels, true", "OPTIMIZE parcels; VACUUM parcels RETAIN 0 DAYS, false", "CREATE OR REPLACE TABLE parcels AS FROM parcels, false"})
+  void keepsTheResultOfACreateOfVersion3UntilItsDeletion(
+      String statements, boolean isUsedByTable, @TempDir Path directory, @TempDir Path dataDirectory) throws IOException {
+    copyDirectory(Path.of("src/test/resources/stores/version-3"), directory.resolve("store"));
+    var creationId = new QueryId("f624e7382fb4bf0a318824b2");
+    Path firstManifests = directory.resolve("store/results/" + creationId + "/metadata/2d299181f74cef2dff59facd");
+    try (var cluster = new EmbeddedCluster(directory, dataDirectory, 1, 1, 512L << 20)) {
+      List<Path> files = cluster.getResultFiles(cluster.getService().getQuery(creationId));
+      Stream.of(statements.split(";", -1)).forEach(sql -> cluster.runQuery(sql, Map.of()));
+      Polling.waitUntil("the cleanup has deleted the first snapshot",
+          () -> isUsedByTable || ObjectStores.open(firstManifests.toString()).listChildren("").size() <= 1);
+      assertThat(ResultFiles.readRows(files)).hasSize(4);
+
+      cluster.getService().deleteQuery(creationId);
+
+      Polling.waitUntil("only the table's files remain", () -> files.stream().allMatch(file -> Files.exists(file) == isUsedByTable));
+      assertThat(cluster.queryRows("SELECT id FROM parcels ORDER BY id", Map.of())).hasToString("[[0], [2], [3], [10]]");
     }
   }
 

@@ -13,6 +13,7 @@ import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.storage.iceberg.CatalogTable;
 import dev.waybill.storage.iceberg.IcebergCatalogs;
+import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.Polling;
 import java.io.IOException;
 import java.time.Duration;
@@ -423,6 +424,26 @@ class ExternalCatalogTest extends RepeatedWriteContract {
     List.of(firstId, secondId).forEach(this::awaitRows);
 
     assertThat(runSql("FROM @c WHERE k > 2 ORDER BY k")).isEqualTo("[[3], [5]]");
+  }
+
+  /** Each statement scans its table twice, and is planned before the INSERT commits. */
+  @ParameterizedTest
+  @CsvSource({"day = 1, 1, 1", "true, 5, 2"})
+  void repeatsAWriteOnlyIfOneOfItsScansReadsTheChangedPartition(String condition, int expectedValue, int executionCount) {
+    runSql("CREATE TABLE @c PARTITIONED BY (day) AS SELECT 1 AS day, 1 AS v");
+    blockNextCommit();
+    submitStatement("INSERT INTO @c VALUES (2, 5)");
+    receivedCommit.join();
+    QueryId queryId =
+        submitStatement("UPDATE @c SET v = (SELECT max(v) FROM @c WHERE %s) WHERE day = 1".formatted(condition));
+    waitUntilPlanned(queryId);
+
+    release.complete(null);
+    awaitRows(queryId);
+
+    assertThat(runSql("SELECT v FROM @c WHERE day = 1")).isEqualTo("[[%d]]", expectedValue);
+    // Each execution has its own directory.
+    assertThat(ObjectStores.open(loadTable().location()).listChildren("data")).hasSize(2 + executionCount);
   }
 
   private void waitUntilPlanned(QueryId queryId) {

@@ -3,8 +3,6 @@ package dev.waybill.testing.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.error.ErrorCode;
-import dev.waybill.common.id.QueryId;
-import dev.waybill.coordinator.state.WriteCleanup;
 import dev.waybill.storage.iceberg.ObjectStoreFileIo;
 import dev.waybill.testing.Polling;
 import java.util.List;
@@ -122,22 +120,6 @@ class TableWriteTest extends WriteFixture {
     Polling.waitUntil("only the live files remain", () -> listTableFiles().size() == 3);
     runSql("DROP TABLE t");
     Polling.waitUntil("no file remains", () -> listTableFiles().isEmpty());
-  }
-
-  @Test
-  void keepsTheSavedResultOfACreateAfterVacuum() {
-    QueryId creationId = submitStatement("CREATE TABLE t AS SELECT 1 AS v");
-    awaitRows(creationId);
-
-    runSql("INSERT OVERWRITE t SELECT 2", "INSERT OVERWRITE t SELECT 3", "VACUUM t RETAIN 0 DAYS");
-
-    Polling.waitUntil(
-        "the obsolete files are deleted",
-        () ->
-            cluster.getService().getStore().listObjects("results").stream()
-                .noneMatch(object -> object.key().endsWith(WriteCleanup.OBSOLETE_LIST_SUFFIX)));
-    assertThat(listTableFiles()).hasSize(2);
-    assertThat(awaitRows(creationId)).isEqualTo("[[1]]");
   }
 
   @Test

@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
@@ -35,6 +38,7 @@ import org.apache.iceberg.rest.requests.RenameTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
 
 /**
  * A REST catalog on loopback, with the library's own request handlers and a hook around each
@@ -45,6 +49,21 @@ final class TestRestCatalog implements AutoCloseable {
   interface CommitInterceptor {
     Object interceptCommit(Supplier<Object> commit);
   }
+
+  /** Makes an interceptor answer with an error. Status 503 has the header Retry-After. */
+  static final class StatusException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+
+    StatusException(int status) {
+      super("status " + status);
+      this.status = status;
+    }
+  }
+
+  /** The errors with which the next requests for a table's metadata are answered. */
+  final Queue<StatusException> loadFailures = new ConcurrentLinkedQueue<>();
 
   final InMemoryCatalog catalog = new InMemoryCatalog();
 
@@ -93,10 +112,14 @@ final class TestRestCatalog implements AutoCloseable {
         | AlreadyExistsException
         | CommitFailedException
         | UnsupportedOperationException
+        | StatusException
+        | IllegalArgumentException
         | ForbiddenException e) {
       status =
           switch (e) {
             case NoSuchTableException _, NoSuchNamespaceException _ -> 404;
+            case StatusException error -> error.status;
+            case IllegalArgumentException _ -> 400;
             case ForbiddenException _ -> 403;
             case UnsupportedOperationException _ -> 406;
             default -> 409;
@@ -108,6 +131,13 @@ final class TestRestCatalog implements AutoCloseable {
               .withMessage(e.getMessage())
               .build();
     }
+    if (status == 503) {
+      exchange.getResponseHeaders().set("Retry-After", "1");
+    }
+    if (response instanceof LoadTableResponse table && table.metadataLocation() != null) {
+      // Time travel reads the file, which the catalog holds only in memory.
+      saveMetadata(Path.of(table.metadataLocation()), table.tableMetadata());
+    }
     byte[] body = mapper.writeValueAsBytes(response);
     exchange.getResponseHeaders().set("Connection", "close");
     exchange.sendResponseHeaders(status, body.length);
@@ -116,9 +146,18 @@ final class TestRestCatalog implements AutoCloseable {
     }
   }
 
+  private synchronized void saveMetadata(Path file, TableMetadata metadata) throws IOException {
+    if (Files.notExists(file)) {
+      Files.createDirectories(file.getParent());
+      Files.writeString(file, TableMetadataParser.toJson(metadata));
+    }
+  }
+
   private Object handleRequest(HttpExchange exchange, String[] path) throws IOException {
-    if (path.length == 3) {
+    if (path[2].equals("config")) {
       return ConfigResponse.builder().build();
+    } else if (path.length == 3) {
+      return CatalogHandlers.listNamespaces(catalog, Namespace.empty());
     }
     if (path[2].equals("tables")) {
       RenameTableRequest request =
@@ -129,7 +168,9 @@ final class TestRestCatalog implements AutoCloseable {
       });
     }
     Namespace namespace = Namespace.of(path[3]);
-    if (path.length == 5) {
+    if (path.length == 5 && exchange.getRequestMethod().equals("GET")) {
+      return CatalogHandlers.listTables(catalog, namespace);
+    } else if (path.length == 5) {
       CreateTableRequest request =
           mapper.readValue(exchange.getRequestBody(), CreateTableRequest.class);
       return request.stageCreate()
@@ -137,6 +178,9 @@ final class TestRestCatalog implements AutoCloseable {
           : CatalogHandlers.createTable(catalog, namespace, request);
     }
     TableIdentifier table = TableIdentifier.of(namespace, path[5]);
+    if (exchange.getRequestMethod().equals("GET") && loadFailures.poll() instanceof StatusException failure) {
+      throw failure;
+    }
     return switch (exchange.getRequestMethod()) {
       case "GET" ->
           CatalogHandlers.loadTable(catalog, table, RESTCatalogProperties.SnapshotMode.ALL);

@@ -6,6 +6,8 @@ import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryState;
+import dev.waybill.coordinator.record.LogRecord;
+import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.scheduler.execution.QueryExecution;
@@ -45,8 +47,17 @@ final class ActiveQuery {
   /** A cancellation or timeout that waits for the outcome of an attempted commit. */
   @Nullable WaybillException deferredError;
 
-  /** The directories outside that of the result in which the query may have written files. */
+  /**
+   * The directories outside that of the result in which the query may have written files, and
+   * which it cleans when it ends.
+   */
   final Set<String> writeDirectoryUris = new TreeSet<>();
+
+  /** The table of those directories if it is in an external catalog, and otherwise empty. */
+  String externalTableName = "";
+
+  /** Whether a catalog can still apply a request that the query no longer sends. */
+  boolean hasOutdatedAttempt;
 
   int conflictCount;
 
@@ -70,11 +81,40 @@ final class ActiveQuery {
 
   ActiveQuery(Submission submission) {
     this.submission = submission;
+    writeDirectoryUris.addAll(submission.getWriteDirectoryUrisList());
     poolName = QueryRecords.getPoolName(submission);
   }
 
   QueryId getId() {
     return new QueryId(submission.getQueryId());
+  }
+
+  void addWriteDirectories(PlanRecord plan) {
+    writeDirectoryUris.addAll(plan.getWrite().getDirectoryUrisList());
+    externalTableName = plan.getCatalogChange().getIsExternal() ? plan.getCatalogChange().getName() : "";
+  }
+
+  /** Returns the record that discards the logged plan, but not its directories in the store. */
+  LogRecord.Builder createRestartRecord() {
+    return LogRecord.newBuilder()
+        .setQuerySubmitted(
+            submission.toBuilder()
+                .clearWriteDirectoryUris()
+                .addAllWriteDirectoryUris(externalTableName.isEmpty() ? writeDirectoryUris : Set.of()));
+  }
+
+  /** Returns {@code outcome} with the directories of all executions that the query cleans. */
+  QuerySummary addCleanup(QuerySummary outcome) {
+    Set<String> uris = new TreeSet<>(writeDirectoryUris);
+    if (externalTableName.isEmpty()) {
+      uris.addAll(outcome.getWriteDirectories().getUrisList());
+    }
+    return uris.isEmpty()
+        ? outcome.toBuilder().clearWriteDirectories().build()
+        : outcome.toBuilder()
+            .setWriteDirectories(
+                outcome.getWriteDirectories().toBuilder().clearUris().addAllUris(uris).setExternalTableName(externalTableName))
+            .build();
   }
 
   QuerySummary.Builder createSummary(long wallClockMillis) {
@@ -90,11 +130,14 @@ final class ActiveQuery {
   QuerySummary createFailure(WaybillException error) {
     var outcome = QuerySummary.newBuilder().setFailure(QueryRecords.encodeFailure(error));
     if (commit != null && error.getCode() == ErrorCode.COMMIT_STATE_UNKNOWN) {
-      outcome.setIsCommitUnknown(true);
-    } else if (!writeDirectoryUris.isEmpty()) {
-      outcome.getWriteDirectoriesBuilder().addAllUris(writeDirectoryUris);
+      return outcome.setIsCommitUnknown(true).build();
+    } else if (hasOutdatedAttempt) {
+      return outcome
+          .setFailure(QueryRecords.encodeFailure(TableCommit.createUnknownStateError(externalTableName, error)))
+          .setIsCommitUnknown(true)
+          .build();
     }
-    return outcome.build();
+    return addCleanup(outcome.build());
   }
 
   QueryInfo describeQuery(long wallClockMillis) {

@@ -56,20 +56,6 @@ public final class ClientRequests {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT, "Query " + queryId + " has not finished; cancel it first");
     }
-    String tableName = context.state.getCatalog().findTableOwnedBy(queryId).orElse(null);
-    if (tableName != null) {
-      throw new WaybillException(
-          ErrorCode.INVALID_ARGUMENT,
-          "The result of query %s is the table %s; use DROP TABLE".formatted(queryId, tableName));
-    }
-    if (context.state.getDroppedTableQueryIds().contains(queryId)
-        && queries.mayReadResult(queryId)) {
-      throw new WaybillException(
-          ErrorCode.INVALID_ARGUMENT,
-          "The result of query "
-              + queryId
-              + " is a dropped table; it is deleted when no query reads it");
-    }
     return getSummary(queryId).thenCompose(cleaner::deleteQuery);
   }
 

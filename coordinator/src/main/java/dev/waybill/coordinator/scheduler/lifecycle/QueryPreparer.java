@@ -4,7 +4,6 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.query.QueryState;
-import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.execution.QueryExecution;
 import dev.waybill.coordinator.scheduler.execution.StageScheduler;
@@ -81,14 +80,14 @@ record QueryPreparer(SchedulerContext context, QueryManager queries, StageSchedu
     query.execution = null;
     query.inputVerification = null;
     // Repeating the submission discards the logged plan and stages.
-    context.appendRecord(LogRecord.newBuilder().setQuerySubmitted(query.submission));
+    context.appendRecord(query.createRestartRecord());
     startPlanning(query);
   }
 
   private void acceptPlan(ActiveQuery query, ExecutablePlan plan) {
     if (plan.estimateMetadataBytes() <= context.environment.maxMetadataBytes()) {
       query.pendingPlan = plan;
-      query.writeDirectoryUris.addAll(plan.record().getWrite().getDirectoryUrisList());
+      query.addWriteDirectories(plan.record());
       query.plannedInputs.complete(plan.record().getContentIdsByInputMap());
       return;
     }

@@ -2,10 +2,15 @@ package dev.waybill.coordinator.scheduler.lifecycle;
 
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
+import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
+import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.coordinator.state.QueryArchive;
 import dev.waybill.coordinator.state.QueryRecords;
+import dev.waybill.storage.store.BackgroundThreads;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -16,8 +21,10 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -48,6 +55,9 @@ public final class ResultCleaner {
   /** The unfinished queries whose tasks an earlier leader may have launched. */
   private final Set<String> restoredQueryIds;
 
+  /** A catalog may take a minute to answer, which must not delay the operations on the store. */
+  private final Executor externalCleanupPool = BackgroundThreads.createPool("external-cleanup-", 4);
+
   private boolean isFirstSweep = true;
   private long nextSweepMillis = SECOND_CLEANUP_DELAY_MILLIS;
 
@@ -74,14 +84,14 @@ public final class ResultCleaner {
         && summary.getResult().getFilesCount() == resultAttemptCount) {
       return;
     }
-    deleteExcludedFiles(summary, () -> {});
+    var _ = deleteExcludedFiles(summary);
     secondCleanups.addLast(
         new Cleanup(
             QueryRecords.getQueryId(summary),
             context.getTickMillis() + SECOND_CLEANUP_DELAY_MILLIS));
   }
 
-  /** Logs a tombstone for a finished query that owns no table, then deletes its files. */
+  /** Logs a tombstone for a finished query, then deletes the files that no table uses. */
   CompletableFuture<Void> deleteQuery(QuerySummary summary) {
     QueryId queryId = QueryRecords.getQueryId(summary);
     CompletableFuture<Void> running = deletions.get(queryId);
@@ -90,19 +100,37 @@ public final class ResultCleaner {
     }
     var deletion = new CompletableFuture<Void>();
     deletions.put(queryId, deletion);
-    QuerySummary tombstone = QueryRecords.createTombstone(summary);
+    QuerySummary tombstone = createTombstone(summary);
     context.appendRecord(
         LogRecord.newBuilder().setQueryFinished(tombstone),
         () -> {
           history.addSummary(tombstone);
-          deleteExcludedFiles(
-              tombstone,
-              () -> {
-                deletions.remove(queryId, deletion);
-                deletion.complete(null);
-              });
+          var _ =
+              deleteExcludedFiles(tombstone)
+                  .whenComplete((_, error) -> {
+                    deletions.remove(queryId, deletion);
+                    if (error == null) {
+                      deletion.complete(null);
+                    } else {
+                      deletion.completeExceptionally(error);
+                    }
+                  });
         });
     return deletion;
+  }
+
+  /**
+   * Before log format 4, the result of a CREATE is in the data directory of its table. Those files
+   * are deleted unless the table uses them.
+   */
+  private QuerySummary createTombstone(QuerySummary summary) {
+    QuerySummary.Builder tombstone = QueryRecords.createTombstone(summary).toBuilder();
+    QueryId queryId = QueryRecords.getQueryId(summary);
+    tombstone.setHasTableFiles(findTable(queryId).isPresent());
+    if (summary.getResult().getFilesList().stream().anyMatch(file -> file.getName().contains("/"))) {
+      tombstone.setWriteDirectories(summary.getWriteDirectories().toBuilder().clearCommittedPrefixes());
+    }
+    return tombstone.build();
   }
 
   /** Starts the cleanups that are due. {@code isResultInUse} receives the id of a table's query. */
@@ -123,18 +151,38 @@ public final class ResultCleaner {
       context.environment.planner().startIndexSweep();
       context.runInBackground(
           context.environment.storePool(),
-          context.environment.archive()::listResultQueryIds,
+          this::listSweptQueryIds,
           queryIds -> continueSweep(selectSweptQueries(queryIds).iterator()),
           error -> logFailure(error, () -> continueSweep(Collections.emptyIterator())));
     }
   }
 
-  /** Keeps the summary, so that the statement that created the table remains SUCCEEDED. */
+  /** A query without files can only expire. It blocks. */
+  private List<QueryId> listSweptQueryIds() {
+    QueryArchive archive = context.environment.archive();
+    Set<QueryId> queryIds = new LinkedHashSet<>(archive.listResultQueryIds());
+    if (context.options.resultRetention() != null) {
+      queryIds.addAll(archive.listArchivedQueryIds());
+    }
+    return List.copyOf(queryIds);
+  }
+
+  /** Keeps the summary and the result of the statement that created the table. */
   private void deleteTableFiles(QueryId queryId) {
+    history.findSummary(
+        queryId,
+        summary -> deleteTableFiles(queryId, summary.orElse(QuerySummary.getDefaultInstance()).getResult()),
+        error -> logFailure(error, () -> releasedTableQueryIds.remove(queryId)));
+  }
+
+  private void deleteTableFiles(QueryId queryId, SavedResult result) {
+    boolean isOwned = findTable(queryId).isPresent();
     context.runInBackground(
         context.environment.storePool(),
         () -> {
-          context.environment.archive().deleteAllFiles(queryId);
+          if (!isOwned) {
+            context.environment.archive().deleteTableFiles(queryId, result);
+          }
           return queryId;
         },
         _ -> {
@@ -151,11 +199,14 @@ public final class ResultCleaner {
   private Set<QueryId> selectSweptQueries(List<QueryId> listedIds) {
     long recentMillis = isFirstSweep ? 0 : context.getWallClockMillis() - 2 * SWEEP_INTERVAL_MILLIS;
     isFirstSweep = false;
+    Set<QueryId> listed = Set.copyOf(listedIds);
     Set<QueryId> queryIds =
         history.getRecentSummaries().stream()
-            .filter(summary -> summary.getEndTimeMillis() >= recentMillis || isExpired(summary))
+            .filter(summary ->
+                isExpired(summary)
+                    || (summary.getEndTimeMillis() >= recentMillis
+                        && (summary.hasWriteDirectories() || listed.contains(QueryRecords.getQueryId(summary)))))
             .map(QueryRecords::getQueryId)
-            .filter(Set.copyOf(listedIds)::contains)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     queryIds.addAll(sweepCursor.selectNextBatch(listedIds));
     return queryIds;
@@ -182,9 +233,9 @@ public final class ResultCleaner {
           if (summary.isEmpty()) {
             onDone.run();
           } else if (isExpired(summary.get())) {
-            var _ = deleteQuery(summary.get()).thenRun(onDone);
+            var _ = deleteQuery(summary.get()).whenComplete((_, _) -> onDone.run());
           } else {
-            deleteExcludedFiles(summary.get(), onDone);
+            var _ = deleteExcludedFiles(summary.get()).whenComplete((_, _) -> onDone.run());
           }
         },
         error -> logFailure(error, onDone));
@@ -198,18 +249,56 @@ public final class ResultCleaner {
         && !summary.getIsDeleted()
         && context.getWallClockMillis() - summary.getEndTimeMillis() >= retention.toMillis()
         && !context.state.getDroppedTableQueryIds().contains(queryId)
-        && context.state.getCatalog().findTableOwnedBy(queryId).isEmpty();
+        && findTable(queryId).isEmpty();
   }
 
-  private void deleteExcludedFiles(QuerySummary summary, Runnable onDone) {
+  private Optional<CatalogEntry> findTable(QueryId queryId) {
+    Catalog catalog = context.state.getCatalog();
+    return catalog.findTableOwnedBy(queryId).map(catalog.entries()::get);
+  }
+
+  /** The result does not wait for an external catalog. */
+  private CompletableFuture<Void> deleteExcludedFiles(QuerySummary summary) {
+    QueryId queryId = QueryRecords.getQueryId(summary);
+    Catalog catalog = context.state.getCatalog();
+    Optional<CatalogEntry> table = findTable(queryId);
+    // Queries may read a dropped table until its release, which also deletes a deleted result.
+    boolean awaitsRelease =
+        table.isEmpty() && !summary.hasResult() && (summary.getHasTableFiles() || context.state.getDroppedTableQueryIds().contains(queryId));
+    boolean isExternal = !summary.getWriteDirectories().getExternalTableName().isEmpty();
+    if (isExternal) {
+      cleanExternalTable(summary);
+    }
+    var completion = new CompletableFuture<Void>();
     context.runInBackground(
         context.environment.storePool(),
         () -> {
-          context.environment.archive().deleteExcludedFiles(summary);
+          if (table.isPresent()) {
+            context.environment.archive().deleteExcludedFiles(summary, table.get().getTable());
+          } else if (!awaitsRelease) {
+            context.environment.archive().deleteExcludedFiles(summary);
+          }
+          if (!isExternal && !awaitsRelease
+              && (summary.hasWriteDirectories() || table.filter(CatalogEntry::hasState).isPresent())) {
+            context.environment.planner().getCommitter().deleteUnusedFiles(summary, catalog);
+          }
           return summary;
         },
-        _ -> onDone.run(),
-        error -> logFailure(error, onDone));
+        _ -> completion.complete(null),
+        error -> logFailure(error, () -> completion.completeExceptionally(error)));
+    return completion;
+  }
+
+  private void cleanExternalTable(QuerySummary summary) {
+    Catalog catalog = context.state.getCatalog();
+    context.runInBackground(
+        externalCleanupPool,
+        () -> {
+          context.environment.planner().getCommitter().deleteUnusedFiles(summary, catalog);
+          return summary;
+        },
+        _ -> {},
+        error -> logFailure(error, () -> {}));
   }
 
   private static void logFailure(WaybillException error, Runnable onDone) {

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler.lifecycle;
 
+import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.record.CatalogEntry;
@@ -14,6 +15,7 @@ import dev.waybill.coordinator.scheduler.stage.FailureKind;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.write.CommitRequest;
 import dev.waybill.coordinator.write.TableCommitter;
+import dev.waybill.coordinator.write.TableCommitter.AttemptStatus;
 import dev.waybill.coordinator.write.TableCommitter.Conflict;
 import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.stage.TableChange;
@@ -42,6 +44,7 @@ import org.slf4j.LoggerFactory;
  * ATTEMPTED -> ATTEMPTED  a new table exists under its staging name
  * ATTEMPTED -> ENDED      the catalog applied or refused it, or its outcome cannot be known
  * ATTEMPTED -> PREPARING  another snapshot has followed its base
+ * ATTEMPTED -> FENCING    a DROP ends undecided; later commits wait until its request must fail
  * </pre>
  *
  * A later leader resumes an ATTEMPTED commit, and runs the last stage of any other again.
@@ -50,10 +53,17 @@ final class TableCommit {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableCommit.class);
   private static final int MAX_BACKOFF_FAILURE_COUNT = 6;
 
+  /** The delays between this many refusals add up to 48 seconds. */
+  private static final int MAX_REFUSAL_COUNT = 20;
+
+  /** How long a cancellation or timeout waits for the outcome of an attempt. */
+  private static final long DECISION_TIMEOUT_MILLIS = 15_000;
+
   private enum State {
     WAITING,
     PREPARING,
     ATTEMPTED,
+    FENCING,
     ENDED
   }
 
@@ -69,8 +79,17 @@ final class TableCommit {
 
   private State state;
   private long nextStepMillis;
+  private long decisionDeadlineMillis = Long.MAX_VALUE;
   private int failureCount;
+
+  /** The failures of attempts in which the catalog answered. */
+  private int refusalCount;
+
   private boolean mayHaveBeenSent;
+  private boolean isDropApplied;
+
+  /** The latest logged attempt. */
+  private CommitAttempt attempt;
 
   TableCommit(
       SchedulerContext context,
@@ -84,11 +103,24 @@ final class TableCommit {
     this.plan = plan;
     this.taskResult = taskResult;
     tableName = plan.getCatalogChange().getName();
-    mayHaveBeenSent = context.state.findCommitAttempt(query.getId()).isPresent();
+    attempt = context.state.findCommitAttempt(query.getId()).orElse(CommitAttempt.getDefaultInstance());
+    mayHaveBeenSent = attempt.hasOutcome();
     state = mayHaveBeenSent ? State.ATTEMPTED : State.WAITING;
   }
 
-  /** Returns whether a catalog may apply the commit, so that nothing may end the query. */
+  static WaybillException createUnknownStateError(String tableName, WaybillException cause) {
+    return new WaybillException(
+        ErrorCode.COMMIT_STATE_UNKNOWN,
+        "It is unknown whether the catalog applies the commit to %s, so its files are kept. %s"
+            .formatted(tableName, cause.getMessage()));
+  }
+
+  /** Returns whether this commit continues after the end of its query. */
+  boolean isFencing() {
+    return state == State.FENCING;
+  }
+
+  /** Returns whether a catalog may apply the commit, so that only this class may end the query. */
   boolean isAttempted() {
     return state == State.ATTEMPTED;
   }
@@ -98,12 +130,25 @@ final class TableCommit {
    * precedes it.
    */
   void updateCommit(boolean isFirst) {
+    if (isAttempted() && query.deferredError != null) {
+      decisionDeadlineMillis = Math.min(decisionDeadlineMillis, context.getTickMillis() + DECISION_TIMEOUT_MILLIS);
+      if (context.getTickMillis() >= decisionDeadlineMillis) {
+        if (isDropApplied) {
+          finishCommit(attempt.getOutcome());
+        } else {
+          failCommit(createUnknownStateError(tableName, query.deferredError));
+        }
+        return;
+      }
+    }
     if (context.getTickMillis() < nextStepMillis || (state == State.WAITING && !isFirst)) {
       return;
     }
     nextStepMillis = Long.MAX_VALUE;
     if (isAttempted()) {
       applyAttempt();
+    } else if (isFencing()) {
+      fenceDrop();
     } else {
       prepareCommit();
     }
@@ -128,13 +173,9 @@ final class TableCommit {
                 when plan.getCatalogChange().getIsInPlace()
                     && !Objects.equals(request.entry(), findEntry()) ->
                 prepareCommit();
-            case TableCommitter.Complete(var outcome) -> finishCommit(outcome);
-            case TableCommitter.Pending(var attempt) -> {
-              state = State.ATTEMPTED;
-              mayHaveBeenSent = false;
-              context.appendRecord(
-                  LogRecord.newBuilder().setCommitAttempted(attempt), this::applyAttempt);
-            }
+            case TableCommitter.Complete(var outcome) -> finishCommit(query.addCleanup(outcome));
+            case TableCommitter.Pending(var prepared) ->
+                logAttempt(prepared.toBuilder().setOutcome(query.addCleanup(prepared.getOutcome())).build());
             case Conflict.NEW_SNAPSHOT -> compareWithNewPlan();
             case Conflict.INVALID_FILES -> restartQuery();
           }
@@ -147,59 +188,101 @@ final class TableCommit {
         queries.runs.planQuery(query.submission),
         newPlan -> {
           WritePlan write = newPlan.record().getWrite();
-          if (write.toBuilder()
-              .setReadSnapshotId(plan.getWrite().getReadSnapshotId())
-              .build()
-              .equals(plan.getWrite())) {
-            plan = plan.toBuilder().setWrite(write).build();
+          WritePlan rebased = plan.getWrite().toBuilder().setReadSnapshotId(write.getReadSnapshotId()).build();
+          // Each plan may have its own directories.
+          if (!rebased.equals(plan.getWrite())
+              && write.toBuilder()
+                  .setWriteId(rebased.getWriteId())
+                  .clearDirectoryUris()
+                  .addAllDirectoryUris(rebased.getDirectoryUrisList())
+                  .build()
+                  .equals(rebased)) {
+            plan = plan.toBuilder().setWrite(rebased).build();
             prepareCommit();
           } else {
             restartQuery();
           }
         });
+  }
+
+  /** The log refuses the record from a former leader, which therefore sends no request. */
+  private void logAttempt(CommitAttempt prepared) {
+    attempt = prepared;
+    state = State.ATTEMPTED;
+    mayHaveBeenSent = false;
+    context.appendRecord(LogRecord.newBuilder().setCommitAttempted(prepared), this::applyAttempt);
   }
 
   private void applyAttempt() {
-    CommitAttempt attempt = context.state.findCommitAttempt(query.getId()).orElseThrow();
+    if (!isAttempted()) {
+      return;
+    }
+    CommitAttempt sent = attempt;
     boolean isRepeated = mayHaveBeenSent;
     mayHaveBeenSent = true;
     runStep(
-        committer -> committer.applyAttempt(query.submission, attempt, isRepeated),
-        isApplied -> {
-          if (isApplied && !isRepeated && plan.getCatalogChange().getIsDrop()) {
+        committer -> committer.applyAttempt(query.submission, sent, isRepeated),
+        status -> {
+          if (status != AttemptStatus.APPLIED) {
+            abandonAttempt(status);
+          } else if (!isRepeated && plan.getCatalogChange().getIsDrop()) {
             // The only request has been answered, unless a later leader has sent one. The log
             // refuses the record in that case.
-            context.appendRecord(
-                LogRecord.newBuilder().setCommitAttempted(attempt), () -> dropTombstone(attempt));
-            return;
-          } else if (isApplied
-              && !attempt.getCreatedMetadata().isEmpty()
-              && !attempt.getIsStaged()) {
-            // The log refuses this record from a former leader, which therefore sends no rename.
-            mayHaveBeenSent = false;
-            context.appendRecord(
-                LogRecord.newBuilder().setCommitAttempted(attempt.toBuilder().setIsStaged(true)),
-                this::applyAttempt);
-            return;
-          } else if (isApplied) {
-            finishCommit(attempt.getOutcome());
-            return;
-          }
-          state = State.PREPARING;
-          context.appendRecord(
-              LogRecord.newBuilder()
-                  .setCommitAttempted(CommitAttempt.newBuilder().setQueryId(attempt.getQueryId())));
-          if (query.deferredError != null) {
-            queries.failQuery(query.getId(), query.deferredError);
-          } else if (plan.hasWrite()) {
-            prepareCommit();
+            isDropApplied = true;
+            context.appendRecord(LogRecord.newBuilder().setCommitAttempted(sent), this::dropTombstone);
+          } else if (!sent.getCreatedMetadata().isEmpty() && !sent.getIsStaged()) {
+            logAttempt(sent.toBuilder().setIsStaged(true).build());
           } else {
-            restartQuery();
+            finishCommit(sent.getOutcome());
           }
         });
   }
 
-  private void dropTombstone(CommitAttempt attempt) {
+  private void abandonAttempt(AttemptStatus status) {
+    state = State.PREPARING;
+    if (status != AttemptStatus.FAILED) {
+      query.writeDirectoryUris.clear();
+    }
+    if (status == AttemptStatus.OUTDATED) {
+      query.hasOutdatedAttempt = true;
+    } else {
+      context.appendRecord(
+          LogRecord.newBuilder()
+              .setCommitAttempted(CommitAttempt.newBuilder().setQueryId(attempt.getQueryId())));
+    }
+    // A staging table that appears later must not share its files with the real table.
+    boolean requiresNewFiles = status == AttemptStatus.ABANDONED && !attempt.getCreatedMetadata().isEmpty();
+    if (query.deferredError != null) {
+      failCommit(query.deferredError);
+    } else if (plan.hasWrite() && !requiresNewFiles) {
+      prepareCommit();
+    } else {
+      restartQuery();
+    }
+  }
+
+  private void fenceDrop() {
+    context.runContext.addCallbacks(
+        startStep(committer -> {
+          committer.fenceDrop(query.submission, attempt);
+          return true;
+        }),
+        _ -> endFencing(),
+        error -> {
+          if (error.getCode().isRetryable()) {
+            scheduleRetry(error, MAX_BACKOFF_FAILURE_COUNT);
+          } else {
+            endFencing();
+          }
+        });
+  }
+
+  private void endFencing() {
+    state = State.ENDED;
+    queries.commits.removeCommit(query);
+  }
+
+  private void dropTombstone() {
     runStep(
         committer -> {
           try {
@@ -213,21 +296,40 @@ final class TableCommit {
   }
 
   private void handleFailure(WaybillException error) {
-    failureCount++;
-    boolean isTransient =
-        FailureKind.classifyError(error.getCode()) == FailureKind.TRANSIENT
-            && failureCount < FailureKind.TRANSIENT.maxFailureCount;
-    if (isAttempted() ? error.getCode().isRetryable() : isTransient) {
-      LOGGER.warn(
-          "Query {}: a step of the commit will be repeated: {}", query.getId(), error.getMessage());
-      nextStepMillis =
-          context.getTickMillis()
-              + FailureKind.TRANSIENT.getRetryDelayMillis(
-                  isAttempted() ? Math.min(failureCount, MAX_BACKOFF_FAILURE_COUNT) : failureCount);
-    } else {
-      state = State.ENDED;
-      queries.failQuery(query.getId(), error);
+    if (query.isFinishing) {
+      return;
     }
+    failureCount++;
+    int maxCount = FailureKind.TRANSIENT.maxFailureCount;
+    if (!isAttempted()) {
+      if (FailureKind.classifyError(error.getCode()) == FailureKind.TRANSIENT && failureCount < maxCount) {
+        scheduleRetry(error, failureCount);
+      } else {
+        failCommit(error);
+      }
+      return;
+    }
+    // After an expired token or a locked table, a later request can still decide the attempt.
+    boolean isRefusal = error.getCode() == ErrorCode.COMMIT_STATE_UNKNOWN && error.getCause() != null;
+    if (isRefusal ? ++refusalCount < MAX_REFUSAL_COUNT : error.getCode().isRetryable()) {
+      scheduleRetry(error, Math.min(failureCount, MAX_BACKOFF_FAILURE_COUNT));
+    } else {
+      failCommit(error);
+    }
+  }
+
+  private void scheduleRetry(WaybillException error, int backoffCount) {
+    LOGGER.warn(
+        "Query {}: a step of the commit will be repeated: {}", query.getId(), error.getMessage());
+    nextStepMillis = context.getTickMillis() + FailureKind.TRANSIENT.getRetryDelayMillis(backoffCount);
+  }
+
+  private void failCommit(WaybillException error) {
+    boolean isUndecidedDrop =
+        error.getCode() == ErrorCode.COMMIT_STATE_UNKNOWN && plan.getCatalogChange().getIsDrop();
+    state = isUndecidedDrop ? State.FENCING : State.ENDED;
+    nextStepMillis = isUndecidedDrop ? 0 : Long.MAX_VALUE;
+    queries.failQuery(query.getId(), error);
   }
 
   private void finishCommit(QuerySummary outcome) {
@@ -296,11 +398,13 @@ final class TableCommit {
 
   /** A step has its own thread, because a catalog may take a minute to answer. */
   private <T> void runStep(Function<TableCommitter, T> step, Consumer<T> onSuccess) {
-    addCallback(
-        CompletableFuture.supplyAsync(
+    addCallback(startStep(step), onSuccess);
+  }
+
+  private <T> CompletableFuture<T> startStep(Function<TableCommitter, T> step) {
+    return CompletableFuture.supplyAsync(
             () -> step.apply(context.environment.planner().getCommitter()),
-            task -> Thread.ofPlatform().name("table-commit").daemon().start(task)),
-        onSuccess);
+            task -> Thread.ofPlatform().name("table-commit").daemon().start(task));
   }
 
   private <T> void addCallback(CompletableFuture<T> step, Consumer<T> onSuccess) {

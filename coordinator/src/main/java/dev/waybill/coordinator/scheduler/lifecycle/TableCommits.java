@@ -2,17 +2,21 @@ package dev.waybill.coordinator.scheduler.lifecycle;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.record.CommitAttempt;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.SavedResult;
+import dev.waybill.coordinator.record.SealRecord;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.state.DurableState;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** The commits in progress. Those to one table run one at a time, in the order of their start. */
 final class TableCommits {
@@ -32,14 +36,16 @@ final class TableCommits {
 
   /** Resumes the attempted commit of {@code query}, and returns whether it has one. */
   boolean restoreCommit(ActiveQuery query, DurableState.LoggedQuery logged) {
-    Optional.ofNullable(logged.plan())
-        .ifPresent(plan -> query.writeDirectoryUris.addAll(plan.getWrite().getDirectoryUrisList()));
+    // The log may be a backup whose original has committed the write since, so this leader neither
+    // writes to nor cleans the logged directories of an external table.
+    Optional.ofNullable(logged.plan()).filter(plan -> !plan.getCatalogChange().getIsExternal()).ifPresent(query::addWriteDirectories);
     context
         .state
         .findCommitAttempt(query.getId())
         .map(CommitAttempt::getOutcome)
         .ifPresent(outcome -> {
           queries.admitQuery(query, QueryState.RUNNING);
+          query.externalTableName = outcome.getCatalogChange().getName();
           query.plannedInputs.complete(outcome.getContentIdsByInputMap());
           startCommit(
               query,
@@ -47,6 +53,17 @@ final class TableCommits {
               SavedResult.getDefaultInstance());
         });
     return query.commit != null;
+  }
+
+  /** Returns {@code logged} without the progress of the last stage if {@code plan} has new directories. */
+  DurableState.LoggedQuery adoptWrite(ActiveQuery query, DurableState.LoggedQuery logged, ExecutablePlan plan) {
+    if (!plan.record().getCatalogChange().getIsExternal()) {
+      return logged;
+    }
+    query.addWriteDirectories(plan.record());
+    Map<Integer, SealRecord> sealedStages = new TreeMap<>(logged.sealedStages());
+    sealedStages.remove(plan.stages().getLast().getId().value());
+    return new DurableState.LoggedQuery(logged.submission(), plan.record(), sealedStages);
   }
 
   void startCommit(ActiveQuery query, PlanRecord plan, SavedResult taskResult) {
@@ -72,10 +89,12 @@ final class TableCommits {
 
   void updateCommits() {
     Set<String> committingTables = new HashSet<>();
-    commits.values().forEach(commit -> commit.updateCommit(committingTables.add(commit.tableName)));
+    List.copyOf(commits.values()).forEach(commit -> commit.updateCommit(committingTables.add(commit.tableName)));
   }
 
   void removeCommit(ActiveQuery query) {
-    commits.remove(query);
+    if (query.commit == null || !query.commit.isFencing()) {
+      commits.remove(query);
+    }
   }
 }

@@ -1,0 +1,62 @@
+package dev.waybill.coordinator.write;
+
+import dev.waybill.common.id.IdDigests;
+import dev.waybill.coordinator.record.Submission;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.TableMetadata;
+
+/** Marks each snapshot with its statement, so that no later execution commits it again. */
+final class CommitIds {
+  private static final String QUERY_ID_PROPERTY = "waybill.query-id";
+  private static final String COMMIT_ID_PROPERTY = "waybill.commit-id";
+  private static final String ROW_COUNT_PROPERTY = "waybill.row-count";
+
+  private CommitIds() {}
+
+  static String getCommitId(Submission submission) {
+    return submission.getCommitId().isEmpty()
+        ? IdDigests.deriveId(
+            List.of(
+                submission.getSubmissionId(),
+                Integer.toString(submission.getStatementIndex()),
+                Long.toString(submission.getTimeMillis())))
+        : submission.getCommitId();
+  }
+
+  static void markSnapshot(SnapshotUpdate<?> update, Submission submission, long rowCount) {
+    update.set(QUERY_ID_PROPERTY, submission.getQueryId());
+    update.set(COMMIT_ID_PROPERTY, getCommitId(submission));
+    update.set(ROW_COUNT_PROPERTY, Long.toString(rowCount));
+  }
+
+  /** Returns the snapshot that {@code submission} has committed, even if it was rolled back. */
+  static Optional<Snapshot> findSnapshot(TableMetadata table, Submission submission) {
+    String commitId = getCommitId(submission);
+    return table.snapshots().stream()
+        .filter(snapshot -> snapshot.summary() != null)
+        .filter(snapshot ->
+            snapshot.summary().containsKey(COMMIT_ID_PROPERTY)
+                ? commitId.equals(snapshot.summary().get(COMMIT_ID_PROPERTY))
+                : isUnmarkedCommit(snapshot, submission))
+        .findFirst();
+  }
+
+  /** Returns the rows that the statement of {@code snapshot} inserted, updated or deleted. */
+  static long getRowCount(Snapshot snapshot) {
+    Map<String, String> summary = snapshot.summary();
+    return Long.parseLong(
+        summary.getOrDefault(ROW_COUNT_PROPERTY, summary.getOrDefault(SnapshotSummary.ADDED_RECORDS_PROP, "0")));
+  }
+
+  /** Before log format 4, only the query id and the time identify a statement. */
+  private static boolean isUnmarkedCommit(Snapshot snapshot, Submission submission) {
+    return submission.getCommitId().isEmpty()
+        && submission.getQueryId().equals(snapshot.summary().get(QUERY_ID_PROPERTY))
+        && snapshot.timestampMillis() >= submission.getTimeMillis();
+  }
+}

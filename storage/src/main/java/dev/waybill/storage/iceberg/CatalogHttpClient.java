@@ -1,0 +1,74 @@
+package dev.waybill.storage.iceberg;
+
+import java.io.IOException;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpResponse;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.io.entity.HttpEntityWrapper;
+import org.apache.hc.core5.http.io.entity.StringEntity;
+import org.apache.hc.core5.http.protocol.HttpContext;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.iceberg.rest.HTTPClient;
+import org.apache.iceberg.rest.RESTClient;
+
+/**
+ * Sends each request that changes a catalog once, so that a rejection proves that it was not
+ * applied. The Iceberg library repeats a request after some responses and returns only the last
+ * one. It has no setting that disables this, so this class wraps its private HTTP client.
+ */
+final class CatalogHttpClient extends CloseableHttpClient {
+  /** Replaces the body of the changing requests that are sent in its scope. */
+  static final ScopedValue<String> REQUEST_BODY = ScopedValue.newInstance();
+
+  private final CloseableHttpClient delegate;
+
+  private CatalogHttpClient(CloseableHttpClient delegate) {
+    this.delegate = delegate;
+  }
+
+  /** Returns {@code client}, which must be an {@link HTTPClient}, after wrapping its transport. */
+  static RESTClient wrapTransport(RESTClient client) {
+    try {
+      var field = HTTPClient.class.getDeclaredField("httpClient");
+      field.setAccessible(true);
+      field.set(client, new CatalogHttpClient((CloseableHttpClient) field.get(client)));
+      return client;
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Iceberg's HTTPClient has no field httpClient", e);
+    }
+  }
+
+  @Override
+  protected CloseableHttpResponse doExecute(
+      HttpHost target, ClassicHttpRequest request, HttpContext context) throws IOException {
+    // A token request has a form as its body, and may be repeated.
+    if (request.getEntity() != null
+        && request.getFirstHeader("Content-Type").getValue().contains("json")) {
+      HttpEntity body =
+          REQUEST_BODY.isBound()
+              ? new StringEntity(REQUEST_BODY.get(), ContentType.APPLICATION_JSON)
+              : request.getEntity();
+      request.setEntity(
+          new HttpEntityWrapper(body) {
+            @Override
+            public boolean isRepeatable() {
+              return false;
+            }
+          });
+    }
+    return CloseableHttpResponse.adapt(delegate.executeOpen(target, request, context));
+  }
+
+  @Override
+  public void close(CloseMode mode) {
+    delegate.close(mode);
+  }
+
+  @Override
+  public void close() throws IOException {
+    delegate.close();
+  }
+}

@@ -1,0 +1,236 @@
+package dev.waybill.testing.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.id.Principal;
+import dev.waybill.common.id.QueryId;
+import dev.waybill.coordinator.UserService;
+import dev.waybill.coordinator.access.Grant;
+import dev.waybill.coordinator.access.Privilege;
+import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.testing.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which files VACUUM deletes, and which ones the metadata of a REST catalog gives access to. */
+class FileOwnershipTest extends CommitFixture {
+  private static final String CREATE = "CREATE TABLE lake.db.t AS SELECT 1 AS v";
+  private static final String OVERWRITE = "INSERT OVERWRITE lake.db.t VALUES (2)";
+  private static final String VACUUM = "VACUUM lake.db.t RETAIN 0 DAYS";
+  private static final String SELECT = "FROM lake.db.t ORDER BY v";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheFilesThatAConcurrentRollbackRestores(boolean appends) throws IOException {
+    runSql(CREATE);
+    long snapshotId = loadTable("t").currentSnapshot().snapshotId();
+    runSql(OVERWRITE);
+    server.interceptNextCommit(commit -> {
+      loadTable("t").manageSnapshots().rollbackTo(snapshotId).commit();
+      if (appends) {
+        loadTable("t").newFastAppend().commit();
+      }
+      return commit.get();
+    });
+
+    vacuumTable();
+
+    assertFilesExist("lake.db.t");
+    assertThat(runSql(SELECT)).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void keepsAnOldSnapshotThatWasReplacedRecently() {
+    runSql(CREATE);
+    Snapshot first = loadTable("t").currentSnapshot();
+    TableOperations operations =
+        ((HasTableOperations) server.catalog.createTable(TableIdentifier.of("db", "old"), SCHEMA)).operations();
+    Snapshot old = SnapshotParser.fromJson(SnapshotParser.toJson(first).replace(Long.toString(first.timestampMillis()), "1000"));
+    operations.commit(operations.current(), TableMetadata.buildFrom(operations.current()).setBranchSnapshot(old, "main").build());
+
+    runSql("CREATE OR REPLACE TABLE lake.db.old AS SELECT 2 AS v", "VACUUM lake.db.old");
+
+    assertThat(loadTable("old").snapshots()).hasSize(2);
+  }
+
+  @Test
+  void followsTheRetentionPolicyOfTheTable() {
+    runSql(CREATE, OVERWRITE, OVERWRITE, OVERWRITE);
+    loadTable("t").updateProperties().set("history.expire.min-snapshots-to-keep", "3").commit();
+    runSql(VACUUM);
+    assertThat(loadTable("t").snapshots()).hasSize(3);
+
+    loadTable("t").updateProperties().set("history.expire.min-snapshots-to-keep", "2")
+        .set("history.expire.max-snapshot-age-ms", "0").commit();
+    runSql("VACUUM lake.db.t");
+    assertThat(loadTable("t").snapshots()).hasSize(2);
+  }
+
+  @Test
+  void retainsLongerThanTheMainBranchRequires() {
+    runSql(CREATE, OVERWRITE);
+    loadTable("t").manageSnapshots().setMaxSnapshotAgeMs("main", 1).commit();
+
+    runSql("VACUUM lake.db.t RETAIN 30 DAYS");
+
+    assertThat(loadTable("t").snapshots()).hasSize(2);
+  }
+
+  @Test
+  void keepsALiveFileThatAnExpiredSnapshotSpellsDifferently() throws IOException {
+    runSql(CREATE);
+    Path file = directory.resolve(listTableFiles().getFirst());
+    runSql("TRUNCATE lake.db.t");
+    addFile("file://", file);
+
+    vacuumTable();
+
+    assertThat(runSql(SELECT)).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void deletesOnlyTheFilesOfTheTableItself() throws IOException {
+    writeFeed(1, 5);
+    runSql("CREATE TABLE b AS SELECT 6 AS v", "CREATE TABLE lake.db.u AS SELECT 7 AS v");
+    List<String> foreignFiles = listTableFiles();
+    runSql(CREATE);
+    addFile("", getFeedFile());
+    for (String file : foreignFiles) {
+      addFile("", directory.resolve(file));
+    }
+    runSql("TRUNCATE lake.db.t");
+
+    vacuumTable();
+
+    assertThat(listTableFiles()).isEqualTo(foreignFiles);
+    assertThat(getFeedFile()).exists();
+  }
+
+  @Test
+  void protectsTheStoreAndSourceTablesFromTheLocationsOfATable() throws IOException {
+    writeFeed(1, 5);
+    runSql(CREATE);
+    loadTable("t").updateProperties().set("write.data.path", directory.toString()).commit();
+    addFile("", getFeedFile());
+    runSql("TRUNCATE lake.db.t");
+    vacuumTable();
+    assertThat(getFeedFile()).exists();
+
+    Files.createSymbolicLink(directory.resolve("link"), directory.resolve("data/feed"));
+    for (String path : List.of("data/feed", "store/log", "link")) {
+      loadTable("t").updateProperties().set("write.data.path", directory.resolve(path).toString()).commit();
+      assertError(OVERWRITE, ErrorCode.PERMISSION_DENIED, "in the store or in a source table");
+    }
+  }
+
+  @Test
+  void requiresAGrantForFilesOutsideTheTable() throws IOException {
+    writeFeed(1, 5);
+    UserService users = cluster.getService().getAccess().getUsers();
+    users.putUser("analyst", List.of());
+    users.addGrant("analyst", new Grant(Privilege.WRITE, "lake.db.*"));
+    runAsAnalyst(CREATE);
+    assertThat(runAsAnalyst(SELECT)).isEqualTo("[[1]]");
+    addFile("", getFeedFile());
+    long snapshotId = loadTable("t").currentSnapshot().snapshotId();
+    assertThat(runSql(SELECT)).isEqualTo("[[1], [5]]");
+
+    assertDenied(SELECT, "SELECT max(v) FROM lake.db.t", "OPTIMIZE lake.db.t", "UPDATE lake.db.t SET v = v + 1");
+    runSql(OVERWRITE);
+    assertDenied("FROM lake.db.t AT (VERSION => %d)".formatted(snapshotId));
+    loadTable("t").updateProperties().set("write.data.path", directory.resolve("warehouse/db/u").toString()).commit();
+    assertDenied(OVERWRITE, VACUUM);
+    loadTable("t").manageSnapshots().rollbackTo(snapshotId).commit();
+    loadTable("t").updateLocation().setLocation(directory.toString()).commit();
+    assertDenied(SELECT);
+
+    users.addGrant("analyst", new Grant(Privilege.READ, directory.toString()));
+    assertThat(runAsAnalyst(SELECT)).isEqualTo("[[1], [5]]");
+  }
+
+  @Test
+  void separatesTheResultOfACreateFromItsTable() {
+    QueryId droppedId = submitStatement("CREATE TABLE a AS FROM range(3)");
+    QueryId deletedId = submitStatement("CREATE TABLE b AS SELECT TIME '01:00' AS v");
+    String report = awaitRows(droppedId);
+    assertThat(report).matches("\\[\\[3, \\d+]]");
+    assertThat(awaitRows(deletedId)).matches("\\[\\[1, \\d+]]");
+
+    runSql("TRUNCATE a", "VACUUM a RETAIN 0 DAYS");
+    Polling.waitUntil("only b has a file", () -> listTableFiles().size() == 1);
+    runSql("DROP TABLE a");
+    Polling.waitUntil("a is deleted", () -> Files.notExists(directory.resolve("store/results/" + droppedId + "/metadata")));
+    cluster.getService().deleteQuery(deletedId);
+
+    assertThat(awaitRows(droppedId)).isEqualTo(report);
+    assertThat(runSql("FROM b")).isEqualTo("[[01:00]]");
+    runSql("DROP TABLE b");
+    Polling.waitUntil("b is deleted", () -> Files.notExists(directory.resolve("store/results/" + deletedId)));
+  }
+
+  @Test
+  void deletesTheFilesOfAnExecutionWhoseTableWasReplaced() throws IOException {
+    runSql("CREATE TABLE t (v INTEGER)");
+    // The task fails while this link exists.
+    Path link = Files.createSymbolicLink(Path.of(loadMetadata("t").location(), "data"), directory.resolve("missing"));
+    QueryId queryId = submitStatement("INSERT INTO t VALUES (1)");
+    waitUntilTaskFails(queryId);
+
+    runSql("CREATE OR REPLACE TABLE t (v INTEGER)");
+    Files.deleteIfExists(link);
+    awaitRows(queryId);
+
+    Polling.waitUntil("only the committed file remains", () -> listTableFiles().size() == 1);
+    assertThat(runSql("FROM t")).isEqualTo("[[1]]");
+  }
+
+  private void assertDenied(String... statements) {
+    for (String sql : statements) {
+      assertThatThrownBy(() -> runAsAnalyst(sql), sql).hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
+    }
+  }
+
+  private String runAsAnalyst(String sql) {
+    return awaitRows(cluster.getService().forPrincipal(new Principal("analyst"))
+        .submitQuery(createRequest(UUID.randomUUID().toString(), sql)).queryId());
+  }
+
+  private Path getFeedFile() {
+    return directory.resolve("data/feed/day=1/5.parquet");
+  }
+
+  private void addFile(String scheme, Path file) throws IOException {
+    loadTable("t").updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(SCHEMA))).commit();
+    loadTable("t").newFastAppend()
+        .appendFile(DataFiles.builder(PartitionSpec.unpartitioned()).withPath(scheme + file)
+            .withFileSizeInBytes(Files.size(file)).withRecordCount(1).build())
+        .commit();
+  }
+
+  /** The list of obsolete files is deleted after those files. */
+  private void vacuumTable() {
+    runSql(VACUUM);
+    Polling.waitUntil("the cleanup has ended",
+        () -> ObjectStores.open(directory.toString()).listObjects("").stream()
+            .noneMatch(object -> object.key().contains("obsolete-files")));
+  }
+}

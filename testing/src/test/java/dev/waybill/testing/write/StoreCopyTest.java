@@ -1,0 +1,93 @@
+package dev.waybill.testing.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.common.id.QueryId;
+import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.testing.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Unfinished writes in stores that are copied, moved or restored. */
+class StoreCopyTest extends CommitFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "lake.db.t"})
+  void keepsTheFilesThatTheOriginalCommittedWhenACopyCancelsTheWrite(String name) throws IOException {
+    runSql("CREATE TABLE %s AS SELECT 1 AS v".formatted(name));
+    QueryId queryId = stopDuringTasks(name, "INSERT INTO %s VALUES (2)".formatted(name));
+    Path backup = backUpStore();
+    startCluster();
+    awaitRows(queryId);
+
+    inspectBackup(backup, queryId);
+
+    assertFilesExist(name);
+    assertThat(runSql("FROM %s ORDER BY v".formatted(name))).isEqualTo("[[1], [2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsOnceAfterARestore(boolean hasAttempt) throws IOException {
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    String sql = "INSERT INTO lake.db.t VALUES (2), (3)";
+    QueryId queryId = hasAttempt ? stopDuringCommit(sql, _ -> {}) : stopDuringTasks("lake.db.t", sql);
+    loadTable("t").newAppend().commit();
+    Path backup = backUpStore();
+    startCluster();
+    String report = awaitRows(queryId);
+
+    restoreStore(backup);
+
+    assertThat(awaitRows(queryId)).isEqualTo(report);
+    assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[1], [2], [3]]");
+    assertFilesExist("lake.db.t");
+  }
+
+  @Test
+  void sendsNoRestoredRequestWhoseFilesWereDeleted() throws IOException {
+    runSql("CREATE TABLE lake.db.t (v INTEGER)");
+    QueryId queryId = stopDuringCommit("INSERT INTO lake.db.t VALUES (2)", _ -> {});
+    ObjectStore table = ObjectStores.open(loadTable("t").location());
+    String writeDirectory = table.listChildren("data").getFirst();
+    List.of("data/", "metadata/").forEach(parent -> table.deleteDirectory(parent + writeDirectory));
+
+    startCluster();
+
+    awaitRows(queryId);
+    assertFilesExist("lake.db.t");
+    assertThat(runSql("FROM lake.db.t")).isEqualTo("[[2]]");
+  }
+
+  @Test
+  void writesToTheNewLocationOfAMovedStore() throws IOException {
+    runSql("CREATE TABLE t AS SELECT 1 AS v");
+    QueryId queryId = stopDuringTasks("t", "INSERT INTO t VALUES (2)");
+    Path newDirectory = Files.createDirectory(directory.resolve("moved"));
+    Files.move(directory.resolve("store"), newDirectory.resolve("store"));
+
+    cluster = new EmbeddedCluster(newDirectory, directory.resolve("data"), 1, 2, 512L << 20);
+
+    awaitRows(queryId);
+    assertThat(directory.resolve("store/results")).doesNotExist();
+    assertThat(runSql("FROM t ORDER BY v")).isEqualTo("[[1], [2]]");
+  }
+
+  @Test
+  void separatesTheWritesOfClustersWithEqualRequestIds() throws IOException {
+    runSql("CREATE TABLE lake.db.t (v INTEGER)");
+    awaitRows(cluster.getService().submitQuery(createRequest("load", "INSERT INTO lake.db.t VALUES (1)")).queryId());
+    cluster.close();
+    cluster = new EmbeddedCluster(directory.resolve("second"), directory.resolve("data"), 1, 2, 512L << 20);
+
+    awaitRows(cluster.getService().submitQuery(createRequest("load", "INSERT INTO lake.db.t VALUES (2)")).queryId());
+
+    assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[1], [2]]");
+    assertFilesExist("lake.db.t");
+  }
+}
