@@ -39,9 +39,7 @@ public final class SavedResults {
         throw new WaybillException(
             ErrorCode.CORRUPT_FILE,
             "File %s of query %s is missing or has another size"
-                .formatted(
-                    store.resolveUri(file.key()),
-                    query.queryId()));
+                .formatted(store.resolveUri(file.key()), query.queryId()));
       }
       committedObjects.add(object);
     }

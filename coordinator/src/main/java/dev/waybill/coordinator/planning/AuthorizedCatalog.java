@@ -20,7 +20,8 @@ import java.util.Optional;
  * The tables and views that one statement may use. The binder sees no other catalog, so rights hold
  * for every kind of statement, and for the tables behind views.
  */
-record AuthorizedCatalog(TableCatalog tables, Submission submission, Rights rights, ExternalLocations locations)
+record AuthorizedCatalog(
+    TableCatalog tables, Submission submission, Rights rights, ExternalLocations locations)
     implements TableCatalog {
   @Override
   public Optional<TableSnapshot> findTable(String name) {

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
  *
  * @param isConfined false if the coordinator allows external files
  */
-record ExternalLocations(TableLoader loader, Submission submission, Rights rights, boolean isConfined) {
+record ExternalLocations(
+    TableLoader loader, Submission submission, Rights rights, boolean isConfined) {
   TableSnapshot confineSnapshot(String name, TableSnapshot snapshot) {
     return appliesToTable(name)
         ? IcebergSnapshots.confineFiles(snapshot, listLocations(snapshot.uri()))
@@ -45,7 +46,8 @@ record ExternalLocations(TableLoader loader, Submission submission, Rights right
 
   private List<String> listLocations(String rootUri) {
     boolean isShared = loader.findProtectedLocations(submission).overlapsUri(rootUri);
-    return Stream.concat(isShared ? Stream.empty() : Stream.of(rootUri), rights.listLocations().stream())
+    return Stream.concat(
+            isShared ? Stream.empty() : Stream.of(rootUri), rights.listLocations().stream())
         .map(ExternalLocations::normalizeUri)
         .toList();
   }

@@ -53,7 +53,7 @@ public final class RestoredPlans {
             CompletableFuture.supplyAsync(
                 () ->
                     ExecutablePlan.restore(
-record.hasWrite() ? planner.getCommitter().adoptPlan(record) : record,
+                        record.hasWrite() ? planner.getCommitter().adoptPlan(record) : record,
                         digest -> Objects.requireNonNull(tablesByDigest.get(digest)).get(),
                         new QuerySettings(query.submission().getSettingsMap())),
                 executor));

@@ -267,16 +267,22 @@ public final class SqlPlanner implements Planner {
 
   private AuthorizedCatalog authorizeCatalog(Submission submission, TableCatalog tables) {
     Rights rights = getRights(submission.getPrincipal());
-    return new AuthorizedCatalog(tables, submission, rights,
-        new ExternalLocations(loader.addCatalogs(submission), submission, rights, files.getIndex().confinesTables()));
+    return new AuthorizedCatalog(
+        tables,
+        submission,
+        rights,
+        new ExternalLocations(
+            loader.addCatalogs(submission), submission, rights, files.getIndex().confinesTables()));
   }
 
   private AnalyzedStatement analyzeStatement(
       Submission submission, QueryCatalog tables, Catalog catalog) {
     // A CREATE reads its own table at the current version, not at the run's snapshot.
     Optional.ofNullable(
-            submission.hasWrite() ? submission.getWrite().getName() : SqlFrontend.findCreatedName(
-                submission.getSql(), DialectOptions.of(submission.getSettingsMap())))
+            submission.hasWrite()
+                ? submission.getWrite().getName()
+                : SqlFrontend.findCreatedName(
+                    submission.getSql(), DialectOptions.of(submission.getSettingsMap())))
         .filter(tables.getLoader()::isExternal)
         .ifPresent(tables::loadTarget);
     return SqlFrontend.analyzeStatement(

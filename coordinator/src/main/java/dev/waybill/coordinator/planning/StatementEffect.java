@@ -16,7 +16,6 @@ import dev.waybill.coordinator.write.WritePlanner;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.sql.frontend.AnalyzedStatement;
-import dev.waybill.sql.frontend.AnalyzedStatement.Query;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.List;
 import java.util.Map;
@@ -146,7 +145,9 @@ final class StatementEffect {
     if (target != null && readsCurrentVersion(write)) {
       writePlan
           .setReadSnapshotId(target.findSnapshotId().orElseThrow())
-          .setReadDigest(ReadDigests.computeDigest(plan, Objects.requireNonNull(write.input()).query(), write.name()));
+          .setReadDigest(
+              ReadDigests.computeDigest(
+                  plan, Objects.requireNonNull(write.input()).query(), write.name()));
     }
     boolean isOverwrite =
         write.change() instanceof TableChange.Overwrite
@@ -208,7 +209,8 @@ final class StatementEffect {
     CatalogEntry entry = catalog.entries().get(change.getName());
     boolean isBuiltIn =
         entry != null
-            && (entry.hasViewText() || (entry.hasTable() && !entry.hasState())
+            && (entry.hasViewText()
+                || (entry.hasTable() && !entry.hasState())
                 || !entry.getState().getMetadataPath().isEmpty());
     if (change.getIsExternal() && isBuiltIn) {
       throw new WaybillException(

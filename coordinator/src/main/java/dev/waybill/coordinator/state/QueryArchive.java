@@ -114,7 +114,8 @@ public final class QueryArchive {
   /** Also keeps the subdirectories, and the files of the {@code table} that the query created. */
   public void deleteExcludedFiles(QuerySummary summary, SavedResult table) {
     String directory = StoreKeys.getResultDirectory(summary.getSubmission().getQueryId());
-    Set<String> committedKeys = listKeys(directory, summary.getResult().toBuilder().mergeFrom(table).build());
+    Set<String> committedKeys =
+        listKeys(directory, summary.getResult().toBuilder().mergeFrom(table).build());
     // Other statements write to the subdirectories of a table's directory.
     store.visitObjects(
         directory,
@@ -124,12 +125,16 @@ public final class QueryArchive {
             store.deleteObject(object.key());
           }
         });
-    if (summary.hasResult() && (!summary.hasCatalogChange() || summary.getCatalogChange().getIsInPlace())) {
+    if (summary.hasResult()
+        && (!summary.hasCatalogChange() || summary.getCatalogChange().getIsInPlace())) {
       store.deleteUnfinishedWrites(directory);
     }
   }
 
-  /** Deletes a dropped table, whose release must be durable, but not the {@code result} of its CREATE. */
+  /**
+   * Deletes a dropped table, whose release must be durable, but not the {@code result} of its
+   * CREATE.
+   */
   public void deleteTableFiles(QueryId queryId, SavedResult result) {
     String directory = StoreKeys.getResultDirectory(queryId.value());
     Set<String> resultKeys = listKeys(directory, result);
@@ -163,7 +168,9 @@ public final class QueryArchive {
   }
 
   private static Set<String> listKeys(String directory, SavedResult result) {
-    return result.getFilesList().stream().map(file -> directory + "/" + file.getName()).collect(Collectors.toSet());
+    return result.getFilesList().stream()
+        .map(file -> directory + "/" + file.getName())
+        .collect(Collectors.toSet());
   }
 
   /** Returns the ids of the queries that have a result directory. */

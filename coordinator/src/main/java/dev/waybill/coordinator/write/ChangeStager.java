@@ -61,8 +61,11 @@ final class ChangeStager {
   boolean tryStageChange(TableChange change) {
     switch (change) {
       case TableChange.Create creation ->
-          appendFiles(files.streamDataFiles(staged,
-              TableDefinitions.findPartitionIndexes(creation.definition(), staged.current())::get));
+          appendFiles(
+              files.streamDataFiles(
+                  staged,
+                  TableDefinitions.findPartitionIndexes(creation.definition(), staged.current())
+                      ::get));
       case TableChange.Append _ -> appendFiles(files.streamDataFiles(staged, index -> index));
       case TableChange.Overwrite(var values) ->
           overwriteRows(PartitionFilters.createFilter(values));
@@ -83,7 +86,8 @@ final class ChangeStager {
       case TableChange.Expire(long retentionMillis) -> {
         SnapshotExpiry.expireSnapshots(
             staged,
-            request.timeMillis(), retentionMillis,
+            request.timeMillis(),
+            retentionMillis,
             request.pinnedSnapshotIds().get(),
             obsoletePaths::add);
       }
@@ -94,7 +98,8 @@ final class ChangeStager {
 
   /**
    * Returns the files to delete, including the metadata files that have left a built-in table's
-   * metadata log. Before log format 4, the saved result of the table's CREATE consists of its first files, which it keeps.
+   * metadata log. Before log format 4, the saved result of the table's CREATE consists of its first
+   * files, which it keeps.
    */
   List<String> listObsoleteUris() {
     TargetTable base = staged.getBase();

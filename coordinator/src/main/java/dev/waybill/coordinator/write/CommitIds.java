@@ -50,7 +50,8 @@ final class CommitIds {
   static long getRowCount(Snapshot snapshot) {
     Map<String, String> summary = snapshot.summary();
     return Long.parseLong(
-        summary.getOrDefault(ROW_COUNT_PROPERTY, summary.getOrDefault(SnapshotSummary.ADDED_RECORDS_PROP, "0")));
+        summary.getOrDefault(
+            ROW_COUNT_PROPERTY, summary.getOrDefault(SnapshotSummary.ADDED_RECORDS_PROP, "0")));
   }
 
   /** Before log format 4, only the query id and the time identify a statement. */

@@ -60,13 +60,16 @@ final class ExternalCommit {
   }
 
   /** Describes the request that turns {@code current}, which may be absent, into {@code staged}. */
-  static CommitAttempt.Builder describeAttempt(@Nullable TargetTable current, StagedTable staged, TableClock clock) {
+  static CommitAttempt.Builder describeAttempt(
+      @Nullable TargetTable current, StagedTable staged, TableClock clock) {
     TableMetadata base = current == null ? staged.getBase().metadata() : current.metadata();
     var attempt =
         CommitAttempt.newBuilder().setBaseSnapshotId(TargetTable.of(base).getSnapshotId());
     List<MetadataUpdate> updates =
-        staged.current().changes().stream().skip(base.changes().size())
-.map(update -> adaptUpdate(update, base, clock)).toList();
+        staged.current().changes().stream()
+            .skip(base.changes().size())
+            .map(update -> adaptUpdate(update, base, clock))
+            .toList();
     updates.stream().map(MetadataUpdateParser::toJson).forEach(attempt::addUpdates);
     if (current == null) {
       return attempt.setCreatedMetadata(TableMetadataParser.toJson(base));
@@ -78,14 +81,20 @@ final class ExternalCommit {
   }
 
   /** A replacement removes the main branch and adds it again, which must keep its retention. */
-  private static MetadataUpdate adaptUpdate(MetadataUpdate update, TableMetadata base, TableClock clock) {
+  private static MetadataUpdate adaptUpdate(
+      MetadataUpdate update, TableMetadata base, TableClock clock) {
     SnapshotRef main = base.ref(SnapshotRef.MAIN_BRANCH);
     return switch (update) {
       case MetadataUpdate.AddSnapshot addition ->
           new MetadataUpdate.AddSnapshot(clock.toTableTime(addition.snapshot()));
       case MetadataUpdate.SetSnapshotRef branch when main != null ->
-          new MetadataUpdate.SetSnapshotRef(branch.name(), branch.snapshotId(), main.type(),
-              main.minSnapshotsToKeep(), main.maxSnapshotAgeMs(), main.maxRefAgeMs());
+          new MetadataUpdate.SetSnapshotRef(
+              branch.name(),
+              branch.snapshotId(),
+              main.type(),
+              main.minSnapshotsToKeep(),
+              main.maxSnapshotAgeMs(),
+              main.maxRefAgeMs());
       default -> update;
     };
   }
@@ -134,7 +143,8 @@ final class ExternalCommit {
 
   /** Returns the outcome of an attempt of which no copy can be applied any more. */
   AttemptStatus getFinalStatus() {
-    return findStatus(findOperations(tables.getExternalTable(change.getName())), true).orElseThrow();
+    return findStatus(findOperations(tables.getExternalTable(change.getName())), true)
+        .orElseThrow();
   }
 
   /** The library reports status 400 with the exception class that the catalog names. */
@@ -174,7 +184,8 @@ final class ExternalCommit {
    * Returns empty if the request must be sent. If {@code isUncertain}, a copy may have been applied
    * or be in flight, so only evidence decides.
    */
-  private Optional<AttemptStatus> findStatus(@Nullable TableOperations operations, boolean isUncertain) {
+  private Optional<AttemptStatus> findStatus(
+      @Nullable TableOperations operations, boolean isUncertain) {
     TableMetadata table = operations == null ? null : operations.current();
     if (table == null
         || !(attempt.getTableUuid().isEmpty() || table.uuid().equals(attempt.getTableUuid()))) {
@@ -183,7 +194,8 @@ final class ExternalCommit {
     for (MetadataUpdate update : updates) {
       if (update instanceof MetadataUpdate.AddSnapshot addition) {
         return findSnapshotStatus(table, addition.snapshot(), isUncertain)
-            .map(status -> isUncertain || status == AttemptStatus.APPLIED ? status : AttemptStatus.FAILED);
+            .map(status ->
+                isUncertain || status == AttemptStatus.APPLIED ? status : AttemptStatus.FAILED);
       }
     }
     return findExpiryStatus(table);
@@ -197,7 +209,8 @@ final class ExternalCommit {
     return AttemptStatus.FAILED;
   }
 
-  private Optional<AttemptStatus> findSnapshotStatus(TableMetadata table, Snapshot added, boolean isUncertain) {
+  private Optional<AttemptStatus> findSnapshotStatus(
+      TableMetadata table, Snapshot added, boolean isUncertain) {
     Long snapshotId = added.snapshotId();
     if (table.snapshot(snapshotId) != null
         || table.snapshots().stream().map(Snapshot::parentId).anyMatch(snapshotId::equals)) {
@@ -206,12 +219,14 @@ final class ExternalCommit {
     boolean isBaseCurrent =
         !attempt.getTableUuid().isEmpty()
             && TargetTable.of(table).getSnapshotId() == attempt.getBaseSnapshotId();
-    boolean isNumberUsed = added.sequenceNumber() > 0 && table.lastSequenceNumber() >= added.sequenceNumber();
+    boolean isNumberUsed =
+        added.sequenceNumber() > 0 && table.lastSequenceNumber() >= added.sequenceNumber();
     if (isBaseCurrent && !isNumberUsed) {
       // The files are missing if the attempt was refused after the backup of a restored store.
       boolean canSend =
           meetsRequirements(table)
-              && (!isUncertain || new ObjectStoreFileIo().newInputFile(added.manifestListLocation()).exists());
+              && (!isUncertain
+                  || new ObjectStoreFileIo().newInputFile(added.manifestListLocation()).exists());
       return canSend ? Optional.empty() : Optional.of(AttemptStatus.ABANDONED);
     } else if (table.snapshots().stream().noneMatch(other -> isRival(other, added, table))) {
       return Optional.of(getStatusWithoutEvidence(isUncertain));
@@ -233,7 +248,8 @@ final class ExternalCommit {
     return baseId == TableVersion.NO_SNAPSHOT_ID
         || Collections.indexOfSubList(
                 table.snapshotLog().stream().map(HistoryEntry::snapshotId).toList(),
-                List.of(baseId, other.snapshotId())) >= 0;
+                List.of(baseId, other.snapshotId()))
+            >= 0;
   }
 
   /**
@@ -274,10 +290,14 @@ final class ExternalCommit {
 
   /** A delayed expiry would otherwise remove the snapshot to which a reference was rolled back. */
   private UpdateTableRequest createRequest(TableMetadata table) {
-    List<UpdateRequirement> requirements = new ArrayList<>(UpdateRequirements.forUpdateTable(table, updates));
+    List<UpdateRequirement> requirements =
+        new ArrayList<>(UpdateRequirements.forUpdateTable(table, updates));
     if (updates.stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance)) {
-      table.refs().forEach((name, reference) ->
-          requirements.add(new UpdateRequirement.AssertRefSnapshotID(name, reference.snapshotId())));
+      table
+          .refs()
+          .forEach((name, reference) ->
+              requirements.add(
+                  new UpdateRequirement.AssertRefSnapshotID(name, reference.snapshotId())));
     }
     return new UpdateTableRequest(requirements, updates);
   }
@@ -292,6 +312,7 @@ final class ExternalCommit {
     return new WaybillException(
         ErrorCode.COMMIT_STATE_UNKNOWN,
         "It is unknown whether the catalog applied snapshot %d to %s, so its files are kept. %s"
-            .formatted(change.getState().getSnapshotId(), change.getName(), reason), cause);
+            .formatted(change.getState().getSnapshotId(), change.getName(), reason),
+        cause);
   }
 }

@@ -95,9 +95,11 @@ final class ExternalDrop {
 
   /** Reverts the rename of a table that another engine created while the request was in flight. */
   private void restoreOtherTable() {
-    if (tombstone.loadMetadata()
+    if (tombstone
+        .loadMetadata()
         .filter(renamed ->
-            !renamed.uuid().equals(tableUuid) && !renamed.schema().sameSchema(EMPTY_TOMBSTONE_SCHEMA))
+            !renamed.uuid().equals(tableUuid)
+                && !renamed.schema().sameSchema(EMPTY_TOMBSTONE_SCHEMA))
         .isPresent()) {
       table.catalog().renameTable(tombstone.identifier(), table.identifier());
       createTombstone();

@@ -36,15 +36,19 @@ final class FileDescriptions {
 
   private FileDescriptions() {}
 
-  /** {@code partitionIndexes} maps each partition value of {@code file} to its field of the spec. */
-  static DataFile describeDataFile(WrittenFile file, String path, TableMetadata table, IntUnaryOperator partitionIndexes) {
+  /**
+   * {@code partitionIndexes} maps each partition value of {@code file} to its field of the spec.
+   */
+  static DataFile describeDataFile(
+      WrittenFile file, String path, TableMetadata table, IntUnaryOperator partitionIndexes) {
     PartitionSpec spec = table.spec();
     var partition = new PartitionData(spec.partitionType());
     for (int index = 0; index < file.partition().size(); index++) {
       int fieldIndex = partitionIndexes.applyAsInt(index);
       Type type = partition.getType(fieldIndex);
       partition.set(
-          fieldIndex, file.partition().get(index).map(bytes -> decodeKey(type, bytes)).orElse(null));
+          fieldIndex,
+          file.partition().get(index).map(bytes -> decodeKey(type, bytes)).orElse(null));
     }
     return DataFiles.builder(spec)
         .withPath(path)

@@ -81,15 +81,19 @@ public final class IcebergCommitter implements TableCommitter {
       return WritePlanner.renewWriteId(plan);
     }
     String rootUri = plan.getWrite().getRootUri();
-    if (!rootUri.isEmpty() && !rootUri.equals(tables.getRootUri(WriteCleanup.getFileName(rootUri)))) {
-      throw new WaybillException(ErrorCode.INPUT_CHANGED, "The plan writes to " + rootUri + ", but the store was moved or copied");
+    if (!rootUri.isEmpty()
+        && !rootUri.equals(tables.getRootUri(WriteCleanup.getFileName(rootUri)))) {
+      throw new WaybillException(
+          ErrorCode.INPUT_CHANGED,
+          "The plan writes to " + rootUri + ", but the store was moved or copied");
     }
     return plan;
   }
 
   @Override
   public void deleteUnusedFiles(QuerySummary summary, Catalog catalog) {
-    new WriteCleanup(tables.addCatalogs(summary.getSubmission()), summary, catalog).deleteUnusedFiles();
+    new WriteCleanup(tables.addCatalogs(summary.getSubmission()), summary, catalog)
+        .deleteUnusedFiles();
   }
 
   @Override
@@ -129,7 +133,8 @@ public final class IcebergCommitter implements TableCommitter {
     TableClock clock = TableClock.of(loaded);
     TargetTable current = loaded == null ? null : clock.toHostTime(loaded);
     if (current != null) {
-      Optional<Snapshot> committed = CommitIds.findSnapshot(current.metadata(), request.submission());
+      Optional<Snapshot> committed =
+          CommitIds.findSnapshot(current.metadata(), request.submission());
       if (committed.isPresent()) {
         return new Complete(describeEarlierCommit(request, current, committed.get()));
       } else if (!WritePlanner.listDirectoryUris(current, change, write.getWriteId())
@@ -175,13 +180,14 @@ public final class IcebergCommitter implements TableCommitter {
         QuerySummary.newBuilder()
             .setCatalogChange(catalogChange.toBuilder().setState(state))
             .putAllContentIdsByInput(request.plan().getContentIdsByInputMap())
-            .setResult(
-writeReport(resultUri, staged, stager.getAffectedRowCount(), state))
+            .setResult(writeReport(resultUri, staged, stager.getAffectedRowCount(), state))
             .setWriteDirectories(
                 describeDirectories(request.plan(), change, staged, stager.listObsoleteUris())
                     .addAllCommittedPrefixes(files.listAttemptNames())
                     .setFirstSequenceNumber(
-                        change instanceof TableChange.Expire ? 0 : staged.current().lastSequenceNumber()))
+                        change instanceof TableChange.Expire
+                            ? 0
+                            : staged.current().lastSequenceNumber()))
             .build();
     boolean requiresRequest =
         catalogChange.getIsExternal()
@@ -196,27 +202,34 @@ writeReport(resultUri, staged, stager.getAffectedRowCount(), state))
   }
 
   /** Returns the outcome of a statement that a delayed request or a copy of the store committed. */
-  private QuerySummary describeEarlierCommit(CommitRequest request, TargetTable table, Snapshot snapshot) {
+  private QuerySummary describeEarlierCommit(
+      CommitRequest request, TargetTable table, Snapshot snapshot) {
     PlanRecord plan = request.plan();
     var staged = new StagedTable(table, plan.getWrite().getWriteId());
-    TableState.Builder written = describeState(table.metadata(), request).setSnapshotId(snapshot.snapshotId());
+    TableState.Builder written =
+        describeState(table.metadata(), request).setSnapshotId(snapshot.snapshotId());
     if (snapshot.sequenceNumber() > 0) {
       written.setSequenceNumber(snapshot.sequenceNumber());
     }
     CatalogChange change = plan.getCatalogChange();
     return QuerySummary.newBuilder()
         .setCatalogChange(
-            change.toBuilder().setState(change.getIsExternal() ? written.build() : getEntryState(request)))
+            change.toBuilder()
+                .setState(change.getIsExternal() ? written.build() : getEntryState(request)))
         .putAllContentIdsByInput(plan.getContentIdsByInputMap())
         .setResult(
-            writeReport(tables.getRootUri(request.submission().getQueryId()), staged,
-                CommitIds.getRowCount(snapshot), written.build()))
+            writeReport(
+                tables.getRootUri(request.submission().getQueryId()),
+                staged,
+                CommitIds.getRowCount(snapshot),
+                written.build()))
         .setWriteDirectories(describeDirectories(plan, new TableChange.Append(), staged, List.of()))
         .build();
   }
 
   private static TableState getEntryState(CommitRequest request) {
-    return Objects.requireNonNullElse(request.entry(), CatalogEntry.getDefaultInstance()).getState();
+    return Objects.requireNonNullElse(request.entry(), CatalogEntry.getDefaultInstance())
+        .getState();
   }
 
   private static TableState.Builder describeState(TableMetadata metadata, CommitRequest request) {
@@ -253,7 +266,8 @@ writeReport(resultUri, staged, stager.getAffectedRowCount(), state))
           String.join("\n", obsoleteUris));
     }
     return WriteDirectories.newBuilder()
-        .addAllUris(WritePlanner.listDirectoryUris(staged.getBase(), change, plan.getWrite().getWriteId()))
+        .addAllUris(
+            WritePlanner.listDirectoryUris(staged.getBase(), change, plan.getWrite().getWriteId()))
         .addCommittedPrefixes(staged.getFilePrefix())
         .setTableUuid(Objects.toString(staged.current().uuid(), ""));
   }
@@ -275,7 +289,9 @@ writeReport(resultUri, staged, stager.getAffectedRowCount(), state))
             .setRowCount(writer.getRowCount())
             .build();
     ObjectStores.open(directoryUri).putObject(file.getName(), content.toByteArray());
-    return QueryRecords.encodeResult(REPORT_FIELDS, List.of(file)).toBuilder().setAffectedRowCount(rowCount).build();
+    return QueryRecords.encodeResult(REPORT_FIELDS, List.of(file)).toBuilder()
+        .setAffectedRowCount(rowCount)
+        .build();
   }
 
   private static void writeFile(StagedTable staged, String path, String text) {

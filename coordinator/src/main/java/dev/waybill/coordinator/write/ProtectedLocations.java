@@ -19,19 +19,23 @@ public final class ProtectedLocations {
   private final List<String> prefixes;
 
   ProtectedLocations(ObjectStore store, List<ObjectStore> dataRoots, Submission submission) {
-    rootPrefixes = dataRoots.stream().map(ObjectStore::getUri).map(CanonicalUris::toPrefix).toList();
+    rootPrefixes =
+        dataRoots.stream().map(ObjectStore::getUri).map(CanonicalUris::toPrefix).toList();
     List<String> uris = new ArrayList<>(List.of(store.getUri()));
-    submission.getExtraTablesMap().forEach((name, uri) -> {
-      if (!name.endsWith(ExternalCatalogs.CATALOG_SUFFIX)) {
-        uris.add(uri);
-      }
-    });
+    submission
+        .getExtraTablesMap()
+        .forEach((name, uri) -> {
+          if (!name.endsWith(ExternalCatalogs.CATALOG_SUFFIX)) {
+            uris.add(uri);
+          }
+        });
     // A table of a local root can be a symbolic link to any directory.
     dataRoots.stream()
         .filter(root -> !ObjectStores.isRemote(root.getUri()))
-        .forEach(root -> root.listChildren("").stream()
-            .filter(child -> !TableFiles.isHidden(child))
-            .forEach(child -> uris.add(root.resolveUri(child))));
+        .forEach(root ->
+            root.listChildren("").stream()
+                .filter(child -> !TableFiles.isHidden(child))
+                .forEach(child -> uris.add(root.resolveUri(child))));
     prefixes = uris.stream().map(CanonicalUris::toPrefix).toList();
   }
 
@@ -48,7 +52,9 @@ public final class ProtectedLocations {
     return prefixes.stream().anyMatch(prefix::startsWith)
         || rootPrefixes.stream()
             .filter(prefix::startsWith)
-            .anyMatch(root -> prefix.equals(root)
-                || !TableFiles.isHidden(prefix.substring(root.length(), prefix.indexOf('/', root.length()) + 1)));
+            .anyMatch(root ->
+                prefix.equals(root)
+                    || !TableFiles.isHidden(
+                        prefix.substring(root.length(), prefix.indexOf('/', root.length()) + 1)));
   }
 }

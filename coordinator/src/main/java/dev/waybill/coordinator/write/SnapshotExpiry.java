@@ -46,7 +46,9 @@ final class SnapshotExpiry {
     TableMetadata table = staged.current();
     long cutoffMillis =
         nowMillis
-            - (retentionMillis == TableChange.Expire.TABLE_RETENTION ? getRetentionMillis(table) : retentionMillis);
+            - (retentionMillis == TableChange.Expire.TABLE_RETENTION
+                ? getRetentionMillis(table)
+                : retentionMillis);
     long oldestPinnedMillis =
         pinnedIds.stream()
             .map(table::snapshot)
@@ -83,14 +85,20 @@ final class SnapshotExpiry {
     return Optional.ofNullable(table.ref(SnapshotRef.MAIN_BRANCH))
         .map(SnapshotRef::maxSnapshotAgeMs)
         .orElseGet(() ->
-            table.propertyAsLong(TableProperties.MAX_SNAPSHOT_AGE_MS, DEFAULT_RETENTION.toMillis()));
+            table.propertyAsLong(
+                TableProperties.MAX_SNAPSHOT_AGE_MS, DEFAULT_RETENTION.toMillis()));
   }
 
-  /** Returns the pinned snapshots, their successors, and those replaced after {@code cutoffMillis}. */
-  private static Set<Long> findRetainedIds(TableMetadata table, long cutoffMillis, Set<Long> pinnedIds) {
+  /**
+   * Returns the pinned snapshots, their successors, and those replaced after {@code cutoffMillis}.
+   */
+  private static Set<Long> findRetainedIds(
+      TableMetadata table, long cutoffMillis, Set<Long> pinnedIds) {
     Set<Long> retainedIds = new HashSet<>(pinnedIds);
     Set<Long> undatedIds =
-        table.snapshots().stream().map(Snapshot::snapshotId).collect(Collectors.toCollection(HashSet::new));
+        table.snapshots().stream()
+            .map(Snapshot::snapshotId)
+            .collect(Collectors.toCollection(HashSet::new));
     List<HistoryEntry> log = table.snapshotLog();
     for (int index = 1; index < log.size(); index++) {
       undatedIds.remove(log.get(index - 1).snapshotId());
@@ -154,13 +162,19 @@ final class SnapshotExpiry {
    * their files, and otherwise those with a sequence number below {@code firstSequenceNumber}.
    */
   static void visitUsedFiles(
-      TargetTable table, boolean readsManifests, long firstSequenceNumber, Consumer<String> visitor) {
+      TargetTable table,
+      boolean readsManifests,
+      long firstSequenceNumber,
+      Consumer<String> visitor) {
     TableMetadata metadata = table.metadata();
     Optional.ofNullable(metadata.metadataFileLocation()).ifPresent(visitor);
     metadata.previousFiles().forEach(file -> visitor.accept(file.file()));
     metadata.statisticsFiles().forEach(file -> visitor.accept(file.path()));
     metadata.partitionStatisticsFiles().forEach(file -> visitor.accept(file.path()));
-    metadata.snapshots().stream().map(Snapshot::manifestListLocation).filter(Objects::nonNull).forEach(visitor);
+    metadata.snapshots().stream()
+        .map(Snapshot::manifestListLocation)
+        .filter(Objects::nonNull)
+        .forEach(visitor);
     var staged = new StagedTable(table, "");
     List<Snapshot> snapshots =
         metadata.snapshots().stream()

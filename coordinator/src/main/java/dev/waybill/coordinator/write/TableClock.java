@@ -12,15 +12,18 @@ import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the timestamps of a table ascending if its last writer's clock was ahead of this host's. The
- * library reads the system clock, so a change is staged on metadata that is shifted into the past.
+ * Keeps the timestamps of a table ascending if its last writer's clock was ahead of this host's.
+ * The library reads the system clock, so a change is staged on metadata that is shifted into the
+ * past.
  *
  * @param offsetMillis how far the table's last update is in the future
  */
 record TableClock(long offsetMillis) {
   static TableClock of(@Nullable TargetTable table) {
     return new TableClock(
-        table == null ? 0 : Math.max(0, findLatestMillis(table.metadata()) - System.currentTimeMillis()));
+        table == null
+            ? 0
+            : Math.max(0, findLatestMillis(table.metadata()) - System.currentTimeMillis()));
   }
 
   TargetTable toHostTime(TargetTable table) {
@@ -47,7 +50,8 @@ record TableClock(long offsetMillis) {
     if (millis == 0) {
       return metadata;
     }
-    JsonObject json = JsonParser.parseString(TableMetadataParser.toJson(metadata)).getAsJsonObject();
+    JsonObject json =
+        JsonParser.parseString(TableMetadataParser.toJson(metadata)).getAsJsonObject();
     shiftTimestamp(json, "last-updated-ms", millis);
     for (String listName : List.of("snapshots", "snapshot-log", "metadata-log")) {
       json.getAsJsonArray(listName).forEach(entry -> shiftTimestamp(entry, "timestamp-ms", millis));

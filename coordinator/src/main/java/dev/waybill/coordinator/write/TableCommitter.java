@@ -5,8 +5,8 @@ import dev.waybill.coordinator.record.CommitAttempt;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.Submission;
-import org.jspecify.annotations.Nullable;
 import dev.waybill.coordinator.state.Catalog;
+import org.jspecify.annotations.Nullable;
 
 /** Performs the I/O of table commits for the scheduler. Thread-safe; methods block. */
 public interface TableCommitter {
@@ -37,7 +37,10 @@ public interface TableCommitter {
      * staging table, or be applied after a rollback to its base.
      */
     ABANDONED,
-    /** The request cannot be sent again, but a delayed copy can be applied while its base is current. */
+    /**
+     * The request cannot be sent again, but a delayed copy can be applied while its base is
+     * current.
+     */
     OUTDATED
   }
 
@@ -66,9 +69,11 @@ public interface TableCommitter {
   void verifyRepetition(Submission submission, PlanRecord plan, @Nullable CatalogEntry entry);
 
   /**
-   * Sends {@code attempt} unless its outcome is decided. After a retryable error the caller repeats the call, and also a limited number of times after a COMMIT_STATE_UNKNOWN that has a cause. After any
-   * other error but COMMIT_STATE_UNKNOWN, the attempt is not applied. An attempt that creates a
-   * table is applied twice: first as it is, and again once it is logged with {@code is_staged}.
+   * Sends {@code attempt} unless its outcome is decided. After a retryable error the caller repeats
+   * the call, and also a limited number of times after a COMMIT_STATE_UNKNOWN that has a cause.
+   * After any other error but COMMIT_STATE_UNKNOWN, the attempt is not applied. An attempt that
+   * creates a table is applied twice: first as it is, and again once it is logged with {@code
+   * is_staged}.
    */
   AttemptStatus applyAttempt(Submission submission, CommitAttempt attempt, boolean mayHaveBeenSent);
 

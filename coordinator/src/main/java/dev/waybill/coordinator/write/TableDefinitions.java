@@ -136,7 +136,9 @@ public final class TableDefinitions {
    * definition}. A replacement in format version 1 keeps the earlier fields in their positions.
    */
   static List<Integer> findPartitionIndexes(TableDefinition definition, TableMetadata metadata) {
-    return definition.partitioning().stream().map(describeTable(metadata).partitioning()::indexOf).toList();
+    return definition.partitioning().stream()
+        .map(describeTable(metadata).partitioning()::indexOf)
+        .toList();
   }
 
   static void addColumns(Table table, List<Field> fields) {

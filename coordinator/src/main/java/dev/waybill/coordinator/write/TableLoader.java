@@ -55,7 +55,8 @@ public final class TableLoader {
 
   public TableLoader(ObjectStore store, List<ObjectStore> dataRoots, IcebergCatalogs catalogs) {
     this(
-        store, dataRoots,
+        store,
+        dataRoots,
         catalogs,
         Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_SNAPSHOT_COUNT)
@@ -65,7 +66,10 @@ public final class TableLoader {
   }
 
   private TableLoader(
-      ObjectStore store, List<ObjectStore> dataRoots, IcebergCatalogs catalogs, Cache<String, TableMetadata> metadataFiles) {
+      ObjectStore store,
+      List<ObjectStore> dataRoots,
+      IcebergCatalogs catalogs,
+      Cache<String, TableMetadata> metadataFiles) {
     this.metadataFiles = metadataFiles;
     this.store = store;
     this.dataRoots = dataRoots;
@@ -105,15 +109,15 @@ public final class TableLoader {
             + "/"
             + (entry.hasState() ? entry.getState().getMetadataPath() : ADOPTED_METADATA_PATH);
     return new TargetTable(
-            metadataFiles.get(
-                uri,
-                _ -> {
-                  if (!entry.hasState()) {
-                    adoptFiles(entry.getTable(), ObjectStores.open(rootUri));
-                  }
-                  return IcebergSnapshots.readMetadata(uri);
-                }),
-            rootUri);
+        metadataFiles.get(
+            uri,
+            _ -> {
+              if (!entry.hasState()) {
+                adoptFiles(entry.getTable(), ObjectStores.open(rootUri));
+              }
+              return IcebergSnapshots.readMetadata(uri);
+            }),
+        rootUri);
   }
 
   /** Returns the metadata of a built-in table, unless other engines would misread its files. */
@@ -196,7 +200,8 @@ public final class TableLoader {
                         file.getSizeBytes(),
                         parquet.getFooter().metadata().getRow_groups()),
                     directory.resolveUri(file.getName()),
-                    staged.current(), index -> index);
+                    staged.current(),
+                    index -> index);
               }
             })
         .forEach(append::appendFile);

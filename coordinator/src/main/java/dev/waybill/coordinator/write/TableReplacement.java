@@ -37,12 +37,14 @@ final class TableReplacement {
             table.schema().columns().stream()
                 .filter(column -> isCompatible(column, spec.schema().asStruct()))
                 .toList());
-    Schema schema = TypeUtil.assignFreshIds(spec.schema(), retainedColumns, lastColumnId::incrementAndGet);
+    Schema schema =
+        TypeUtil.assignFreshIds(spec.schema(), retainedColumns, lastColumnId::incrementAndGet);
     Map<String, String> storedProperties = new HashMap<>(properties);
     storedProperties.keySet().removeAll(TableProperties.RESERVED_PROPERTIES);
     return TableMetadata.buildFrom(table)
         .upgradeFormatVersion(
-            PropertyUtil.propertyAsInt(properties, TableProperties.FORMAT_VERSION, table.formatVersion()))
+            PropertyUtil.propertyAsInt(
+                properties, TableProperties.FORMAT_VERSION, table.formatVersion()))
         .removeRef(SnapshotRef.MAIN_BRANCH)
         .setCurrentSchema(schema, lastColumnId.get())
         .setDefaultPartitionSpec(bindSpec(table, spec, schema))
@@ -51,7 +53,9 @@ final class TableReplacement {
         .build();
   }
 
-  /** Returns false if {@code parent} has the name of {@code field} with a type that it cannot get. */
+  /**
+   * Returns false if {@code parent} has the name of {@code field} with a type that it cannot get.
+   */
   private static boolean isCompatible(Types.NestedField field, Type.NestedType parent) {
     Type oldType = field.type();
     return parent.fields().stream()
@@ -83,7 +87,8 @@ final class TableReplacement {
       String transform = field.transform().toString();
       int fieldId =
           oldFields.stream()
-              .filter(old -> old.sourceId() == sourceId && old.transform().toString().equals(transform))
+              .filter(
+                  old -> old.sourceId() == sourceId && old.transform().toString().equals(transform))
               .mapToInt(PartitionField::fieldId)
               .max()
               .orElseGet(lastFieldId::incrementAndGet);
@@ -92,14 +97,16 @@ final class TableReplacement {
     if (isPositional) {
       oldFields.forEach(old ->
           fields.putIfAbsent(
-              old.fieldId(), describeField(old.fieldId(), "void_" + old.fieldId(), old.sourceId(), "void")));
+              old.fieldId(),
+              describeField(old.fieldId(), "void_" + old.fieldId(), old.sourceId(), "void")));
     }
     return PartitionSpecParser.fromJson(
         schema, new Gson().toJson(Map.of("spec-id", 0, "fields", List.copyOf(fields.values()))));
   }
 
   /** The library's builder does not accept field ids. */
-  private static JsonObject describeField(int fieldId, String name, int sourceId, String transform) {
+  private static JsonObject describeField(
+      int fieldId, String name, int sourceId, String transform) {
     var field = new JsonObject();
     field.addProperty("field-id", fieldId);
     field.addProperty("name", name);

@@ -27,8 +27,8 @@ import java.util.stream.Stream;
 /**
  * Deletes the files of a table that a finished write did not commit, or made obsolete.
  *
- * <p>The summary only selects candidates, because the store may be a copy, a backup or repaired, and
- * other engines change external tables. {@link #deleteFiles} decides every deletion.
+ * <p>The summary only selects candidates, because the store may be a copy, a backup or repaired,
+ * and other engines change external tables. {@link #deleteFiles} decides every deletion.
  */
 final class WriteCleanup {
   /** Ends the name of a committed file that lists URIs to delete, one per line. */
@@ -119,7 +119,10 @@ final class WriteCleanup {
     }
     Optional<TargetTable> owner =
         isExternal
-            ? tables.getExternalTable(directories.getExternalTableName()).loadMetadata().map(TargetTable::of)
+            ? tables
+                .getExternalTable(directories.getExternalTableName())
+                .loadMetadata()
+                .map(TargetTable::of)
             : findEntry(rootUri).map(tables::loadBuiltInTable);
     List<String> locations = new ArrayList<>(List.of(directoryUri));
     owner
@@ -138,9 +141,11 @@ final class WriteCleanup {
             urisByName.keySet().stream().anyMatch(name -> !name.endsWith(".metadata.json")),
             directories.getFirstSequenceNumber(),
             path ->
-                urisByName.get(getFileName(path))
+                urisByName
+                    .get(getFileName(path))
                     .removeIf(uri ->
-                        CanonicalUris.toPrefix(uri).equals(CanonicalUris.toPrefix(table.resolvePath(path))))));
+                        CanonicalUris.toPrefix(uri)
+                            .equals(CanonicalUris.toPrefix(table.resolvePath(path))))));
     BackgroundThreads.mapConcurrently(
         List.copyOf(urisByName.values()),
         DELETION_THREAD_COUNT,
@@ -168,7 +173,9 @@ final class WriteCleanup {
       return Stream.of(uri);
     }
     Matcher parts = BUILT_IN_URI.matcher(uri);
-    return parts.matches() ? Stream.of(tables.getRootUri(parts.group(1)) + parts.group(2)) : Stream.empty();
+    return parts.matches()
+        ? Stream.of(tables.getRootUri(parts.group(1)) + parts.group(2))
+        : Stream.empty();
   }
 
   private Optional<CatalogEntry> findEntry(String rootUri) {

@@ -84,7 +84,8 @@ public final class WritePlanner {
     String newId = createWriteId();
     QueryPlan query = PlanCodec.decodePlan(plan.getPlan().toByteArray());
     List<Stage> stages = new ArrayList<>(query.stages());
-    if (stages.getLast().output() instanceof StageOutput.Result(var fields, var files) && files != null) {
+    if (stages.getLast().output() instanceof StageOutput.Result(var fields, var files)
+        && files != null) {
       Stage last = stages.removeLast();
       var output =
           new TableOutput(
@@ -95,18 +96,28 @@ public final class WritePlanner {
               files.rows(),
               files.targetFileBytes());
       stages.add(
-          new Stage(last.id(), last.root(), new StageOutput.Result(fields, output),
-              last.awaitedStageIds(), last.triggersReplan(), last.isSingleTask()));
+          new Stage(
+              last.id(),
+              last.root(),
+              new StageOutput.Result(fields, output),
+              last.awaitedStageIds(),
+              last.triggersReplan(),
+              last.isSingleTask()));
     }
     return plan.toBuilder()
-        .setPlan(ByteString.copyFrom(PlanCodec.encodePlan(
-            new QueryPlan(stages, query.tables(), query.partitionCount(), query.logicalPlan()))))
+        .setPlan(
+            ByteString.copyFrom(
+                PlanCodec.encodePlan(
+                    new QueryPlan(
+                        stages, query.tables(), query.partitionCount(), query.logicalPlan()))))
         .setWrite(
             plan.getWrite().toBuilder()
                 .setWriteId(newId)
                 .clearDirectoryUris()
                 .addAllDirectoryUris(
-                    plan.getWrite().getDirectoryUrisList().stream().map(uri -> uri.replace(oldId, newId)).toList()))
+                    plan.getWrite().getDirectoryUrisList().stream()
+                        .map(uri -> uri.replace(oldId, newId))
+                        .toList()))
         .build();
   }
 
@@ -132,7 +143,9 @@ public final class WritePlanner {
     }
     TableMetadata metadata =
         TableDefinitions.createMetadata(
-            creation, PROVISIONAL_LOCATION, current.map(table -> TableClock.of(table).toHostTime(table).metadata()).orElse(null));
+            creation,
+            PROVISIONAL_LOCATION,
+            current.map(table -> TableClock.of(table).toHostTime(table).metadata()).orElse(null));
     if (tables.isExternal(name) && metadata.location().equals(PROVISIONAL_LOCATION)) {
       metadata =
           TableDefinitions.createMetadata(
@@ -186,13 +199,17 @@ public final class WritePlanner {
             .setDefinitionDigest(TableDefinitions.computeDigest(table.metadata(), change));
     return isInResultDirectory()
         ? write
-        : write.setRootUri(table.rootUri()).addAllDirectoryUris(listDirectoryUris(table, change, writeId));
+        : write
+            .setRootUri(table.rootUri())
+            .addAllDirectoryUris(listDirectoryUris(table, change, writeId));
   }
 
   static List<String> listDirectoryUris(TargetTable table, TableChange change, String writeId) {
-    return change instanceof TableChange.Drop ? List.of() : List.of(
-        table.resolvePath(table.getDataPath(writeId)),
-        table.resolvePath(table.getMetadataPath(writeId)));
+    return change instanceof TableChange.Drop
+        ? List.of()
+        : List.of(
+            table.resolvePath(table.getDataPath(writeId)),
+            table.resolvePath(table.getMetadataPath(writeId)));
   }
 
   private boolean isInResultDirectory() {

@@ -253,17 +253,25 @@ class SchedulingTest {
   @Test
   void expiresRecentAndArchivedQueriesWithoutFiles() {
     var cluster =
-        SimulatedCluster.start(new SchedulerOptions(4, 100, 2, 25, Duration.ofSeconds(10), Duration.ofMinutes(1), 1 << 20), 1, 1);
+        SimulatedCluster.start(
+            new SchedulerOptions(
+                4, 100, 2, 25, Duration.ofSeconds(10), Duration.ofMinutes(1), 1 << 20),
+            1,
+            1);
     cluster.getWorkers().getFirst().process.crash();
     List<SimulatedClient> clients =
-        Stream.generate(() -> cluster.submitQuery(SyntheticQuery.createChain(1, 1, Volume.TINY))).limit(4).toList();
+        Stream.generate(() -> cluster.submitQuery(SyntheticQuery.createChain(1, 1, Volume.TINY)))
+            .limit(4)
+            .toList();
     List<QueryInfo> failures = clients.stream().map(cluster::awaitOutcome).toList();
     clients.forEach(client -> client.isDeleteRequested = true);
 
     cluster.events.runFor(100_000);
 
     var archive = new QueryArchive(cluster.store);
-    assertThat(failures).allMatch(query -> archive.readSummary(query.queryId()).filter(QuerySummary::getIsDeleted).isPresent());
+    assertThat(failures)
+        .allMatch(query ->
+            archive.readSummary(query.queryId()).filter(QuerySummary::getIsDeleted).isPresent());
   }
 
   @Test

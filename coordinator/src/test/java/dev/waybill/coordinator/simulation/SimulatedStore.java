@@ -68,7 +68,8 @@ final class SimulatedStore implements ObjectStore {
   @Override
   public void visitObjects(String directory, Consumer<ObjectInfo> visitor) {
     runOperation("list", directory, () -> listKeys(directory))
-        .forEach(key -> visitor.accept(new ObjectInfo(key, objects.getOrDefault(key, new byte[0]).length, "")));
+        .forEach(key ->
+            visitor.accept(new ObjectInfo(key, objects.getOrDefault(key, new byte[0]).length, "")));
   }
 
   @Override

@@ -71,7 +71,8 @@ public final class LogicalOptimizer {
   }
 
   /** Returns {@code root} with its filters pushed down, and none that derives from statistics. */
-  public static PlanNode createNormalizedPlan(PlanNode root, Map<String, TableSnapshot> snapshots, QuerySettings settings) {
+  public static PlanNode createNormalizedPlan(
+      PlanNode root, Map<String, TableSnapshot> snapshots, QuerySettings settings) {
     var optimizer = new LogicalOptimizer(root, settings);
     optimizer.normalizePlan(snapshots);
     return optimizer.plan;

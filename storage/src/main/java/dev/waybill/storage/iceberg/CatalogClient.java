@@ -141,7 +141,8 @@ final class CatalogClient {
       return List.of(namespace);
     }
     List<Namespace> matches =
-        listSpellings(client, Namespace.of(Arrays.copyOf(namespace.levels(), namespace.length() - 1)))
+        listSpellings(
+                client, Namespace.of(Arrays.copyOf(namespace.levels(), namespace.length() - 1)))
             .stream()
             .flatMap(parent -> listVisible(() -> client.listNamespaces(parent)).stream())
             .filter(child -> child.toString().equalsIgnoreCase(namespace.toString()))
@@ -161,9 +162,7 @@ final class CatalogClient {
 
   List<String> listTableNames() {
     return runRequests(client ->
-        listTables(client, Namespace.empty()).stream()
-            .map(table -> name + "." + table)
-            .toList());
+        listTables(client, Namespace.empty()).stream().map(table -> name + "." + table).toList());
   }
 
   private static List<TableIdentifier> listTables(RESTCatalog client, Namespace parent) {
@@ -180,7 +179,8 @@ final class CatalogClient {
   private <T> T runRequests(Function<RESTCatalog, T> requests) {
     String uri = parseUrl(name, url).get(CatalogProperties.URI);
     return IcebergErrors.runRead(
-        "the catalog %s at %s".formatted(name, uri), () -> {
+        "the catalog %s at %s".formatted(name, uri),
+        () -> {
           RESTCatalog client = connectCatalog();
           try {
             return requests.apply(client);
@@ -241,7 +241,9 @@ final class CatalogClient {
     @Override
     protected RESTSessionCatalog newSessionCatalog(
         Function<Map<String, String>, RESTClient> clientBuilder) {
-      return new RESTSessionCatalog(clientBuilder.andThen(CatalogHttpClient::wrapTransport), (_, _) -> new ObjectStoreFileIo());
+      return new RESTSessionCatalog(
+          clientBuilder.andThen(CatalogHttpClient::wrapTransport),
+          (_, _) -> new ObjectStoreFileIo());
     }
   }
 }

@@ -82,9 +82,18 @@ public final class IcebergSnapshots {
     var version = (IcebergVersion) Objects.requireNonNull(snapshot.version());
     // The index retains one snapshot per name.
     TableSnapshot confined =
-        createSnapshot(snapshot.name() + " (confined)", () -> version.state().withConfinement(false, locations), version.index());
-    return new TableSnapshot(snapshot.name(), confined.handle(), snapshot.schema(), confined.files(),
-        confined.statistics(), snapshot.hasStableRowOrder(), confined.version());
+        createSnapshot(
+            snapshot.name() + " (confined)",
+            () -> version.state().withConfinement(false, locations),
+            version.index());
+    return new TableSnapshot(
+        snapshot.name(),
+        confined.handle(),
+        snapshot.schema(),
+        confined.files(),
+        confined.statistics(),
+        snapshot.hasStableRowOrder(),
+        confined.version());
   }
 
   /** Reads a {@code *.metadata.json} file. */

@@ -80,7 +80,8 @@ record IcebergState(
         metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING),
         snapshot == null ? null : SnapshotParser.toJson(snapshot, false),
         null,
-        /* isConfined= */ false, null);
+        /* isConfined= */ false,
+        null);
   }
 
   IcebergState withRetainedFiles(BitSet fileIndexes) {
@@ -95,7 +96,8 @@ record IcebergState(
         nameMapping,
         snapshot,
         Base64.getEncoder().encodeToString(fileIndexes.toByteArray()),
-        isConfined, allowedLocations);
+        isConfined,
+        allowedLocations);
   }
 
   IcebergState withConfinement(boolean isEnabled) {
@@ -114,7 +116,8 @@ record IcebergState(
         nameMapping,
         snapshot,
         retainedFiles,
-        isEnabled, locations);
+        isEnabled,
+        locations);
   }
 
   /** Returns those of {@code files} that {@link #retainedFiles} permits. */

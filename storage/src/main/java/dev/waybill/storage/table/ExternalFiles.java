@@ -24,7 +24,9 @@ public final class ExternalFiles {
     }
   }
 
-  /** Throws PERMISSION_DENIED unless a {@code path} of a table is below one of {@code locations}. */
+  /**
+   * Throws PERMISSION_DENIED unless a {@code path} of a table is below one of {@code locations}.
+   */
   public static void verifyInsideLocations(String tableUri, String path, List<String> locations) {
     String uri = DataFile.resolveUri(tableUri, path);
     if (locations.stream().noneMatch(location -> isInsideTable(location, uri))) {

@@ -84,7 +84,9 @@ class RestCatalogReadTest {
 
   @Test
   void requestsAnotherTokenAfterItsExpiry() {
-    var catalogs = new IcebergCatalogs(Map.of("lake", url), Map.of("WAYBILL_CATALOG_LAKE_CREDENTIAL", "client:secret"));
+    var catalogs =
+        new IcebergCatalogs(
+            Map.of("lake", url), Map.of("WAYBILL_CATALOG_LAKE_CREDENTIAL", "client:secret"));
     assertThat(catalogs.listTableNames()).hasSize(1);
 
     validToken = "renewed";

@@ -228,23 +228,38 @@ class StoreCompatibilityTest {
 
   /** In version 3, the result of a CREATE TABLE AS consists of the table's first files. */
   @ParameterizedTest
-  @CsvSource({"FROM parcels, true", "OPTIMIZE parcels; VACUUM parcels RETAIN 0 DAYS, false", "CREATE OR REPLACE TABLE parcels AS FROM parcels, false"})
+  @CsvSource({
+    "FROM parcels, true",
+    "OPTIMIZE parcels; VACUUM parcels RETAIN 0 DAYS, false",
+    "CREATE OR REPLACE TABLE parcels AS FROM parcels, false"
+  })
   void keepsTheResultOfACreateOfVersion3UntilItsDeletion(
-      String statements, boolean isUsedByTable, @TempDir Path directory, @TempDir Path dataDirectory) throws IOException {
+      String statements,
+      boolean isUsedByTable,
+      @TempDir Path directory,
+      @TempDir Path dataDirectory)
+      throws IOException {
     copyDirectory(Path.of("src/test/resources/stores/version-3"), directory.resolve("store"));
     var creationId = new QueryId("f624e7382fb4bf0a318824b2");
-    Path firstManifests = directory.resolve("store/results/" + creationId + "/metadata/2d299181f74cef2dff59facd");
+    Path firstManifests =
+        directory.resolve("store/results/" + creationId + "/metadata/2d299181f74cef2dff59facd");
     try (var cluster = new EmbeddedCluster(directory, dataDirectory, 1, 1, 512L << 20)) {
       List<Path> files = cluster.getResultFiles(cluster.getService().getQuery(creationId));
       Stream.of(statements.split(";", -1)).forEach(sql -> cluster.runQuery(sql, Map.of()));
-      Polling.waitUntil("the cleanup has deleted the first snapshot",
-          () -> isUsedByTable || ObjectStores.open(firstManifests.toString()).listChildren("").size() <= 1);
+      Polling.waitUntil(
+          "the cleanup has deleted the first snapshot",
+          () ->
+              isUsedByTable
+                  || ObjectStores.open(firstManifests.toString()).listChildren("").size() <= 1);
       assertThat(ResultFiles.readRows(files)).hasSize(4);
 
       cluster.getService().deleteQuery(creationId);
 
-      Polling.waitUntil("only the table's files remain", () -> files.stream().allMatch(file -> Files.exists(file) == isUsedByTable));
-      assertThat(cluster.queryRows("SELECT id FROM parcels ORDER BY id", Map.of())).hasToString("[[0], [2], [3], [10]]");
+      Polling.waitUntil(
+          "only the table's files remain",
+          () -> files.stream().allMatch(file -> Files.exists(file) == isUsedByTable));
+      assertThat(cluster.queryRows("SELECT id FROM parcels ORDER BY id", Map.of()))
+          .hasToString("[[0], [2], [3], [10]]");
     }
   }
 

@@ -33,7 +33,8 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** A cluster, a REST catalog with the namespace lake.db, and another engine that uses it. */
 abstract class CommitFixture extends WriteFixture {
-  static final Schema SCHEMA = new Schema(Types.NestedField.optional(1, "v", Types.IntegerType.get()));
+  static final Schema SCHEMA =
+      new Schema(Types.NestedField.optional(1, "v", Types.IntegerType.get()));
 
   TestRestCatalog server;
 
@@ -62,22 +63,30 @@ abstract class CommitFixture extends WriteFixture {
   }
 
   TableMetadata loadMetadata(String qualifiedName) {
-    return otherEngine.findTable(qualifiedName).flatMap(CatalogTable::loadMetadata)
-        .or(() -> cluster.getService().loadCreatedTable(qualifiedName)).orElseThrow();
+    return otherEngine
+        .findTable(qualifiedName)
+        .flatMap(CatalogTable::loadMetadata)
+        .or(() -> cluster.getService().loadCreatedTable(qualifiedName))
+        .orElseThrow();
   }
 
   QueryRequest createRequest(String requestId, String sql) {
-    return new QueryRequest(requestId, "", sql, Map.of(), QuerySettings.DEFAULTS, getExtraTables(), "");
+    return new QueryRequest(
+        requestId, "", sql, Map.of(), QuerySettings.DEFAULTS, getExtraTables(), "");
   }
 
   void waitUntilTaskFails(QueryId queryId) {
-    Polling.waitUntil("a task has failed",
-        () -> cluster.getService().getQuery(queryId).stages().stream().anyMatch(stage -> stage.failedAttemptCount() > 0));
+    Polling.waitUntil(
+        "a task has failed",
+        () ->
+            cluster.getService().getQuery(queryId).stages().stream()
+                .anyMatch(stage -> stage.failedAttemptCount() > 0));
   }
 
   /** Stops the cluster while the tasks of {@code sql} cannot write to {@code tableName}. */
   QueryId stopDuringTasks(String tableName, String sql) throws IOException {
-    Path dataDirectory = Files.createDirectories(Path.of(loadMetadata(tableName).location(), "data"));
+    Path dataDirectory =
+        Files.createDirectories(Path.of(loadMetadata(tableName).location(), "data"));
     Path movedDirectory = Files.move(dataDirectory, directory.resolve("moved-data"));
     Files.createSymbolicLink(dataDirectory, directory.resolve("missing"));
     QueryId queryId = submitStatement(sql);
@@ -90,7 +99,10 @@ abstract class CommitFixture extends WriteFixture {
     return queryId;
   }
 
-  /** Stops the cluster once the catalog has received a request of {@code sql}, which it does not apply. */
+  /**
+   * Stops the cluster once the catalog has received a request of {@code sql}, which it does not
+   * apply.
+   */
   QueryId stopDuringCommit(String sql, Consumer<Supplier<Object>> requestListener) {
     var received = new CompletableFuture<Supplier<Object>>();
     var stopped = new CompletableFuture<Void>();
@@ -124,7 +136,10 @@ abstract class CommitFixture extends WriteFixture {
     startCluster();
   }
 
-  /** Opens {@code backup} beside the cluster and cancels {@code queryId}, as a read-only command does. */
+  /**
+   * Opens {@code backup} beside the cluster and cancels {@code queryId}, as a read-only command
+   * does.
+   */
   void inspectBackup(Path backup, QueryId queryId) {
     try (var copy = new EmbeddedCluster(backup, directory.resolve("data"), 0, 0, 0)) {
       copy.getService().cancelQuery(queryId);

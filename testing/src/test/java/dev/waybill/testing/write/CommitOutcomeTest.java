@@ -37,7 +37,9 @@ class CommitOutcomeTest extends CommitFixture {
   void commitsOnceIfOnlyTheSecondCopyOfARequestIsRefused(int status) throws IOException {
     runSql(CREATE);
     delayNextRequest(503);
-    server.interceptNextCommit(_ -> { throw new StatusException(status); });
+    server.interceptNextCommit(_ -> {
+      throw new StatusException(status);
+    });
     applyDelayedRequestFirst();
 
     assertThat(runSql(INSERT, SELECT)).isEqualTo("[[1], [2]]");
@@ -91,10 +93,14 @@ class CommitOutcomeTest extends CommitFixture {
   @Test
   void failsAfterAnyClientError() {
     runSql(CREATE);
-    server.interceptNextCommit(_ -> { throw new IllegalArgumentException("invalid codec"); });
+    server.interceptNextCommit(_ -> {
+      throw new IllegalArgumentException("invalid codec");
+    });
     assertError(INSERT, ErrorCode.INVALID_ARGUMENT, "invalid codec");
     for (int status : List.of(413, 422)) {
-      server.interceptNextCommit(_ -> { throw new StatusException(status); });
+      server.interceptNextCommit(_ -> {
+        throw new StatusException(status);
+      });
       assertError(INSERT, ErrorCode.INVALID_ARGUMENT, "status " + status);
     }
 
@@ -121,7 +127,8 @@ class CommitOutcomeTest extends CommitFixture {
         Thread.startVirtualThread(() -> cluster.getService().cancelQuery(queryId));
       }
       for (QueryId queryId : queryIds) {
-        assertThatThrownBy(() -> awaitRows(queryId)).hasFieldOrPropertyWithValue("code", ErrorCode.COMMIT_STATE_UNKNOWN);
+        assertThatThrownBy(() -> awaitRows(queryId))
+            .hasFieldOrPropertyWithValue("code", ErrorCode.COMMIT_STATE_UNKNOWN);
       }
     } finally {
       release.complete(null);
@@ -132,7 +139,8 @@ class CommitOutcomeTest extends CommitFixture {
     assertThatThrownBy(requests.getLast()::get).isInstanceOf(AlreadyExistsException.class);
 
     assertFilesExist("lake.db.t");
-    assertThat(runSql("FROM lake.db.t UNION FROM lake.db.u ORDER BY v")).isEqualTo("[[1], [2], [4]]");
+    assertThat(runSql("FROM lake.db.t UNION FROM lake.db.u ORDER BY v"))
+        .isEqualTo("[[1], [2], [4]]");
   }
 
   @Test
@@ -162,7 +170,8 @@ class CommitOutcomeTest extends CommitFixture {
     delayNextRequest(504);
     runSql(CREATE);
     var response = (LoadTableResponse) delayedRequest.join().get();
-    assertThat(Path.of(response.tableMetadata().currentSnapshot().manifestListLocation()).getParent())
+    assertThat(
+            Path.of(response.tableMetadata().currentSnapshot().manifestListLocation()).getParent())
         .isNotEqualTo(Path.of(loadTable("t").currentSnapshot().manifestListLocation()).getParent());
 
     CatalogUtil.dropTableData(new ObjectStoreFileIo(), response.tableMetadata());

@@ -429,13 +429,16 @@ class ExternalCatalogTest extends RepeatedWriteContract {
   /** Each statement scans its table twice, and is planned before the INSERT commits. */
   @ParameterizedTest
   @CsvSource({"day = 1, 1, 1", "true, 5, 2"})
-  void repeatsAWriteOnlyIfOneOfItsScansReadsTheChangedPartition(String condition, int expectedValue, int executionCount) {
+  void repeatsAWriteOnlyIfOneOfItsScansReadsTheChangedPartition(
+      String condition, int expectedValue, int executionCount) {
     runSql("CREATE TABLE @c PARTITIONED BY (day) AS SELECT 1 AS day, 1 AS v");
     blockNextCommit();
     submitStatement("INSERT INTO @c VALUES (2, 5)");
     receivedCommit.join();
     QueryId queryId =
-        submitStatement("UPDATE @c SET v = (SELECT max(v) FROM @c WHERE %s) WHERE day = 1".formatted(condition));
+        submitStatement(
+            "UPDATE @c SET v = (SELECT max(v) FROM @c WHERE %s) WHERE day = 1"
+                .formatted(condition));
     waitUntilPlanned(queryId);
 
     release.complete(null);
@@ -443,7 +446,8 @@ class ExternalCatalogTest extends RepeatedWriteContract {
 
     assertThat(runSql("SELECT v FROM @c WHERE day = 1")).isEqualTo("[[%d]]", expectedValue);
     // Each execution has its own directory.
-    assertThat(ObjectStores.open(loadTable().location()).listChildren("data")).hasSize(2 + executionCount);
+    assertThat(ObjectStores.open(loadTable().location()).listChildren("data"))
+        .hasSize(2 + executionCount);
   }
 
   private void waitUntilPlanned(QueryId queryId) {

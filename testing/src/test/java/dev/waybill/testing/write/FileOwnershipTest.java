@@ -63,9 +63,14 @@ class FileOwnershipTest extends CommitFixture {
     runSql(CREATE);
     Snapshot first = loadTable("t").currentSnapshot();
     TableOperations operations =
-        ((HasTableOperations) server.catalog.createTable(TableIdentifier.of("db", "old"), SCHEMA)).operations();
-    Snapshot old = SnapshotParser.fromJson(SnapshotParser.toJson(first).replace(Long.toString(first.timestampMillis()), "1000"));
-    operations.commit(operations.current(), TableMetadata.buildFrom(operations.current()).setBranchSnapshot(old, "main").build());
+        ((HasTableOperations) server.catalog.createTable(TableIdentifier.of("db", "old"), SCHEMA))
+            .operations();
+    Snapshot old =
+        SnapshotParser.fromJson(
+            SnapshotParser.toJson(first).replace(Long.toString(first.timestampMillis()), "1000"));
+    operations.commit(
+        operations.current(),
+        TableMetadata.buildFrom(operations.current()).setBranchSnapshot(old, "main").build());
 
     runSql("CREATE OR REPLACE TABLE lake.db.old AS SELECT 2 AS v", "VACUUM lake.db.old");
 
@@ -79,8 +84,11 @@ class FileOwnershipTest extends CommitFixture {
     runSql(VACUUM);
     assertThat(loadTable("t").snapshots()).hasSize(3);
 
-    loadTable("t").updateProperties().set("history.expire.min-snapshots-to-keep", "2")
-        .set("history.expire.max-snapshot-age-ms", "0").commit();
+    loadTable("t")
+        .updateProperties()
+        .set("history.expire.min-snapshots-to-keep", "2")
+        .set("history.expire.max-snapshot-age-ms", "0")
+        .commit();
     runSql("VACUUM lake.db.t");
     assertThat(loadTable("t").snapshots()).hasSize(2);
   }
@@ -137,7 +145,10 @@ class FileOwnershipTest extends CommitFixture {
 
     Files.createSymbolicLink(directory.resolve("link"), directory.resolve("data/feed"));
     for (String path : List.of("data/feed", "store/log", "link")) {
-      loadTable("t").updateProperties().set("write.data.path", directory.resolve(path).toString()).commit();
+      loadTable("t")
+          .updateProperties()
+          .set("write.data.path", directory.resolve(path).toString())
+          .commit();
       assertError(OVERWRITE, ErrorCode.PERMISSION_DENIED, "in the store or in a source table");
     }
   }
@@ -154,10 +165,17 @@ class FileOwnershipTest extends CommitFixture {
     long snapshotId = loadTable("t").currentSnapshot().snapshotId();
     assertThat(runSql(SELECT)).isEqualTo("[[1], [5]]");
 
-    assertDenied(SELECT, "SELECT max(v) FROM lake.db.t", "OPTIMIZE lake.db.t", "UPDATE lake.db.t SET v = v + 1");
+    assertDenied(
+        SELECT,
+        "SELECT max(v) FROM lake.db.t",
+        "OPTIMIZE lake.db.t",
+        "UPDATE lake.db.t SET v = v + 1");
     runSql(OVERWRITE);
     assertDenied("FROM lake.db.t AT (VERSION => %d)".formatted(snapshotId));
-    loadTable("t").updateProperties().set("write.data.path", directory.resolve("warehouse/db/u").toString()).commit();
+    loadTable("t")
+        .updateProperties()
+        .set("write.data.path", directory.resolve("warehouse/db/u").toString())
+        .commit();
     assertDenied(OVERWRITE, VACUUM);
     loadTable("t").manageSnapshots().rollbackTo(snapshotId).commit();
     loadTable("t").updateLocation().setLocation(directory.toString()).commit();
@@ -178,20 +196,25 @@ class FileOwnershipTest extends CommitFixture {
     runSql("TRUNCATE a", "VACUUM a RETAIN 0 DAYS");
     Polling.waitUntil("only b has a file", () -> listTableFiles().size() == 1);
     runSql("DROP TABLE a");
-    Polling.waitUntil("a is deleted", () -> Files.notExists(directory.resolve("store/results/" + droppedId + "/metadata")));
+    Polling.waitUntil(
+        "a is deleted",
+        () -> Files.notExists(directory.resolve("store/results/" + droppedId + "/metadata")));
     cluster.getService().deleteQuery(deletedId);
 
     assertThat(awaitRows(droppedId)).isEqualTo(report);
     assertThat(runSql("FROM b")).isEqualTo("[[01:00]]");
     runSql("DROP TABLE b");
-    Polling.waitUntil("b is deleted", () -> Files.notExists(directory.resolve("store/results/" + deletedId)));
+    Polling.waitUntil(
+        "b is deleted", () -> Files.notExists(directory.resolve("store/results/" + deletedId)));
   }
 
   @Test
   void deletesTheFilesOfAnExecutionWhoseTableWasReplaced() throws IOException {
     runSql("CREATE TABLE t (v INTEGER)");
     // The task fails while this link exists.
-    Path link = Files.createSymbolicLink(Path.of(loadMetadata("t").location(), "data"), directory.resolve("missing"));
+    Path link =
+        Files.createSymbolicLink(
+            Path.of(loadMetadata("t").location(), "data"), directory.resolve("missing"));
     QueryId queryId = submitStatement("INSERT INTO t VALUES (1)");
     waitUntilTaskFails(queryId);
 
@@ -205,13 +228,18 @@ class FileOwnershipTest extends CommitFixture {
 
   private void assertDenied(String... statements) {
     for (String sql : statements) {
-      assertThatThrownBy(() -> runAsAnalyst(sql), sql).hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
+      assertThatThrownBy(() -> runAsAnalyst(sql), sql)
+          .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
     }
   }
 
   private String runAsAnalyst(String sql) {
-    return awaitRows(cluster.getService().forPrincipal(new Principal("analyst"))
-        .submitQuery(createRequest(UUID.randomUUID().toString(), sql)).queryId());
+    return awaitRows(
+        cluster
+            .getService()
+            .forPrincipal(new Principal("analyst"))
+            .submitQuery(createRequest(UUID.randomUUID().toString(), sql))
+            .queryId());
   }
 
   private Path getFeedFile() {
@@ -219,18 +247,30 @@ class FileOwnershipTest extends CommitFixture {
   }
 
   private void addFile(String scheme, Path file) throws IOException {
-    loadTable("t").updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(SCHEMA))).commit();
-    loadTable("t").newFastAppend()
-        .appendFile(DataFiles.builder(PartitionSpec.unpartitioned()).withPath(scheme + file)
-            .withFileSizeInBytes(Files.size(file)).withRecordCount(1).build())
+    loadTable("t")
+        .updateProperties()
+        .set(
+            TableProperties.DEFAULT_NAME_MAPPING,
+            NameMappingParser.toJson(MappingUtil.create(SCHEMA)))
+        .commit();
+    loadTable("t")
+        .newFastAppend()
+        .appendFile(
+            DataFiles.builder(PartitionSpec.unpartitioned())
+                .withPath(scheme + file)
+                .withFileSizeInBytes(Files.size(file))
+                .withRecordCount(1)
+                .build())
         .commit();
   }
 
   /** The list of obsolete files is deleted after those files. */
   private void vacuumTable() {
     runSql(VACUUM);
-    Polling.waitUntil("the cleanup has ended",
-        () -> ObjectStores.open(directory.toString()).listObjects("").stream()
-            .noneMatch(object -> object.key().contains("obsolete-files")));
+    Polling.waitUntil(
+        "the cleanup has ended",
+        () ->
+            ObjectStores.open(directory.toString()).listObjects("").stream()
+                .noneMatch(object -> object.key().contains("obsolete-files")));
   }
 }

@@ -30,9 +30,30 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RandomCommitFaultTest extends CommitFixture {
   private static final int STEP_COUNT = 20;
 
-  private enum Write { INSERT, OVERWRITE, REPLACE_PARTITIONS, TRUNCATE, ADD_COLUMN, OPTIMIZE, VACUUM, REPLACE, RECREATE, DELETE, UPDATE, MERGE }
+  private enum Write {
+    INSERT,
+    OVERWRITE,
+    REPLACE_PARTITIONS,
+    TRUNCATE,
+    ADD_COLUMN,
+    OPTIMIZE,
+    VACUUM,
+    REPLACE,
+    RECREATE,
+    DELETE,
+    UPDATE,
+    MERGE
+  }
 
-  private enum Fault { NONE, LOST_RESPONSE, DELAYED_REQUEST, REPEATED_REQUEST, CONFLICTING_COPY, OTHER_COMMIT, FAILOVER }
+  private enum Fault {
+    NONE,
+    LOST_RESPONSE,
+    DELAYED_REQUEST,
+    REPEATED_REQUEST,
+    CONFLICTING_COPY,
+    OTHER_COMMIT,
+    FAILOVER
+  }
 
   /** The day is the partition. */
   private record Row(int id, int day, int v) {}
@@ -45,13 +66,22 @@ class RandomCommitFaultTest extends CommitFixture {
   private String options;
 
   @ParameterizedTest
-  @CsvSource({"lake.db.t, 1, 11", "lake.db.t, 2, 12", "lake.db.t, 3, 13", "t, 1, 14", "t, 2, 15", "t, 3, 16"})
+  @CsvSource({
+    "lake.db.t, 1, 11",
+    "lake.db.t, 2, 12",
+    "lake.db.t, 3, 13",
+    "t, 1, 14",
+    "t, 2, 15",
+    "t, 3, 16"
+  })
   void appliesEachWriteOnce(String tableName, int formatVersion, long seed) throws IOException {
     random = new Random(seed + Long.getLong("seedOffset", 0));
     name = tableName;
     options = "PARTITIONED BY (day) WITH ('format-version' = %d)".formatted(formatVersion);
     runSql("CREATE TABLE %s (id INTEGER, day INTEGER, v INTEGER) %s".formatted(name, options));
-    List<Write> writes = new ArrayList<>(EnumSet.range(Write.INSERT, formatVersion == 1 ? Write.RECREATE : Write.MERGE));
+    List<Write> writes =
+        new ArrayList<>(
+            EnumSet.range(Write.INSERT, formatVersion == 1 ? Write.RECREATE : Write.MERGE));
     writes.addAll(Collections.nCopies(4, Write.INSERT));
     while (writes.size() < STEP_COUNT) {
       writes.add(chooseElement(writes));
@@ -73,7 +103,8 @@ class RandomCommitFaultTest extends CommitFixture {
     releaseDelayedRequests();
     verifyTable("the delayed requests");
     for (long snapshotId : listKnownSnapshotIds()) {
-      assertThat(selectRows("AT (VERSION => " + snapshotId + ")")).isEqualTo(formatRows(rowsBySnapshot.get(snapshotId)));
+      assertThat(selectRows("AT (VERSION => " + snapshotId + ")"))
+          .isEqualTo(formatRows(rowsBySnapshot.get(snapshotId)));
     }
   }
 
@@ -83,13 +114,20 @@ class RandomCommitFaultTest extends CommitFixture {
     UnaryOperator<Row> increment =
         other -> other.day() == row.day() ? new Row(other.id(), other.day(), other.v() + 1) : other;
     switch (write) {
-      case OVERWRITE, REPLACE_PARTITIONS, TRUNCATE -> rows.removeIf(other -> other.day() == row.day());
+      case OVERWRITE, REPLACE_PARTITIONS, TRUNCATE ->
+          rows.removeIf(other -> other.day() == row.day());
       case RECREATE -> rows.clear();
       case DELETE -> rows.removeIf(other -> other.id() % 3 == row.day());
       case UPDATE, MERGE -> rows.replaceAll(increment);
       default -> {}
     }
-    if (EnumSet.of(Write.INSERT, Write.OVERWRITE, Write.REPLACE_PARTITIONS, Write.REPLACE, Write.RECREATE).contains(write)
+    if (EnumSet.of(
+                Write.INSERT,
+                Write.OVERWRITE,
+                Write.REPLACE_PARTITIONS,
+                Write.REPLACE,
+                Write.RECREATE)
+            .contains(write)
         || (write == Write.MERGE && rows.stream().noneMatch(other -> other.day() == row.day()))) {
       rows.add(row);
     }
@@ -102,15 +140,21 @@ class RandomCommitFaultTest extends CommitFixture {
           case ADD_COLUMN -> "ALTER TABLE $name ADD IF NOT EXISTS c$id INTEGER";
           case OPTIMIZE -> "OPTIMIZE $name";
           case VACUUM -> "VACUUM $name RETAIN 0 DAYS";
-          case REPLACE -> "CREATE OR REPLACE TABLE $name " + options + " AS SELECT id, day, v FROM $name UNION ALL $values";
+          case REPLACE ->
+              "CREATE OR REPLACE TABLE $name "
+                  + options
+                  + " AS SELECT id, day, v FROM $name UNION ALL $values";
           case RECREATE -> "CREATE TABLE $name " + options + " AS $values";
           case DELETE -> "DELETE FROM $name WHERE id % 3 = $day";
           case UPDATE -> "UPDATE $name SET v = v + 1 WHERE day = $day";
           case MERGE ->
               "MERGE INTO $name a USING ($values) s ON a.day = s.day WHEN MATCHED THEN UPDATE SET v = a.v + 1 WHEN NOT MATCHED THEN INSERT (id, day, v) VALUES (s.id, s.day, 0)";
         };
-    return template.replace("$name", name).replace("$values", values)
-        .replace("$day", Integer.toString(row.day())).replace("$id", Integer.toString(row.id()));
+    return template
+        .replace("$name", name)
+        .replace("$values", values)
+        .replace("$day", Integer.toString(row.day()))
+        .replace("$id", Integer.toString(row.id()));
   }
 
   private void runWithFault(Write write, String sql) throws IOException {
@@ -130,33 +174,38 @@ class RandomCommitFaultTest extends CommitFixture {
   private void runWithCatalogFault(String sql) throws IOException {
     switch (isExternal() ? chooseElement(List.of(Fault.values())) : Fault.NONE) {
       case NONE -> {}
-      case LOST_RESPONSE -> server.interceptNextCommit(commit -> {
-        var _ = commit.get();
-        delayedRequests.add(commit);
-        return loseResponse();
-      });
-      case DELAYED_REQUEST -> server.interceptNextCommit(commit -> {
-        delayedRequests.add(commit);
-        return loseResponse();
-      });
-      case REPEATED_REQUEST -> server.interceptNextCommit(commit -> {
-        var _ = commit.get();
-        return commit.get();
-      });
-      case CONFLICTING_COPY -> server.interceptNextCommit(first -> {
-        server.interceptNextCommit(second -> {
-          var _ = first.get();
-          return second.get();
-        });
-        throw new StatusException(503);
-      });
-      case OTHER_COMMIT -> server.interceptNextCommit(commit -> {
-        if (server.catalog.tableExists(TableIdentifier.of("db", "t"))) {
-          loadTable("t").newFastAppend().commit();
-        }
-        delayedRequests.add(commit);
-        return loseResponse();
-      });
+      case LOST_RESPONSE ->
+          server.interceptNextCommit(commit -> {
+            var _ = commit.get();
+            delayedRequests.add(commit);
+            return loseResponse();
+          });
+      case DELAYED_REQUEST ->
+          server.interceptNextCommit(commit -> {
+            delayedRequests.add(commit);
+            return loseResponse();
+          });
+      case REPEATED_REQUEST ->
+          server.interceptNextCommit(commit -> {
+            var _ = commit.get();
+            return commit.get();
+          });
+      case CONFLICTING_COPY ->
+          server.interceptNextCommit(first -> {
+            server.interceptNextCommit(second -> {
+              var _ = first.get();
+              return second.get();
+            });
+            throw new StatusException(503);
+          });
+      case OTHER_COMMIT ->
+          server.interceptNextCommit(commit -> {
+            if (server.catalog.tableExists(TableIdentifier.of("db", "t"))) {
+              loadTable("t").newFastAppend().commit();
+            }
+            delayedRequests.add(commit);
+            return loseResponse();
+          });
       case FAILOVER -> {
         resumeWithBackup(stopDuringCommit(sql, delayedRequests::add));
         return;
@@ -191,7 +240,10 @@ class RandomCommitFaultTest extends CommitFixture {
   }
 
   private List<Long> listKnownSnapshotIds() {
-    return loadMetadata(name).snapshots().stream().map(Snapshot::snapshotId).filter(rowsBySnapshot::containsKey).toList();
+    return loadMetadata(name).snapshots().stream()
+        .map(Snapshot::snapshotId)
+        .filter(rowsBySnapshot::containsKey)
+        .toList();
   }
 
   private String selectRows(String version) {

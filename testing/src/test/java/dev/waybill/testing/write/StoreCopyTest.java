@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoreCopyTest extends CommitFixture {
   @ParameterizedTest
   @ValueSource(strings = {"t", "lake.db.t"})
-  void keepsTheFilesThatTheOriginalCommittedWhenACopyCancelsTheWrite(String name) throws IOException {
+  void keepsTheFilesThatTheOriginalCommittedWhenACopyCancelsTheWrite(String name)
+      throws IOException {
     runSql("CREATE TABLE %s AS SELECT 1 AS v".formatted(name));
     QueryId queryId = stopDuringTasks(name, "INSERT INTO %s VALUES (2)".formatted(name));
     Path backup = backUpStore();
@@ -36,7 +37,8 @@ class StoreCopyTest extends CommitFixture {
   void commitsOnceAfterARestore(boolean hasAttempt) throws IOException {
     runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
     String sql = "INSERT INTO lake.db.t VALUES (2), (3)";
-    QueryId queryId = hasAttempt ? stopDuringCommit(sql, _ -> {}) : stopDuringTasks("lake.db.t", sql);
+    QueryId queryId =
+        hasAttempt ? stopDuringCommit(sql, _ -> {}) : stopDuringTasks("lake.db.t", sql);
     loadTable("t").newAppend().commit();
     Path backup = backUpStore();
     startCluster();
@@ -81,11 +83,21 @@ class StoreCopyTest extends CommitFixture {
   @Test
   void separatesTheWritesOfClustersWithEqualRequestIds() throws IOException {
     runSql("CREATE TABLE lake.db.t (v INTEGER)");
-    awaitRows(cluster.getService().submitQuery(createRequest("load", "INSERT INTO lake.db.t VALUES (1)")).queryId());
+    awaitRows(
+        cluster
+            .getService()
+            .submitQuery(createRequest("load", "INSERT INTO lake.db.t VALUES (1)"))
+            .queryId());
     cluster.close();
-    cluster = new EmbeddedCluster(directory.resolve("second"), directory.resolve("data"), 1, 2, 512L << 20);
+    cluster =
+        new EmbeddedCluster(
+            directory.resolve("second"), directory.resolve("data"), 1, 2, 512L << 20);
 
-    awaitRows(cluster.getService().submitQuery(createRequest("load", "INSERT INTO lake.db.t VALUES (2)")).queryId());
+    awaitRows(
+        cluster
+            .getService()
+            .submitQuery(createRequest("load", "INSERT INTO lake.db.t VALUES (2)"))
+            .queryId());
 
     assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[1], [2]]");
     assertFilesExist("lake.db.t");

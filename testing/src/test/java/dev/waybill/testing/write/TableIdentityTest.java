@@ -32,26 +32,39 @@ class TableIdentityTest extends CommitFixture {
             "(v) %s SELECT 4::BIGINT AS v, {'a': 'x'} AS c",
             "(c) %s SELECT 5 AS v, '2027-01-07' AS c",
             "(day(c), v) %s SELECT 6 AS v, DATE '2027-01-08' AS c")) {
-      runSql("CREATE OR REPLACE TABLE lake.db.t PARTITIONED BY "
-          + definition.formatted("WITH ('format-version' = " + formatVersion + ") AS"));
-      rowsBySnapshot.put(loadTable("t").currentSnapshot().snapshotId(), runSql(definition.substring(definition.indexOf("SELECT"))));
+      runSql(
+          "CREATE OR REPLACE TABLE lake.db.t PARTITIONED BY "
+              + definition.formatted("WITH ('format-version' = " + formatVersion + ") AS"));
+      rowsBySnapshot.put(
+          loadTable("t").currentSnapshot().snapshotId(),
+          runSql(definition.substring(definition.indexOf("SELECT"))));
     }
 
     rowsBySnapshot.forEach((snapshotId, rows) ->
-        assertThat(runSql("FROM lake.db.t AT (VERSION => %d)".formatted(snapshotId))).isEqualTo(rows));
-    assertThat(runSql("INSERT INTO lake.db.t VALUES (7, '2027-01-09')", "OPTIMIZE lake.db.t", "VACUUM lake.db.t RETAIN 0 DAYS",
-            "FROM lake.db.t WHERE c > '2027-01-01' ORDER BY v"))
+        assertThat(runSql("FROM lake.db.t AT (VERSION => %d)".formatted(snapshotId)))
+            .isEqualTo(rows));
+    assertThat(
+            runSql(
+                "INSERT INTO lake.db.t VALUES (7, '2027-01-09')",
+                "OPTIMIZE lake.db.t",
+                "VACUUM lake.db.t RETAIN 0 DAYS",
+                "FROM lake.db.t WHERE c > '2027-01-01' ORDER BY v"))
         .isEqualTo("[[6, 2027-01-08], [7, 2027-01-09]]");
   }
 
   @Test
   void keepsTheValuesWhenAReplacementRepartitionsFormatVersion1() {
-    runSql("CREATE TABLE lake.db.t PARTITIONED BY (a) WITH ('format-version' = 1) AS SELECT 1 AS v, 'x' AS a, 'y' AS b");
+    runSql(
+        "CREATE TABLE lake.db.t PARTITIONED BY (a) WITH ('format-version' = 1) AS SELECT 1 AS v, 'x' AS a, 'y' AS b");
 
     for (String fields : List.of("b, a", "b", "a, v", "bucket(4, v), a")) {
-      runSql("CREATE OR REPLACE TABLE lake.db.t PARTITIONED BY (%s) AS FROM lake.db.t LIMIT 1".formatted(fields),
+      runSql(
+          "CREATE OR REPLACE TABLE lake.db.t PARTITIONED BY (%s) AS FROM lake.db.t LIMIT 1"
+              .formatted(fields),
           "INSERT INTO lake.db.t FROM lake.db.t");
-      assertThat(runSql("FROM lake.db.t WHERE v = 1 AND a = 'x' AND b = 'y'")).as(fields).isEqualTo("[[1, x, y], [1, x, y]]");
+      assertThat(runSql("FROM lake.db.t WHERE v = 1 AND a = 'x' AND b = 'y'"))
+          .as(fields)
+          .isEqualTo("[[1, x, y], [1, x, y]]");
     }
   }
 
@@ -67,7 +80,8 @@ class TableIdentityTest extends CommitFixture {
 
   @Test
   void refusesNamesThatDifferOnlyInLetterCase() {
-    List.of("Orders", "orders").forEach(name -> server.catalog.createTable(TableIdentifier.of("db", name), SCHEMA));
+    List.of("Orders", "orders")
+        .forEach(name -> server.catalog.createTable(TableIdentifier.of("db", name), SCHEMA));
 
     assertError("FROM lake.db.\"Orders\"", ErrorCode.SCHEMA_CONFLICT, "ambiguous");
     assertError("DROP TABLE lake.db.\"Orders\"", ErrorCode.SCHEMA_CONFLICT, "ambiguous");
@@ -77,14 +91,19 @@ class TableIdentityTest extends CommitFixture {
   void createsATableInANamespaceWithUpperCaseLetters() {
     server.catalog.createNamespace(Namespace.of("Sales"));
 
-    assertThat(runSql("CREATE TABLE lake.sales.t AS SELECT 1 AS v", "FROM lake.sales.t")).isEqualTo("[[1]]");
+    assertThat(runSql("CREATE TABLE lake.sales.t AS SELECT 1 AS v", "FROM lake.sales.t"))
+        .isEqualTo("[[1]]");
   }
 
   @Test
   void refusesAWriteWithoutTheOptionForItsCatalog() {
     runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
 
-    for (String sql : List.of("CREATE OR REPLACE TABLE lake.db.t AS SELECT 2 AS v", "DROP TABLE lake.db.t", "DROP TABLE IF EXISTS lake.db.u")) {
+    for (String sql :
+        List.of(
+            "CREATE OR REPLACE TABLE lake.db.t AS SELECT 2 AS v",
+            "DROP TABLE lake.db.t",
+            "DROP TABLE IF EXISTS lake.db.u")) {
       assertThatThrownBy(() -> cluster.runQuery(sql, Map.of())).hasMessageContaining("--catalog");
     }
     assertThat(runSql("FROM lake.db.t")).isEqualTo("[[1]]");
@@ -94,7 +113,9 @@ class TableIdentityTest extends CommitFixture {
   void replacesAnUnqualifiedTableThatTheRunHasModified() {
     runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
 
-    runNight(1, "load: USE lake.db; INSERT INTO t VALUES (2); CREATE OR REPLACE TABLE t AS SELECT v + 10 AS v FROM t");
+    runNight(
+        1,
+        "load: USE lake.db; INSERT INTO t VALUES (2); CREATE OR REPLACE TABLE t AS SELECT v + 10 AS v FROM t");
 
     assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[11], [12]]");
   }
@@ -104,14 +125,17 @@ class TableIdentityTest extends CommitFixture {
     runSql("CREATE TABLE t AS SELECT 1 AS v", "INSERT INTO t VALUES (2)");
     Path file = Path.of(loadMetadata("t").metadataFileLocation());
     cluster.close();
-    Files.writeString(file,
-        Pattern.compile("(?<=-ms\":)\\d+").matcher(Files.readString(file))
+    Files.writeString(
+        file,
+        Pattern.compile("(?<=-ms\":)\\d+")
+            .matcher(Files.readString(file))
             .replaceAll(time -> Long.toString(Long.parseLong(time.group()) + 3_600_000)));
     startCluster();
 
     runSql("INSERT INTO t VALUES (3)", "DELETE FROM t WHERE v = 1", "ALTER TABLE t ADD w INTEGER");
 
     assertThat(loadMetadata("t").snapshots()).map(Snapshot::timestampMillis).hasSize(5).isSorted();
-    assertThat(runSql("VACUUM t RETAIN 0 DAYS", "SELECT v FROM t ORDER BY v")).isEqualTo("[[2], [3]]");
+    assertThat(runSql("VACUUM t RETAIN 0 DAYS", "SELECT v FROM t ORDER BY v"))
+        .isEqualTo("[[2], [3]]");
   }
 }

@@ -178,7 +178,8 @@ final class TestRestCatalog implements AutoCloseable {
           : CatalogHandlers.createTable(catalog, namespace, request);
     }
     TableIdentifier table = TableIdentifier.of(namespace, path[5]);
-    if (exchange.getRequestMethod().equals("GET") && loadFailures.poll() instanceof StatusException failure) {
+    if (exchange.getRequestMethod().equals("GET")
+        && loadFailures.poll() instanceof StatusException failure) {
       throw failure;
     }
     return switch (exchange.getRequestMethod()) {

@@ -48,8 +48,8 @@ final class ActiveQuery {
   @Nullable WaybillException deferredError;
 
   /**
-   * The directories outside that of the result in which the query may have written files, and
-   * which it cleans when it ends.
+   * The directories outside that of the result in which the query may have written files, and which
+   * it cleans when it ends.
    */
   final Set<String> writeDirectoryUris = new TreeSet<>();
 
@@ -91,7 +91,8 @@ final class ActiveQuery {
 
   void addWriteDirectories(PlanRecord plan) {
     writeDirectoryUris.addAll(plan.getWrite().getDirectoryUrisList());
-    externalTableName = plan.getCatalogChange().getIsExternal() ? plan.getCatalogChange().getName() : "";
+    externalTableName =
+        plan.getCatalogChange().getIsExternal() ? plan.getCatalogChange().getName() : "";
   }
 
   /** Returns the record that discards the logged plan, but not its directories in the store. */
@@ -100,7 +101,8 @@ final class ActiveQuery {
         .setQuerySubmitted(
             submission.toBuilder()
                 .clearWriteDirectoryUris()
-                .addAllWriteDirectoryUris(externalTableName.isEmpty() ? writeDirectoryUris : Set.of()));
+                .addAllWriteDirectoryUris(
+                    externalTableName.isEmpty() ? writeDirectoryUris : Set.of()));
   }
 
   /** Returns {@code outcome} with the directories of all executions that the query cleans. */
@@ -113,7 +115,10 @@ final class ActiveQuery {
         ? outcome.toBuilder().clearWriteDirectories().build()
         : outcome.toBuilder()
             .setWriteDirectories(
-                outcome.getWriteDirectories().toBuilder().clearUris().addAllUris(uris).setExternalTableName(externalTableName))
+                outcome.getWriteDirectories().toBuilder()
+                    .clearUris()
+                    .addAllUris(uris)
+                    .setExternalTableName(externalTableName))
             .build();
   }
 
@@ -133,7 +138,9 @@ final class ActiveQuery {
       return outcome.setIsCommitUnknown(true).build();
     } else if (hasOutdatedAttempt) {
       return outcome
-          .setFailure(QueryRecords.encodeFailure(TableCommit.createUnknownStateError(externalTableName, error)))
+          .setFailure(
+              QueryRecords.encodeFailure(
+                  TableCommit.createUnknownStateError(externalTableName, error)))
           .setIsCommitUnknown(true)
           .build();
     }

@@ -104,7 +104,8 @@ public final class QueryManager {
       try {
         plans
             .takePlan(query.submission)
-            .ifPresent(plan -> preparer.restoreExecution(query, commits.adoptWrite(query, logged, plan), plan));
+            .ifPresent(plan ->
+                preparer.restoreExecution(query, commits.adoptWrite(query, logged, plan), plan));
       } catch (RuntimeException e) {
         LOGGER.warn("Query {} restarts from the beginning", query.getId(), e);
       }
@@ -170,7 +171,8 @@ public final class QueryManager {
         || admittedQueries.stream()
             .anyMatch(query ->
                 query.execution == null
-                    ? query.commit == null : query.execution.getPlan().tables().values().stream()
+                    ? query.commit == null
+                    : query.execution.getPlan().tables().values().stream()
                         .anyMatch(table -> table.snapshot().uri().contains(directory)));
   }
 

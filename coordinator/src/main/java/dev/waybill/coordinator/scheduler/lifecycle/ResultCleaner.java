@@ -127,8 +127,10 @@ public final class ResultCleaner {
     QuerySummary.Builder tombstone = QueryRecords.createTombstone(summary).toBuilder();
     QueryId queryId = QueryRecords.getQueryId(summary);
     tombstone.setHasTableFiles(findTable(queryId).isPresent());
-    if (summary.getResult().getFilesList().stream().anyMatch(file -> file.getName().contains("/"))) {
-      tombstone.setWriteDirectories(summary.getWriteDirectories().toBuilder().clearCommittedPrefixes());
+    if (summary.getResult().getFilesList().stream()
+        .anyMatch(file -> file.getName().contains("/"))) {
+      tombstone.setWriteDirectories(
+          summary.getWriteDirectories().toBuilder().clearCommittedPrefixes());
     }
     return tombstone.build();
   }
@@ -171,7 +173,9 @@ public final class ResultCleaner {
   private void deleteTableFiles(QueryId queryId) {
     history.findSummary(
         queryId,
-        summary -> deleteTableFiles(queryId, summary.orElse(QuerySummary.getDefaultInstance()).getResult()),
+        summary ->
+            deleteTableFiles(
+                queryId, summary.orElse(QuerySummary.getDefaultInstance()).getResult()),
         error -> logFailure(error, () -> releasedTableQueryIds.remove(queryId)));
   }
 
@@ -205,7 +209,8 @@ public final class ResultCleaner {
             .filter(summary ->
                 isExpired(summary)
                     || (summary.getEndTimeMillis() >= recentMillis
-                        && (summary.hasWriteDirectories() || listed.contains(QueryRecords.getQueryId(summary)))))
+                        && (summary.hasWriteDirectories()
+                            || listed.contains(QueryRecords.getQueryId(summary)))))
             .map(QueryRecords::getQueryId)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     queryIds.addAll(sweepCursor.selectNextBatch(listedIds));
@@ -264,7 +269,10 @@ public final class ResultCleaner {
     Optional<CatalogEntry> table = findTable(queryId);
     // Queries may read a dropped table until its release, which also deletes a deleted result.
     boolean awaitsRelease =
-        table.isEmpty() && !summary.hasResult() && (summary.getHasTableFiles() || context.state.getDroppedTableQueryIds().contains(queryId));
+        table.isEmpty()
+            && !summary.hasResult()
+            && (summary.getHasTableFiles()
+                || context.state.getDroppedTableQueryIds().contains(queryId));
     boolean isExternal = !summary.getWriteDirectories().getExternalTableName().isEmpty();
     if (isExternal) {
       cleanExternalTable(summary);
@@ -278,8 +286,10 @@ public final class ResultCleaner {
           } else if (!awaitsRelease) {
             context.environment.archive().deleteExcludedFiles(summary);
           }
-          if (!isExternal && !awaitsRelease
-              && (summary.hasWriteDirectories() || table.filter(CatalogEntry::hasState).isPresent())) {
+          if (!isExternal
+              && !awaitsRelease
+              && (summary.hasWriteDirectories()
+                  || table.filter(CatalogEntry::hasState).isPresent())) {
             context.environment.planner().getCommitter().deleteUnusedFiles(summary, catalog);
           }
           return summary;

@@ -103,7 +103,8 @@ final class TableCommit {
     this.plan = plan;
     this.taskResult = taskResult;
     tableName = plan.getCatalogChange().getName();
-    attempt = context.state.findCommitAttempt(query.getId()).orElse(CommitAttempt.getDefaultInstance());
+    attempt =
+        context.state.findCommitAttempt(query.getId()).orElse(CommitAttempt.getDefaultInstance());
     mayHaveBeenSent = attempt.hasOutcome();
     state = mayHaveBeenSent ? State.ATTEMPTED : State.WAITING;
   }
@@ -131,7 +132,8 @@ final class TableCommit {
    */
   void updateCommit(boolean isFirst) {
     if (isAttempted() && query.deferredError != null) {
-      decisionDeadlineMillis = Math.min(decisionDeadlineMillis, context.getTickMillis() + DECISION_TIMEOUT_MILLIS);
+      decisionDeadlineMillis =
+          Math.min(decisionDeadlineMillis, context.getTickMillis() + DECISION_TIMEOUT_MILLIS);
       if (context.getTickMillis() >= decisionDeadlineMillis) {
         if (isDropApplied) {
           finishCommit(attempt.getOutcome());
@@ -175,7 +177,10 @@ final class TableCommit {
                 prepareCommit();
             case TableCommitter.Complete(var outcome) -> finishCommit(query.addCleanup(outcome));
             case TableCommitter.Pending(var prepared) ->
-                logAttempt(prepared.toBuilder().setOutcome(query.addCleanup(prepared.getOutcome())).build());
+                logAttempt(
+                    prepared.toBuilder()
+                        .setOutcome(query.addCleanup(prepared.getOutcome()))
+                        .build());
             case Conflict.NEW_SNAPSHOT -> compareWithNewPlan();
             case Conflict.INVALID_FILES -> restartQuery();
           }
@@ -188,7 +193,8 @@ final class TableCommit {
         queries.runs.planQuery(query.submission),
         newPlan -> {
           WritePlan write = newPlan.record().getWrite();
-          WritePlan rebased = plan.getWrite().toBuilder().setReadSnapshotId(write.getReadSnapshotId()).build();
+          WritePlan rebased =
+              plan.getWrite().toBuilder().setReadSnapshotId(write.getReadSnapshotId()).build();
           // Each plan may have its own directories.
           if (!rebased.equals(plan.getWrite())
               && write.toBuilder()
@@ -229,7 +235,8 @@ final class TableCommit {
             // The only request has been answered, unless a later leader has sent one. The log
             // refuses the record in that case.
             isDropApplied = true;
-            context.appendRecord(LogRecord.newBuilder().setCommitAttempted(sent), this::dropTombstone);
+            context.appendRecord(
+                LogRecord.newBuilder().setCommitAttempted(sent), this::dropTombstone);
           } else if (!sent.getCreatedMetadata().isEmpty() && !sent.getIsStaged()) {
             logAttempt(sent.toBuilder().setIsStaged(true).build());
           } else {
@@ -251,7 +258,8 @@ final class TableCommit {
               .setCommitAttempted(CommitAttempt.newBuilder().setQueryId(attempt.getQueryId())));
     }
     // A staging table that appears later must not share its files with the real table.
-    boolean requiresNewFiles = status == AttemptStatus.ABANDONED && !attempt.getCreatedMetadata().isEmpty();
+    boolean requiresNewFiles =
+        status == AttemptStatus.ABANDONED && !attempt.getCreatedMetadata().isEmpty();
     if (query.deferredError != null) {
       failCommit(query.deferredError);
     } else if (plan.hasWrite() && !requiresNewFiles) {
@@ -302,7 +310,8 @@ final class TableCommit {
     failureCount++;
     int maxCount = FailureKind.TRANSIENT.maxFailureCount;
     if (!isAttempted()) {
-      if (FailureKind.classifyError(error.getCode()) == FailureKind.TRANSIENT && failureCount < maxCount) {
+      if (FailureKind.classifyError(error.getCode()) == FailureKind.TRANSIENT
+          && failureCount < maxCount) {
         scheduleRetry(error, failureCount);
       } else {
         failCommit(error);
@@ -310,7 +319,8 @@ final class TableCommit {
       return;
     }
     // After an expired token or a locked table, a later request can still decide the attempt.
-    boolean isRefusal = error.getCode() == ErrorCode.COMMIT_STATE_UNKNOWN && error.getCause() != null;
+    boolean isRefusal =
+        error.getCode() == ErrorCode.COMMIT_STATE_UNKNOWN && error.getCause() != null;
     if (isRefusal ? ++refusalCount < MAX_REFUSAL_COUNT : error.getCode().isRetryable()) {
       scheduleRetry(error, Math.min(failureCount, MAX_BACKOFF_FAILURE_COUNT));
     } else {
@@ -321,7 +331,8 @@ final class TableCommit {
   private void scheduleRetry(WaybillException error, int backoffCount) {
     LOGGER.warn(
         "Query {}: a step of the commit will be repeated: {}", query.getId(), error.getMessage());
-    nextStepMillis = context.getTickMillis() + FailureKind.TRANSIENT.getRetryDelayMillis(backoffCount);
+    nextStepMillis =
+        context.getTickMillis() + FailureKind.TRANSIENT.getRetryDelayMillis(backoffCount);
   }
 
   private void failCommit(WaybillException error) {
@@ -403,8 +414,8 @@ final class TableCommit {
 
   private <T> CompletableFuture<T> startStep(Function<TableCommitter, T> step) {
     return CompletableFuture.supplyAsync(
-            () -> step.apply(context.environment.planner().getCommitter()),
-            task -> Thread.ofPlatform().name("table-commit").daemon().start(task));
+        () -> step.apply(context.environment.planner().getCommitter()),
+        task -> Thread.ofPlatform().name("table-commit").daemon().start(task));
   }
 
   private <T> void addCallback(CompletableFuture<T> step, Consumer<T> onSuccess) {

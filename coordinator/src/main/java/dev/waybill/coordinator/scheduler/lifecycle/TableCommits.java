@@ -38,7 +38,9 @@ final class TableCommits {
   boolean restoreCommit(ActiveQuery query, DurableState.LoggedQuery logged) {
     // The log may be a backup whose original has committed the write since, so this leader neither
     // writes to nor cleans the logged directories of an external table.
-    Optional.ofNullable(logged.plan()).filter(plan -> !plan.getCatalogChange().getIsExternal()).ifPresent(query::addWriteDirectories);
+    Optional.ofNullable(logged.plan())
+        .filter(plan -> !plan.getCatalogChange().getIsExternal())
+        .ifPresent(query::addWriteDirectories);
     context
         .state
         .findCommitAttempt(query.getId())
@@ -55,8 +57,12 @@ final class TableCommits {
     return query.commit != null;
   }
 
-  /** Returns {@code logged} without the progress of the last stage if {@code plan} has new directories. */
-  DurableState.LoggedQuery adoptWrite(ActiveQuery query, DurableState.LoggedQuery logged, ExecutablePlan plan) {
+  /**
+   * Returns {@code logged} without the progress of the last stage if {@code plan} has new
+   * directories.
+   */
+  DurableState.LoggedQuery adoptWrite(
+      ActiveQuery query, DurableState.LoggedQuery logged, ExecutablePlan plan) {
     if (!plan.record().getCatalogChange().getIsExternal()) {
       return logged;
     }
@@ -89,7 +95,8 @@ final class TableCommits {
 
   void updateCommits() {
     Set<String> committingTables = new HashSet<>();
-    List.copyOf(commits.values()).forEach(commit -> commit.updateCommit(committingTables.add(commit.tableName)));
+    List.copyOf(commits.values())
+        .forEach(commit -> commit.updateCommit(committingTables.add(commit.tableName)));
   }
 
   void removeCommit(ActiveQuery query) {

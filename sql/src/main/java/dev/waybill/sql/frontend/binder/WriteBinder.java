@@ -38,7 +38,8 @@ import java.util.Optional;
 
 /** Binds CREATE TABLE and the statements that modify a table. */
 public final class WriteBinder {
-  private static final Duration DEFAULT_RETENTION = Duration.ofMillis(TableChange.Expire.TABLE_RETENTION);
+  private static final Duration DEFAULT_RETENTION =
+      Duration.ofMillis(TableChange.Expire.TABLE_RETENTION);
 
   private final RootQueryBinder root;
   private final QueryBinder queries;
