@@ -107,6 +107,10 @@ final class ArrowParameters {
     }
     Type type = ArrowTypes.toSqlType(vector.getField().getType());
     if (vector.isNull(rowIndex)) {
+      if (ParameterSchema.isExactNumber(vector.getField())) {
+        // A DOUBLE would convert the other operands of its expression.
+        return ParameterValue.of(Type.INTEGER, null);
+      }
       return type.equals(Type.VARCHAR) ? ParameterValue.NULL : ParameterValue.of(type, null);
     }
     if (type.equals(Type.VARCHAR)) {

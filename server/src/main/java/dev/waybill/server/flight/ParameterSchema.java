@@ -75,6 +75,11 @@ final class ParameterSchema {
         && field.getType().equals(STRICT_BIGINT_TYPE);
   }
 
+  /** Returns whether {@code field} is a double that was declared for an integer or a decimal. */
+  static boolean isExactNumber(Field field) {
+    return field.getMetadata().containsKey(EXACT_SCALE_KEY);
+  }
+
   /** Returns the number that a client wrote as {@code value} into a vector of {@code field}. */
   static ParameterValue decodeDouble(Field field, double value) {
     String exactScale = field.getMetadata().get(EXACT_SCALE_KEY);
@@ -82,9 +87,10 @@ final class ParameterSchema {
       return ParameterValue.of(Type.DOUBLE, Double.toString(value));
     }
     int scale = Integer.parseInt(exactScale);
+    boolean isCompared = Boolean.parseBoolean(field.getMetadata().get(COMPARED_KEY));
     Optional<String> lostDigits = ParameterValue.describeLostDigits(value, scale);
     if (lostDigits.isPresent()) {
-      if (Boolean.parseBoolean(field.getMetadata().get(COMPARED_KEY))) {
+      if (isCompared) {
         return ParameterValue.of(Type.DOUBLE, Double.toString(value));
       }
       throw new WaybillException(ErrorCode.INVALID_ARGUMENT, lostDigits.get());
@@ -99,8 +105,12 @@ final class ParameterSchema {
             && number.scale() <= Type.MAX_LONG_DECIMAL_PRECISION)) {
       return ParameterValue.ofDecimal(number, 1);
     }
-    return value == (float) value
-        ? ParameterValue.of(Type.REAL, Float.toString((float) value))
+    // setFloat(12.6f) must equal 12.6. As a REAL, it would round the other operand to 7 digits.
+    var shortestFloat = new BigDecimal(Float.toString((float) value));
+    return isCompared && value == (float) value
+            && number.precision() > MAX_RECOVERABLE_DIGITS
+            && shortestFloat.scale() <= Type.MAX_LONG_DECIMAL_PRECISION
+        ? ParameterValue.ofDecimal(shortestFloat, 1)
         : ParameterValue.of(Type.DOUBLE, Double.toString(value));
   }
 
@@ -116,8 +126,7 @@ final class ParameterSchema {
                     || type.precision() > Type.MAX_LONG_DECIMAL_PRECISION));
     if (type.isNumeric() && !exceedsDouble) {
       Map<String, String> metadata =
-          type.isFloatingPoint()
-              ? Map.of()
+          type.equals(Type.DOUBLE) || (type.equals(Type.REAL) && !isCompared) ? Map.of()
               : Map.of(
                   EXACT_SCALE_KEY,
                   String.valueOf(type.scale()),
