@@ -7,11 +7,15 @@ from typing import Any, Iterator, List
 import agate
 from dbt.adapters.base import BaseRelation, Column, available
 from dbt.adapters.contracts.relation import Policy
-from dbt.adapters.sql import SQLAdapter
+from dbt.adapters.waybill import partitioning
 from dbt.adapters.waybill.connections import CATALOG_NAME, WaybillConnectionManager
+from dbt.adapters.waybill.nodes import NodeAdapter
+from dbt_common.exceptions import CompilationError
 
 # A token has at least one character, so a batch is below the limit of 300,000 tokens per statement.
 SEED_BATCH_CHARACTERS = 250_000
+# The precision with which dbt parses the numbers of a seed.
+MAX_SEED_DIGITS = 28
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -36,7 +40,7 @@ class WaybillColumn(Column):
         return self.dtype
 
 
-class WaybillAdapter(SQLAdapter):
+class WaybillAdapter(NodeAdapter):
     ConnectionManager = WaybillConnectionManager
     Relation = WaybillRelation
     Column = WaybillColumn
@@ -56,11 +60,20 @@ class WaybillAdapter(SQLAdapter):
 
     @classmethod
     def convert_integer_type(cls, agate_table: agate.Table, col_idx: int) -> str:
-        return "bigint"
+        values = agate_table.columns[col_idx].values_without_nulls()
+        if all(-(2**63) <= value < 2**63 for value in values):
+            return "bigint"
+        if all(abs(value) < 10**MAX_SEED_DIGITS for value in values):
+            return "decimal(38, 0)"
+        raise CompilationError(
+            f"dbt rounds the numbers of column {agate_table.column_names[col_idx]} to {MAX_SEED_DIGITS} digits;"
+            " declare its type in column_types"
+        )
 
     @classmethod
     def convert_number_type(cls, agate_table: agate.Table, col_idx: int) -> str:
-        return "double" if agate_table.aggregate(agate.MaxPrecision(col_idx)) else "bigint"
+        values = agate_table.columns[col_idx].values_without_nulls()
+        return cls.convert_integer_type(agate_table, col_idx) if all(map(is_whole_number, values)) else "double"
 
     @classmethod
     def convert_datetime_type(cls, agate_table: agate.Table, col_idx: int) -> str:
@@ -68,6 +81,25 @@ class WaybillAdapter(SQLAdapter):
 
     def valid_incremental_strategies(self) -> List[str]:
         return ["append", "insert_overwrite", "merge"]
+
+    @available
+    def check_partitioning(self, table: BaseRelation, partition_by: List[str]) -> None:
+        """Refuses an overwrite that would replace other partitions than `partition_by` describes."""
+        expected = partitioning.normalize_partition_fields(partition_by)
+        actual = partitioning.list_partition_fields(self.load_table_metadata(table))
+        if expected != actual:
+            raise CompilationError(
+                f"partition_by is {expected}, but the table {table} is partitioned by {actual}."
+                " Rebuild it with --full-refresh"
+            )
+
+    @available
+    def list_columns_without_empty_strings(self, table: BaseRelation) -> List[str]:
+        return partitioning.list_columns_without_empty_strings(self.load_table_metadata(table))
+
+    def load_table_metadata(self, table: BaseRelation) -> dict[str, Any]:
+        with self.connections.exception_handler(""):
+            return self.get_client().load_table_metadata(self.resolve_schema_name(table.schema), table.identifier)
 
     @available
     def format_seed_batches(self, table: agate.Table) -> Iterator[str]:
@@ -84,10 +116,16 @@ class WaybillAdapter(SQLAdapter):
             yield ",".join(rows)
 
 
+def is_whole_number(value: Decimal | int) -> bool:
+    return Decimal(value).is_finite() and value == int(value)
+
+
 def format_string(value: Any) -> str:
     if value is None:
         return "null"
-    if isinstance(value, Decimal) and value.is_finite() and value == int(value):
+    if isinstance(value, Decimal) and is_whole_number(value):
         # The type of a column of 1.0 and 2.0 is bigint, to which that text does not convert.
         value = int(value)
-    return "'" + str(value).replace("\\", "\\\\").replace("'", "\\'").replace("\r", "\\r") + "'"
+    text = str(value).replace("\\", "\\\\").replace("'", "\\'").replace("\r", "\\r")
+    # The Spark dialect refuses ${name} also in a string.
+    return "'" + text.replace("${", "\\u0024{") + "'"

@@ -5,13 +5,15 @@ from __future__ import annotations
 import time
 import uuid
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, ClassVar
+from urllib.parse import quote, urlencode
 
 import pyarrow
 import pyarrow.parquet
 import requests
 
 CONNECT_TIMEOUT_SECONDS = 5
+PLACEHOLDER_SQL = "select 'The statement with this request id never arrived'"
 POLL_SECONDS = 10
 READ_TIMEOUT_SECONDS = 3 * POLL_SECONDS
 RETRY_DELAY_SECONDS = 0.25
@@ -22,48 +24,104 @@ class WaybillError(Exception):
     """A failed statement or request."""
 
 
+class UnansweredError(WaybillError):
+    """A request without a definite answer. A statement that it concerns may still commit."""
+
+
 @dataclass
 class Client:
     """Runs one statement at a time, and follows a change of leader."""
+
+    # dbt opens a connection for each node, and each would otherwise wait for a paused coordinator.
+    leader_url: ClassVar[str] = ""
 
     coordinator_urls: list[str]
     token: str = field(repr=False)
     tls_trust_file: str | None
     retry_timeout_seconds: float
     settings: dict[str, str]
+    query_name: str = "dbt"
     running_query_id: str | None = None
-    leader_index: int = 0
+    is_canceled: bool = False
+    # The request id and further settings of the next statement.
+    next_request: tuple[str, dict[str, str]] | None = None
+    # The request id of the statement that changes the current node's rows, once it may have been submitted.
+    main_request_id: str | None = None
 
     def run_query(self, sql: str) -> dict[str, Any]:
         """Returns the succeeded query. Its request id makes a repeated submission apply once."""
-        body = {"request_id": str(uuid.uuid4()), "name": "dbt", "sql": sql, "settings": self.settings}
-        query = self.send_request("POST", "", body).json()
+        request_id, settings = self.next_request or (str(uuid.uuid4()), {})
+        self.next_request = None
+        query = self.submit_query(sql, request_id, settings)
         self.running_query_id = query["query_id"]
-        while query["state"] not in TERMINAL_STATES:
-            query = self.send_request("GET", f"/{query['query_id']}?wait={POLL_SECONDS}s").json()
+        try:
+            if self.is_canceled:
+                # The cancellation preceded the response that names the query.
+                self.cancel_query()
+            query = self.wait_for_query(query)
+        except (KeyboardInterrupt, SystemExit):
+            self.cancel_query()
+            raise
+        except (WaybillError, requests.RequestException) as error:
+            raise UnansweredError(f"The outcome of query {query['query_id']} is unknown. {error}") from error
         self.running_query_id = None
         if query["state"] != "SUCCEEDED":
             raise WaybillError("{code}: {message}".format(**query["error"]))
         return query
 
+    def has_succeeded(self, request_id: str) -> bool:
+        """Waits for the statement of `request_id`. If it never arrived, a query takes its id, so that it never will."""
+        query = self.wait_for_query(self.submit_query(PLACEHOLDER_SQL, request_id, {}))
+        return query["state"] == "SUCCEEDED" and query["sql"] != PLACEHOLDER_SQL
+
+    def wait_for_earlier_queries(self) -> None:
+        """Waits for the unfinished queries named `query_name`."""
+        path = "/v1/queries?" + urlencode({"brief": "true", "query_name": self.query_name})
+        for query in self.send_request("GET", path).json():
+            self.wait_for_query(query)
+
+    def submit_query(self, sql: str, request_id: str, settings: dict[str, str]) -> dict[str, Any]:
+        self.check_not_canceled()
+        body = {"request_id": request_id, "name": self.query_name, "sql": sql, "settings": self.settings | settings}
+        return self.send_request("POST", "/v1/queries", body).json()
+
+    def wait_for_query(self, query: dict[str, Any]) -> dict[str, Any]:
+        while query["state"] not in TERMINAL_STATES:
+            self.check_not_canceled()
+            query = self.send_request("GET", f"/v1/queries/{query['query_id']}?wait={POLL_SECONDS}s").json()
+        return query
+
+    def check_not_canceled(self) -> None:
+        if self.is_canceled:
+            raise WaybillError("CANCELED: dbt canceled the node")
+
+    def load_table_metadata(self, schema: str, name: str) -> dict[str, Any]:
+        """Returns the Iceberg metadata of a built-in table."""
+        path = f"/iceberg/v1/namespaces/{quote(schema, safe='')}/tables/{quote(name, safe='')}"
+        return self.send_request("GET", path).json()["metadata"]
+
     def read_rows(self, query_id: str, max_row_count: int | None) -> list[tuple[Any, ...]]:
-        content = self.send_request("GET", f"/{query_id}/result").content
+        content = self.send_request("GET", f"/v1/queries/{query_id}/result").content
         table = pyarrow.parquet.ParquetFile(pyarrow.BufferReader(content)).read(use_threads=False)
         return list(zip(*(column.to_pylist() for column in table.slice(0, max_row_count).columns)))
 
     def cancel_query(self) -> None:
+        self.is_canceled = True
         if query_id := self.running_query_id:
-            self.send_request("POST", f"/{query_id}/cancel")
+            self.send_request("POST", f"/v1/queries/{query_id}/cancel")
 
     def send_request(self, method: str, path: str, body: dict[str, Any] | None = None) -> requests.Response:
-        """Tries the coordinators in turn until the leader answers. `path` follows /v1/queries."""
+        """Tries the coordinators in turn, each at least once, until the leader answers."""
         deadline = time.monotonic() + self.retry_timeout_seconds
+        urls = sorted((url.rstrip("/") for url in self.coordinator_urls), key=lambda url: url != Client.leader_url)
+        attempt_count = 0
         while True:
-            url = self.coordinator_urls[self.leader_index].rstrip("/")
+            url = urls[attempt_count % len(urls)]
+            attempt_count += 1
             try:
                 response = requests.request(
                     method,
-                    f"{url}/v1/queries{path}",
+                    url + path,
                     json=body,
                     headers={"Authorization": f"Bearer {self.token}"},
                     timeout=(CONNECT_TIMEOUT_SECONDS, READ_TIMEOUT_SECONDS),
@@ -75,13 +133,13 @@ class Client:
                 failure = str(error)
             else:
                 if response.ok:
+                    Client.leader_url = url
                     return response
                 failure = f"{url} answered {response.status_code}: {response.text}"
                 if response.status_code not in (429, 502, 503, 504):
-                    raise WaybillError(failure)
-            if time.monotonic() > deadline:
-                raise WaybillError(f"No leader answered within {self.retry_timeout_seconds} seconds: {failure}")
-            self.leader_index = (self.leader_index + 1) % len(self.coordinator_urls)
+                    raise (WaybillError if response.status_code < 500 else UnansweredError)(failure)
+            if attempt_count >= len(urls) and time.monotonic() > deadline:
+                raise UnansweredError(f"No leader answered within {self.retry_timeout_seconds} seconds: {failure}")
             time.sleep(RETRY_DELAY_SECONDS)
 
     def cursor(self) -> Cursor:

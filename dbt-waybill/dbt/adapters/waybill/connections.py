@@ -7,7 +7,8 @@ from typing import Any, Dict, Iterator, Optional, Tuple
 import requests
 from dbt.adapters.contracts.connection import AdapterResponse, Connection, ConnectionState, Credentials
 from dbt.adapters.sql import SQLConnectionManager
-from dbt.adapters.waybill.client import Client, Cursor, WaybillError
+from dbt.adapters.waybill.client import Client, Cursor, UnansweredError, WaybillError
+from dbt.adapters.waybill.retries import describe_unknown_outcome
 from dbt_common.exceptions import DbtConfigError, DbtDatabaseError
 
 CATALOG_NAME = "waybill"
@@ -72,6 +73,10 @@ class WaybillConnectionManager(SQLConnectionManager):
     def exception_handler(self, sql: str) -> Iterator[None]:
         try:
             yield
+        except UnansweredError as error:
+            request_id = self.get_thread_connection().handle.main_request_id
+            note = "" if request_id is None else "\n" + describe_unknown_outcome(request_id)
+            raise DbtDatabaseError(f"{error}{note}") from error
         except (WaybillError, requests.RequestException) as error:
             raise DbtDatabaseError(str(error)) from error
 

@@ -1,16 +1,16 @@
 {% macro waybill__list_schemas(database) %}
-  {{ return(run_query('select schema_name from information_schema.schemata')) }}
+  {{ return(run_query("select schema_name from information_schema.schemata union values ('default'), ('public')")) }}
 {% endmacro %}
 
 {% macro waybill__check_schema_exists(information_schema, schema) %}
-  {{ return(run_query("select count(*) from information_schema.schemata where schema_name = '" ~ schema | lower ~ "'")) }}
+  {{ return(run_query("select count(*) from information_schema.schemata where schema_name = '" ~ adapter.resolve_schema_name(schema) ~ "'")) }}
 {% endmacro %}
 
 {% macro waybill__list_relations_without_caching(schema_relation) %}
   {% do waybill_refuse_if(schema_relation.database != target.database, 'a model in an external catalog') %}
   {% set query %}
-    select table_catalog, table_name, table_schema, if(table_type = 'VIEW', 'view', 'table')
-    from information_schema.tables where lower(table_schema) = '{{ schema_relation.schema | lower }}'
+    select table_catalog, table_name, '{{ schema_relation.schema | lower }}', if(table_type = 'VIEW', 'view', 'table')
+    from information_schema.tables where lower(table_schema) = '{{ adapter.resolve_schema_name(schema_relation.schema) }}'
   {% endset %}
   {{ return(run_query(query)) }}
 {% endmacro %}
@@ -29,9 +29,11 @@
 
 {% macro waybill__get_catalog(information_schema, schemas) %}
   {% set query %}
-    select table_catalog as table_database, table_schema, table_name, table_type, '' as table_comment,
+    select table_catalog as table_database, requested_schema as table_schema, table_name, table_type, '' as table_comment,
       column_name, ordinal_position as column_index, data_type as column_type, '' as column_comment, '' as table_owner
     from information_schema.tables join information_schema.columns using (table_catalog, table_schema, table_name)
+    join (values {% for schema in schemas %}('{{ schema }}', '{{ adapter.resolve_schema_name(schema) }}'){{ ', ' if not loop.last }}{% endfor %})
+      as requested(requested_schema, resolved_schema) on lower(table_schema) = resolved_schema
     where table_catalog = '{{ information_schema.database }}'
   {% endset %}
   {{ return(run_query(query)) }}

@@ -1,21 +1,41 @@
 {# Each materialization changes its relation with one atomic statement. #}
 
-{% macro waybill_start_model() %}
+{# Refuses unsupported configurations, and returns the existing relation of the node, if any. #}
+{% macro waybill_begin_node() %}
   {% for key in ['location_root', 'clustered_by', 'buckets', 'options', 'grants', 'sql_header'] %}
     {% do waybill_refuse_if(config.get(key), 'the configuration ' ~ key) %}
   {% endfor %}
   {% do waybill_refuse_if(config.persist_relation_docs() or config.persist_column_docs(), 'the configuration persist_docs') %}
   {% do waybill_refuse_if(config.get('contract') and config.get('contract').enforced, 'an enforced contract') %}
+  {% do adapter.begin_node(this) %}
+  {% set cached = load_cached_relation(this) %}
+  {% if config.get('materialized') in ['incremental', 'snapshot'] and (cached is none or cached.is_view) %}
+    {# Another command may have created the table since dbt filled its cache. #}
+    {% for relation in adapter.list_current_relations(this) if relation.identifier == this.identifier | lower %}
+      {% if cached is not none %}{% do adapter.cache_dropped(cached) %}{% endif %}
+      {% do adapter.cache_added(relation) %}
+    {% endfor %}
+  {% endif %}
+  {{ return(load_cached_relation(this)) }}
+{% endmacro %}
+
+{% macro waybill_run_pre_hooks() %}
   {% do run_hooks(pre_hooks, inside_transaction=false) %}
   {% do run_hooks(pre_hooks) %}
 {% endmacro %}
 
+{% macro waybill_start_model() %}
+  {% do waybill_begin_node() %}
+  {% do waybill_run_pre_hooks() %}
+{% endmacro %}
+
 {% macro waybill_finish_model(relation_type, statement_text) %}
-  {% set existing = load_cached_relation(this) %}
-  {% if existing is not none and existing.type != relation_type %}
-    {% do adapter.drop_relation(existing) %}
+  {% if statement_text is none %}
+    {% do store_raw_result('main', 'ALREADY COMMITTED', none, none) %}
+  {% else %}
+    {% do adapter.prepare_main_statement() %}
+    {% call statement('main') %}{{ statement_text }}{% endcall %}
   {% endif %}
-  {% call statement('main') %}{{ statement_text }}{% endcall %}
   {% do run_hooks(post_hooks) %}
   {% do run_hooks(post_hooks, inside_transaction=false) %}
   {{ return({'relations': [this.incorporate(type=relation_type)]}) }}
@@ -43,7 +63,7 @@
   {% do waybill_start_model() %}
   {% set rows = load_agate_table() %}
   {% do store_result('agate_table', response='OK', agate_table=rows) %}
-  {% set staging = make_temp_relation(this.incorporate(type='table')) %}
+  {% set staging = adapter.allocate_staging_relation(this, 'table') %}
   {% set definitions, casts = [], [] %}
   {% for name in rows.column_names %}
     {% set type = config.get('column_types', {}).get(name) or adapter.convert_type(rows, loop.index0) %}
@@ -54,7 +74,17 @@
   {% for values in adapter.format_seed_batches(rows) %}
     {% do adapter.add_query('insert into ' ~ staging ~ ' values ' ~ values, abridge_sql_log=true) %}
   {% endfor %}
-  {% set result = waybill_finish_model('table', create_table_as(false, this, 'select ' ~ casts | join(', ') ~ ' from ' ~ staging)) %}
-  {% do drop_relation(staging) %}
-  {{ return(result) }}
+  {{ return(waybill_finish_model('table', create_table_as(false, this, 'select ' ~ casts | join(', ') ~ ' from ' ~ staging))) }}
 {% endmaterialization %}
+
+{% materialization snapshot, adapter='waybill' %}
+  {% do waybill_begin_node() %}
+  {{ return(materialization_snapshot_default()) }}
+{% endmaterialization %}
+
+{# With a view, one MERGE both compares and changes the rows, so concurrent snapshots are serializable. #}
+{% macro build_snapshot_staging_table(strategy, sql, target_relation) %}
+  {% set staging = adapter.allocate_staging_relation(target_relation, 'view') %}
+  {% do adapter.execute(create_view_as(staging, snapshot_staging_table(strategy, sql, target_relation))) %}
+  {{ return(staging) }}
+{% endmacro %}

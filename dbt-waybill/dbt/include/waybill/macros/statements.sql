@@ -12,7 +12,10 @@
 
 {# Without sessions, a temporary table is an ordinary one that its materialization drops. #}
 {% macro waybill__create_table_as(temporary, relation, compiled_code, language='sql') %}
-  create or replace table {{ relation.render() }}
+  {#- The first build of a table with history must not replace one that a concurrent command has created. #}
+  {%- set is_first_build = not temporary and config.get('materialized') in ['incremental', 'snapshot']
+    and relation.identifier == this.identifier and not should_full_refresh() and load_cached_relation(relation) is none %}
+  create {{ 'table' if is_first_build else 'or replace table' }} {{ relation.render() }}
   using {{ 'parquet' if config.get('file_format', 'parquet') == 'parquet' else 'iceberg' }}
   {% if not temporary and config.get('partition_by') %}
     partitioned by ({{ waybill_get_list('partition_by') | join(', ') }})
@@ -50,10 +53,6 @@
 
 {% macro waybill__snapshot_string_as_time(timestamp) -%} timestamp '{{ timestamp }}' {%- endmacro %}
 
-{% macro waybill__post_snapshot(staging_relation) %}
-  {% do drop_relation(staging_relation) %}
-{% endmacro %}
-
 {% macro waybill__apply_grants(relation, grant_config, should_revoke) %}
   {% do waybill_refuse_if(grant_config, 'the configuration grants') %}
 {% endmacro %}
@@ -65,4 +64,22 @@
 {# dbt counts the boundaries between the values, and timestampdiff counts whole units. #}
 {% macro waybill__datediff(first_date, second_date, datepart) -%}
   timestampdiff({{ datepart }}, date_trunc('{{ datepart }}', {{ first_date }}), date_trunc('{{ datepart }}', {{ second_date }}))
+{%- endmacro %}
+
+{% macro waybill__date(year, month, day) -%} make_date({{ year }}, {{ month }}, {{ day }}) {%- endmacro %}
+
+{% macro waybill__array_construct(inputs, data_type) -%}
+  {% if inputs %}array({{ inputs | join(', ') }}){% else %}cast(array() as array<{{ data_type }}>){% endif %}
+{%- endmacro %}
+
+{% macro waybill__array_concat(array_1, array_2) -%} concat({{ array_1 }}, {{ array_2 }}) {%- endmacro %}
+
+{# Only listagg can order its values. They are hexadecimal until the limit is applied, so that none contains a comma. #}
+{% macro waybill__listagg(measure, delimiter_text, order_by_clause, limit_num) -%}
+  {% if limit_num -%}
+    {% set encoded = default__listagg('hex(cast(' ~ measure ~ ' as string))', "','", order_by_clause, none) %}
+    array_join(transform(slice(split({{ encoded }}, ','), 1, {{ limit_num }}), text -> cast(unhex(text) as string)), {{ delimiter_text }})
+  {%- else -%}
+    {{ default__listagg(measure, delimiter_text, order_by_clause, none) }}
+  {%- endif %}
 {%- endmacro %}

@@ -76,6 +76,12 @@ public record QuerySettings(Map<String, String> overrides) {
   public static final Setting<String> QUERY_POOL =
       define("query.pool", "default", text -> text, "The pool in which the query runs");
 
+  public static final Setting<Boolean> REPLACE_ANY_KIND =
+      define(
+          "query.replace_any_kind",
+          "false",
+          SettingParsers::parseBoolean,
+          "`CREATE OR REPLACE` may replace a view with a table, or a table with a view");
   public static final Setting<Boolean> QUERY_PROFILE =
       define(
           "query.profile",

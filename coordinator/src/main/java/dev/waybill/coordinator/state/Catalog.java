@@ -6,6 +6,8 @@ import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.id.RunId;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.setting.SettingParsers;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CatalogVersion;
@@ -118,7 +120,7 @@ public record Catalog(Map<String, CatalogEntry> entries) {
           "The %s already exists"
               .formatted(describeObject(change.getName(), existing.hasViewText())));
     }
-    if (existing.hasViewText() != change.getIsView()) {
+    if (existing.hasViewText() != change.getIsView() && !mayReplaceOtherKind(change, submission)) {
       throw new WaybillException(
           ErrorCode.INVALID_QUERY,
           "%s is a %s, not a %s"
@@ -449,5 +451,13 @@ public record Catalog(Map<String, CatalogEntry> entries) {
         .forEach(
             (name, id) -> parts.addAll(List.of(name, InputIdentity.parseText(id).selectionId())));
     return IdDigests.deriveId(parts);
+  }
+
+  /** A view that replaced the table that it reads would have no rows to read. */
+  private static boolean mayReplaceOtherKind(CatalogChange change, Submission submission) {
+    return change.getReplacesExisting()
+        && SettingParsers.parseBoolean(
+            submission.getSettingsOrDefault(QuerySettings.REPLACE_ANY_KIND.key(), "false"))
+        && !(change.getIsView() && submission.getReadNamesList().contains(change.getName()));
   }
 }

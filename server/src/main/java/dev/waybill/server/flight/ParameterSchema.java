@@ -107,7 +107,8 @@ final class ParameterSchema {
     }
     // setFloat(12.6f) must equal 12.6. As a REAL, it would round the other operand to 7 digits.
     var shortestFloat = new BigDecimal(Float.toString((float) value));
-    return isCompared && value == (float) value
+    return isCompared
+            && value == (float) value
             && number.precision() > MAX_RECOVERABLE_DIGITS
             && shortestFloat.scale() <= Type.MAX_LONG_DECIMAL_PRECISION
         ? ParameterValue.ofDecimal(shortestFloat, 1)
@@ -126,7 +127,8 @@ final class ParameterSchema {
                     || type.precision() > Type.MAX_LONG_DECIMAL_PRECISION));
     if (type.isNumeric() && !exceedsDouble) {
       Map<String, String> metadata =
-          type.equals(Type.DOUBLE) || (type.equals(Type.REAL) && !isCompared) ? Map.of()
+          type.equals(Type.DOUBLE) || (type.equals(Type.REAL) && !isCompared)
+              ? Map.of()
               : Map.of(
                   EXACT_SCALE_KEY,
                   String.valueOf(type.scale()),

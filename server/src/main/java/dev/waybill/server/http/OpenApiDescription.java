@@ -52,6 +52,7 @@ final class OpenApiDescription {
               "Returns only the statements that ended after this many, as soon as there is one"),
           Map.entry("brief", "If true, omits the stages of succeeded queries"),
           Map.entry("built_in", "If true, lists only the tables of the built-in catalog"),
+          Map.entry("query_name", "Lists only the queries with this name"),
           Map.entry("file", "The index of a result file"),
           Map.entry("offset", "The first byte to return"),
           Map.entry(
@@ -69,7 +70,7 @@ final class OpenApiDescription {
               QueryInfo.class,
               "Submits a statement. Only sql is required"),
           new Operation(
-              "GET /v1/queries?brief",
+              "GET /v1/queries?brief&query_name",
               "listQueries",
               null,
               QueryInfo[].class,

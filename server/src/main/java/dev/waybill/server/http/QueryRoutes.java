@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The endpoints that submit and inspect queries. */
 final class QueryRoutes {
@@ -61,10 +62,12 @@ final class QueryRoutes {
   }
 
   private void sendQueries(HttpCall call) throws IOException {
+    Optional<String> name = call.findQueryParameter("query_name");
     boolean isBrief = call.findQueryParameter("brief").map(Boolean::parseBoolean).orElse(false);
     call.sendJson(
         200,
         call.service().listQueries().stream()
+            .filter(query -> name.map(query.name()::equals).orElse(true))
             .map(query ->
                 isBrief && query.state() == QueryState.SUCCEEDED ? query.withoutStages() : query)
             .toList());

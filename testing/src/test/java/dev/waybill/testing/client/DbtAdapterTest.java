@@ -113,6 +113,33 @@ class DbtAdapterTest {
     }
   }
 
+  @Test
+  void passesTheAdapterTests() throws IOException {
+    Path python = TestTools.requireProgram("dbt").resolveSibling("python");
+    Path checkout = TestTools.getCheckoutDirectory();
+    try (var cluster =
+        new ProcessCluster(
+            directory.resolve("cluster"), Files.createDirectory(directory.resolve("data")), 1)) {
+      LocalClusterStatus status = cluster.getStatus();
+      runProgram(
+          Map.of(
+              "PYTHONPATH",
+              checkout.resolve("dbt-waybill").toString(),
+              "PYTHONDONTWRITEBYTECODE",
+              "1",
+              "DO_NOT_TRACK",
+              "1",
+              "NO_PROXY",
+              "127.0.0.1",
+              "WAYBILL_COORDINATORS",
+              status.coordinators().getFirst().url(),
+              "DBT_ENV_SECRET_WAYBILL_TOKEN",
+              Files.readString(Path.of(status.clientSecretFile()))),
+          python,
+          checkout.resolve("testing/src/test/python/test_dbt_adapter.py"));
+    }
+  }
+
   private void runProgram(Map<String, String> environment, Object... command) {
     ProcessBuilder builder =
         new ProcessBuilder(Stream.of(command).map(Object::toString).toList())

@@ -175,11 +175,21 @@ class JdbcDriverTest {
         new Binding("ratio = ?", statement -> statement.setFloat(1, 0.1f), "true"),
         new Binding("price + 0.1 = ?", statement -> statement.setFloat(1, 12.6f), "true"),
         new Binding("id * ?", statement -> statement.setDouble(1, 0.08), "8.00"),
-        new Binding("coalesce(?, id + 1234567890123456689)", statement -> statement.setNull(1, Types.BIGINT), "1234567890123456789"),
-        new Binding("coalesce(?, 98765432109.1234567891)", statement -> statement.setNull(1, Types.DECIMAL), "98765432109.1234567891"),
-        new Binding("(12345678.12 + ?)::DECIMAL(18, 2)", statement -> statement.setDouble(1, 0.1f), "12345678.22"),
-        new Binding("ratio > ?", statement -> statement.setBigDecimal(1, new BigDecimal("0.1")), "false"),
- new Binding("12.6000001 = ?", statement -> statement.setFloat(1, 12.6f), "false"),
+        new Binding(
+            "coalesce(?, id + 1234567890123456689)",
+            statement -> statement.setNull(1, Types.BIGINT),
+            "1234567890123456789"),
+        new Binding(
+            "coalesce(?, 98765432109.1234567891)",
+            statement -> statement.setNull(1, Types.DECIMAL),
+            "98765432109.1234567891"),
+        new Binding(
+            "(12345678.12 + ?)::DECIMAL(18, 2)",
+            statement -> statement.setDouble(1, 0.1f),
+            "12345678.22"),
+        new Binding(
+            "ratio > ?", statement -> statement.setBigDecimal(1, new BigDecimal("0.1")), "false"),
+        new Binding("12.6000001 = ?", statement -> statement.setFloat(1, 12.6f), "false"),
         new Binding("id < ?", statement -> statement.setDouble(1, 100.25), "true"),
         new Binding(
             "id < ?", statement -> statement.setDouble(1, Double.POSITIVE_INFINITY), "true"),

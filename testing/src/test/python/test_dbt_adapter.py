@@ -1,0 +1,248 @@
+"""Tests dbt-waybill on the cluster at $WAYBILL_COORDINATORS. DbtAdapterTest runs this file."""
+
+import json
+import os
+import pathlib
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from decimal import Decimal
+from unittest import mock
+
+import requests
+from dbt.adapters.waybill.client import Client
+from dbt.cli.main import dbtRunner
+
+URLS = os.environ["WAYBILL_COORDINATORS"].split(",")
+TOKEN = os.environ["DBT_ENV_SECRET_WAYBILL_TOKEN"].strip()
+NIGHT = "select {{ var('night') }} as night"
+ENDLESS = "select count(*) as night from range(100000) a, range(10000000) b where sin(a.id + b.id) > 2"
+SNAPSHOT = """{%% snapshot %s %%}{{ config(strategy='check', check_cols='all', unique_key='id'%s) }}
+select 1 as id, {{ var('night') }} as night {%% endsnapshot %%}"""
+send_request = requests.request
+
+
+def create_client(urls=URLS, retry_timeout_seconds=60):
+    return Client(urls, TOKEN, None, retry_timeout_seconds, {"sql.dialect": "spark"})
+
+
+def read_rows(sql):
+    cursor = create_client().cursor()
+    cursor.execute(sql)
+    return sorted(cursor.fetchall(), key=repr)
+
+
+def call_api(method, path):
+    return send_request(method, URLS[0] + path, headers={"Authorization": f"Bearer {TOKEN}"}).json()
+
+
+def list_unfinished_query_ids():
+    return [query["query_id"] for query in call_api("GET", "/v1/queries")
+            if query["state"] not in ("SUCCEEDED", "FAILED", "CANCELED")]
+
+
+def cancel_queries():
+    for query_id in list_unfinished_query_ids():
+        call_api("POST", f"/v1/queries/{query_id}/cancel")
+
+
+def create_model(query, materialized="incremental", **configuration):
+    return "{{ config(%r) }} %s" % ({"materialized": materialized, **configuration}, query)
+
+
+def intercept_statement(text, action):
+    """Replaces the first request whose SQL contains `text` with `action(send)`."""
+    actions = [action]
+
+    def intercept(method, url, **options):
+        def send():
+            return send_request(method, url, **options)
+        return actions.pop()(send) if actions and text in (options["json"] or {}).get("sql", "") else send()
+
+    return mock.patch("requests.request", intercept)
+
+
+class AdapterTest(unittest.TestCase):
+    def setUp(self):
+        directory = tempfile.TemporaryDirectory()
+        self.addCleanup(directory.cleanup)
+        self.addCleanup(cancel_queries)
+        self.directory = pathlib.Path(directory.name)
+        self.schema = self._testMethodName
+        self.write_files({"dbt_project.yml": "name: freight\nprofile: freight\n"})
+
+    def write_files(self, text_by_path):
+        for path, text in text_by_path.items():
+            (self.directory / path).parent.mkdir(exist_ok=True)
+            (self.directory / path).write_text(text)
+
+    def create_arguments(self, command, night):
+        output = {"type": "waybill", "coordinators": URLS[0], "token": TOKEN, "schema": self.schema, "threads": 4,
+                  "retry_timeout_seconds": 0, "settings": {"sql.ansi": False}}
+        self.write_files({"profiles.yml": json.dumps({"freight": {"target": "t", "outputs": {"t": output}}})})
+        return [*command.split(), "--quiet", f"--project-dir={self.directory}", f"--profiles-dir={self.directory}",
+                f"--vars=night: {night}"]
+
+    def run_dbt(self, command="build", night=1):
+        """Returns the error of each failed node."""
+        outcome = dbtRunner().invoke(self.create_arguments(command, night))
+        self.assertIsNone(outcome.exception)
+        return {result.node.name: result.message for result in outcome.result if result.status != "success"}
+
+    def start_dbt(self, command="build", night=1):
+        process = subprocess.Popen([pathlib.Path(sys.executable).with_name("dbt"), *self.create_arguments(command, night)])
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        return process
+
+    def read_table(self, name, columns="night"):
+        return read_rows(f"select {columns} from {self.schema}.{name}")
+
+    def test_keeps_history_in_the_default_schema(self):
+        for self.schema in ("default", "Public"):
+            name = self.schema.lower()
+            self.write_files({"models/loads.sql": create_model(NIGHT, alias=f"{name}_loads"),
+                              "snapshots/history.sql": SNAPSHOT % (f"{name}_history", "")})
+            for night in (1, 2):
+                self.assertEqual(self.run_dbt(night=night), {})
+            self.assertEqual(self.read_table(f"{name}_loads"), [(1,), (2,)])
+            self.assertEqual(self.read_table(f"{name}_history"), [(1,), (2,)])
+        catalog = dbtRunner().invoke(self.create_arguments("docs generate", 2)).result
+        self.assertEqual(list(catalog.nodes["model.freight.loads"].columns), ["night"])
+
+    def test_keeps_rows_after_a_change_of_configuration(self):
+        query = "select 3 as month, make_date(2027, 3, {{ var('night') }}) as due, {{ var('night') }} as night"
+
+        def create_overwrite(partition_by):
+            return create_model(query, incremental_strategy="insert_overwrite", partition_by=partition_by)
+
+        models = {
+            "added": (create_model(query, "table"), create_overwrite("night")),
+            "refined": (create_overwrite("month"), create_overwrite(["month", "night"])),
+            "respelled": (create_overwrite(["day(due)", "bucket(4, month)"]), create_overwrite("BUCKET( 4,`month` ), days(due)")),
+            "failed_view": (create_model(NIGHT), create_model("select missing", "view")),
+            "failed_table": (create_model(NIGHT, "view"), create_model("select int(raise_error('x')) as night", "table")),
+            "new_view": (create_model(NIGHT), create_model(NIGHT, "view")),
+            "new_table": (create_model(NIGHT, "view"), create_model(NIGHT)),
+            "cyclic_view": (create_model(NIGHT), create_model("select * from {{ this }}", "view")),
+        }
+        for night in (1, 2):
+            self.write_files({f"models/{name}.sql": texts[night - 1] for name, texts in models.items()})
+            errors = self.run_dbt(night=night)
+        self.assertEqual({name: self.read_table(name) for name in models},
+                         dict.fromkeys(errors, [(1,)]) | {"respelled": [(1,), (2,)], "new_view": [(2,)], "new_table": [(2,)]})
+        self.assertIn("--full-refresh", errors["refined"])
+
+    def test_isolates_concurrent_builds(self):
+        def build_concurrently(send):
+            self.assertEqual(self.start_dbt(command, night).wait(), 0)
+            return send()
+
+        self.write_files({"seeds/rates.csv": "rate\n10\n", "snapshots/history.sql": SNAPSHOT % ("history", ""),
+                          "models/loads.sql": create_model("select '{{ invocation_id }}' as id")})
+        for name in ("rates__dbt_tmp", "rates__dbt_tmp_1000_0123abcd"):
+            read_rows(f"create table {self.schema}.{name} as select 1 as v")
+        self.assertEqual(self.run_dbt("snapshot"), {})
+        for command, night, text, failed_names in (
+                ("seed", 1, "insert into", []), ("snapshot", 2, "merge into", []), ("run", 1, "using parquet", ["loads"])):
+            with intercept_statement(text, build_concurrently):
+                self.assertEqual(list(self.run_dbt(command, night)), failed_names)
+        with intercept_statement("using parquet", lambda _: send_request("GET", URLS[0] + "/v1/queries")):
+            self.assertEqual(list(self.run_dbt("seed")), ["rates"])
+
+        self.assertEqual(self.read_table("rates", "rate"), [(10,)])
+        self.assertEqual(self.read_table("history"), [(1,), (2,)])
+        self.assertEqual(read_rows(f"select table_name from information_schema.tables where table_schema = '{self.schema}'"),
+                         [("history",), ("loads",), ("rates",)])
+
+    def test_applies_an_unanswered_statement_once(self):
+        def lose_request(_):
+            raise requests.ConnectionError("lost")
+
+        self.write_files({"models/loads.sql": create_model(NIGHT, post_hook="select 'after'")})
+        self.assertEqual(self.run_dbt(), {})
+        for night, text, action in ((2, "insert into", lambda send: lose_request(send())),
+                                    (3, "insert into", lose_request), (4, "'after'", lose_request)):
+            with intercept_statement(text, action):
+                message = self.run_dbt(night=night)["loads"]
+            self.assertEqual(self.run_dbt("retry", night), {})
+            self.assertEqual(self.read_table("loads"), [(index + 1,) for index in range(night)])
+            self.assertIn("may have committed", message)
+
+    def start_endless_refresh(self):
+        self.write_files({"models/loads.sql": create_model(NIGHT)})
+        self.assertEqual(self.run_dbt(), {})
+        self.write_files({"models/loads.sql": create_model(ENDLESS)})
+        process = self.start_dbt("build --full-refresh")
+        while not any(ENDLESS in query["sql"] and query["state"] == "RUNNING" for query in call_api("GET", "/v1/queries")):
+            self.assertIsNone(process.poll())
+            time.sleep(0.1)
+        return process
+
+    def test_cancels_its_statement_on_sigterm(self):
+        process = self.start_endless_refresh()
+        process.terminate()
+        self.assertNotEqual(process.wait(), 0)
+        self.assertEqual(list_unfinished_query_ids(), [])
+
+    def test_waits_for_the_statement_of_a_killed_build(self):
+        self.start_endless_refresh().kill()
+        [orphan_id] = list_unfinished_query_ids()
+
+        def cancel_when_awaited(method, url, **options):
+            if orphan_id in url:
+                cancel_queries()
+            return send_request(method, url, **options)
+
+        self.write_files({"models/loads.sql": create_model(NIGHT)})
+        with mock.patch("requests.request", cancel_when_awaited):
+            self.assertEqual(self.run_dbt(night=2), {})
+        self.assertEqual(list_unfinished_query_ids(), [])
+
+    def test_cancels_a_statement_during_its_submission(self):
+        client = create_client()
+
+        def cancel_before_response(send):
+            client.cancel_query()
+            return send()
+
+        client.settings["query.timeout"] = "30s"
+        with intercept_statement(ENDLESS, cancel_before_response), self.assertRaisesRegex(Exception, "CANCELED"):
+            client.run_query(ENDLESS)
+        self.assertEqual(list_unfinished_query_ids(), [])
+
+    def test_tries_each_coordinator_after_the_timeout(self):
+        def time_out(_):
+            raise requests.Timeout()
+
+        with intercept_statement("select 1", time_out):
+            self.assertEqual(create_client([URLS[0]] * 2, 0).run_query("select 1")["state"], "SUCCEEDED")
+
+    def test_keeps_values_and_refuses_unsupported_snapshots(self):
+        self.write_files({
+            "seeds/values_seed.csv": "tracking,url\n9400111899223197428490,/track/${id}\n",
+            "seeds/rounded.csv": "serial\n" + "9" * 29,
+            "models/merged.sql": create_model("select 1 as id, '' as depot union all select {{ var('night') }} + 1, ''",
+                                              incremental_strategy="merge", unique_key=["id", "depot"], partition_by="depot"),
+            "models/placeholder.sql": create_model(NIGHT + ", null as surcharge", on_schema_change="fail"),
+            "models/filled.sql": create_model(NIGHT + ", {{ 2.75 if var('night') == 2 else 'null' }} as surcharge"),
+            "models/utilities.sql": create_model(
+                """select day({{ dbt.date(2027, 3, 5) }}) as a,
+                {{ dbt.array_concat(dbt.array_construct([1]), dbt.array_construct()) }} as b,
+                {{ dbt.listagg('x', "','", 'order by x desc', 2) }} as c from values ('a'), ('b,c'), ('d') t(x)""", "table"),
+            "snapshots/located.sql": SNAPSHOT % ("located", ", location_root='elsewhere'"),
+            "snapshots/granted.sql": SNAPSHOT % ("granted", ", grants={'select': ['analyst']}")})
+        self.assertEqual(set(self.run_dbt(night=1)), {"rounded", "located", "granted"})
+        self.assertEqual(set(self.run_dbt(night=2)), {"rounded", "located", "granted", "filled"})
+
+        self.assertEqual(self.read_table("values_seed", "*"), [(Decimal(9400111899223197428490), "/track/${id}")])
+        self.assertEqual(self.read_table("merged", "id"), [(1,), (2,), (3,)])
+        self.assertEqual(self.read_table("utilities", "*"), [(5, [1], "d,b,c")])
+        with self.assertRaisesRegex(Exception, "TABLE_NOT_FOUND"):
+            self.read_table("granted")
+
+
+if __name__ == "__main__":
+    unittest.main()
