@@ -132,7 +132,8 @@ public final class CoordinatorServer implements AutoCloseable {
     }
   }
 
-  private Rights getRights(Principal principal) {
+  /** Needs no current lease, because admitted statements continue during an outage of the store. */
+  Rights getRights(Principal principal) {
     return principal.equals(Principal.ADMINISTRATOR)
         ? Rights.ADMINISTRATOR
         : leadership.getCurrentTerm().getAccessPolicy().getRights(principal);

@@ -62,6 +62,14 @@ final class LeaderTerm implements ConnectionListener {
   private static final List<String> ARCHIVE_DIRECTORIES =
       List.of("queries", "runs", "run-ids", "audit");
 
+  /** How a term ended. */
+  enum Exit {
+    NORMAL,
+    /** Its process did not release the lease. */
+    PROCESS_LOST,
+    SCHEDULER_FAILED
+  }
+
   /** The parts of a coordinator that outlive its terms. */
   record Resources(
       CoordinatorConfig config,
@@ -78,14 +86,14 @@ final class LeaderTerm implements ConnectionListener {
   private final AtomicBoolean isEnded = new AtomicBoolean();
   private volatile @Nullable FencedLog servingLog;
   private volatile @Nullable AccessPolicy accessPolicy;
-  private volatile boolean hasUnrecordedCrash;
+  private volatile Exit unrecordedExit = Exit.NORMAL;
   private volatile boolean isStoreFull;
 
   private LeaderTerm() {}
 
-  static LeaderTerm start(Resources resources, BooleanSupplier hasStandby, boolean followsCrash) {
+  static LeaderTerm start(Resources resources, BooleanSupplier hasStandby, Exit previousExit) {
     var term = new LeaderTerm();
-    term.hasUnrecordedCrash = followsCrash;
+    term.unrecordedExit = previousExit;
     Thread.ofPlatform().name("scheduler").daemon().start(() -> term.runTerm(resources, hasStandby));
     return term;
   }
@@ -94,9 +102,9 @@ final class LeaderTerm implements ConnectionListener {
     return isEnded.get();
   }
 
-  /** Returns whether this term's scheduler failed, or an earlier crash is not yet in the log. */
-  boolean hasUnrecordedCrash() {
-    return hasUnrecordedCrash;
+  /** Returns the exit of this term, or an earlier one that is not yet in the log. */
+  Exit getUnrecordedExit() {
+    return unrecordedExit;
   }
 
   /** Returns whether this term ended because the store had no space for the log. */
@@ -200,9 +208,10 @@ final class LeaderTerm implements ConnectionListener {
       FencedLog fencedLog = recovery.log();
       DurableState state = DurableState.replayLog(recovery);
       accessPolicy = state.getAccessPolicy();
-      if (hasUnrecordedCrash) {
-        LeaderCrashes.recordCrash(fencedLog, state);
-        hasUnrecordedCrash = false;
+      if (unrecordedExit != Exit.NORMAL) {
+        LeaderCrashes.recordCrash(
+            fencedLog, state, resources.store(), unrecordedExit == Exit.SCHEDULER_FAILED);
+        unrecordedExit = Exit.NORMAL;
       }
       deleteUnfinishedWrites(resources);
       Executor eventLoop = action -> addEvent(_ -> action.run());
@@ -238,7 +247,7 @@ final class LeaderTerm implements ConnectionListener {
         servingLog = fencedLog;
         runEventLoop(scheduler, log);
       } catch (RuntimeException | Error e) {
-        hasUnrecordedCrash = true;
+        unrecordedExit = Exit.SCHEDULER_FAILED;
         throw e;
       }
     } catch (WaybillException e) {

@@ -227,9 +227,13 @@ final class Leadership implements ConnectionListener, AutoCloseable {
 
   private synchronized void startTerm() {
     // A process that leads again has not crashed, so a lease that moves back and forth counts once.
-    boolean followsCrash =
-        latestTerm == null ? !lease.wasReleased() : latestTerm.hasUnrecordedCrash();
-    LeaderTerm started = LeaderTerm.start(resources, beacon::hasStandby, followsCrash);
+    LeaderTerm.Exit previousExit =
+        lease.wasReleased() ? LeaderTerm.Exit.NORMAL : LeaderTerm.Exit.PROCESS_LOST;
+    LeaderTerm started =
+        LeaderTerm.start(
+            resources,
+            beacon::hasStandby,
+            latestTerm == null ? previousExit : latestTerm.getUnrecordedExit());
     latestTerm = started;
     term = started;
     connections.forEach(started::onConnected);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.log.FencedLog;
 import dev.waybill.coordinator.log.LeaderLease;
@@ -121,6 +122,9 @@ class CoordinatorServerTest {
             })
         .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_LEADER)
         .hasMessageContaining("cannot renew");
+    assertThat(server.getRights(new Principal("analyst")).isAdministrator())
+        .as("rights for planning")
+        .isFalse();
   }
 
   @Test

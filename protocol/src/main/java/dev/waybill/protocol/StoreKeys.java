@@ -7,9 +7,20 @@ public final class StoreKeys {
 
   public static final String RESULTS_DIRECTORY = "results";
 
+  /** The id of the crash report that every coordinator uses. Each worker process has its own. */
+  public static final String COORDINATOR_CRASH_REPORT_ID = "coordinator";
+
+  /** The system property that holds the id of a process's crash report. */
+  public static final String CRASH_REPORT_ID_PROPERTY = "waybill.crash-report";
+
   private static final int TASK_INDEX_DIGITS = 7;
 
   private StoreKeys() {}
+
+  /** Returns the empty object that a process leaves if it ends for memory or a fatal JVM error. */
+  public static String getCrashReportKey(String reportId) {
+    return "crash-reports/" + reportId;
+  }
 
   public static String getResultDirectory(String queryId) {
     return RESULTS_DIRECTORY + "/" + queryId;

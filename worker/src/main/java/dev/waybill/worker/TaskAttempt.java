@@ -44,8 +44,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt of a task. Only {@link #cancel} and {@link #measureProgress} may be called from
- * another thread.
+ * One attempt of a task. Only {@link #cancel}, {@link #preempt} and {@link #measureProgress} may be
+ * called from another thread.
  */
 final class TaskAttempt implements TaskContext {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskAttempt.class);
@@ -67,6 +67,7 @@ final class TaskAttempt implements TaskContext {
   private @Nullable ResultFileWriter resultWriter;
   private long outputRowCount;
   private volatile boolean isCanceled;
+  private volatile boolean isPreempted;
   private volatile @Nullable Start start;
 
   private record Start(long threadId, long nanos, long cpuNanos) {}
@@ -107,6 +108,12 @@ final class TaskAttempt implements TaskContext {
     prefetchScans(stage.getContext().stage());
   }
 
+  /** Cancels the attempt without a failure, so that the leader repeats its task. */
+  void preempt() {
+    isPreempted = true;
+    cancel();
+  }
+
   void cancel() {
     isCanceled = true;
   }
@@ -133,7 +140,7 @@ final class TaskAttempt implements TaskContext {
           ByteString.copyFrom(outputSummary.encodeSummary(outputRowCount)),
           profile == null ? List.of() : profile.getCounters());
     } catch (RuntimeException | Error e) {
-      return classifyFailure(WaybillException.from(e));
+      return isPreempted ? new TaskOutcome.Preempted() : classifyFailure(WaybillException.from(e));
     }
   }
 

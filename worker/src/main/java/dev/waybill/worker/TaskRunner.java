@@ -198,6 +198,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
         environment.memoryPool().getReservedBytes(),
         directories.getDiskSpace().getUsedBytes(),
         directories.isSpaceLow(environment.cache().getUsedBytes()),
+        directories.getDiskSpace().isLimitedByOtherFiles(),
         directories.getDiskSpace().getShortage());
   }
 
@@ -241,7 +242,18 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
           new TaskInputReader(shuffle, stage, inputTables, task.input(), group, groupInputs);
       var attempt = new TaskAttempt(environment, stage, task, inputs);
       attempts.put(task.id(), attempt);
-      groupAttempts.add(hasSlot -> runAttempt(stage, task, attempt, hasSlot));
+      groupAttempts.add(
+          new TaskThreads.Task() {
+            @Override
+            public void run(boolean hasSlot) {
+              runAttempt(stage, task, attempt, hasSlot);
+            }
+
+            @Override
+            public void preempt() {
+              attempt.preempt();
+            }
+          });
     }
     groupInputs.release();
     return groupAttempts;

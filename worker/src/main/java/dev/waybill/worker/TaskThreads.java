@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The tasks of one query start in the order of submission, and queries take turns at a free
  * slot. A task keeps its thread until it ends. So when long tasks hold every slot, each query that
- * runs nothing gets one additional thread, and the operating system divides the cores by time.
+ * runs nothing gets one additional thread, and the operating system divides the cores by time. When
+ * long tasks hold those threads too, the task that started last is preempted.
  *
  * <p>The queue of tasks that read buckets is long, so other tasks get most turns while both wait.
  *
@@ -44,6 +45,9 @@ final class TaskThreads {
   interface Task {
     /** {@code hasSlot} is false on an additional thread, for which little memory is set aside. */
     void run(boolean hasSlot);
+
+    /** Makes the running task end soon. Must not block. */
+    default void preempt() {}
   }
 
   private record RunningTask(String queryId, Task task, boolean hasSlot, long startNanos) {}
@@ -62,6 +66,14 @@ final class TaskThreads {
 
   /** In the order of their start. */
   private final List<RunningTask> runningTasks = new ArrayList<>();
+
+  private final PreemptionPolicy preemption = new PreemptionPolicy();
+
+  /** The task that was preempted and has not yet ended. */
+  private @Nullable RunningTask preemptedTask;
+
+  /** The query that receives the thread of the task that was preempted last. */
+  private @Nullable String preemptingQueryId;
 
   private int waitingCount;
   private long turnCount;
@@ -118,9 +130,7 @@ final class TaskThreads {
   }
 
   private void scheduleCheck() {
-    if (!isCheckScheduled
-        && Stream.concat(queuesByQueryId.keySet().stream(), bucketQueuesByQueryId.keySet().stream())
-            .anyMatch(this::isIdle)) {
+    if (!isCheckScheduled && streamIdleQueries().findAny().isPresent()) {
       isCheckScheduled = true;
       CompletableFuture.delayedExecutor(CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
           .execute(this::checkQueues);
@@ -130,6 +140,32 @@ final class TaskThreads {
   private synchronized void checkQueues() {
     isCheckScheduled = false;
     startThreads();
+    if (preemptedTask == null && runningTasks.size() >= getMaxThreadCount()) {
+      RunningTask latest = runningTasks.getLast();
+      preemptingQueryId =
+          preemption
+              .selectQuery(streamIdleQueries(), System.nanoTime() - latest.startNanos())
+              .orElse(null);
+      if (preemptingQueryId != null) {
+        preemptedTask = latest;
+        latest.task().preempt();
+      }
+    }
+  }
+
+  /** Returns the queries that have a queued task and no running one. */
+  private Stream<String> streamIdleQueries() {
+    return Stream.concat(queuesByQueryId.keySet().stream(), bucketQueuesByQueryId.keySet().stream())
+        .filter(this::isIdle);
+  }
+
+  private synchronized void endTask(RunningTask task) {
+    runningTasks.remove(task);
+    boolean wasPreempted = task.equals(preemptedTask);
+    preemption.recordTask(task.queryId(), System.nanoTime() - task.startNanos(), wasPreempted);
+    if (wasPreempted) {
+      preemptedTask = null;
+    }
   }
 
   private void runTasks(RunningTask firstTask) {
@@ -139,9 +175,7 @@ final class TaskThreads {
         ScopedValue.where(BlockingListener.CURRENT, this::startWait)
             .run(() -> current.task().run(current.hasSlot()));
       } finally {
-        synchronized (this) {
-          runningTasks.remove(task);
-        }
+        endTask(task);
       }
     }
   }
@@ -155,11 +189,20 @@ final class TaskThreads {
       return null;
     }
     List<Map<String, Deque<Task>>> kinds = List.of(queuesByQueryId, bucketQueuesByQueryId);
+    String preferredId = preemptingQueryId;
+    preemptingQueryId = null;
+    for (Map<String, Deque<Task>> queues : kinds) {
+      if (preferredId != null && queues.containsKey(preferredId)) {
+        return takeTask(queues, preferredId);
+      }
+    }
+    boolean isLastThread = runningTasks.size() + 1 == getMaxThreadCount();
     // A task that reads buckets rarely waits, so it keeps a core busy.
     boolean prefersBuckets = turnCount % TURNS_PER_BUCKET_TASK == 0 || waitingCount >= slotCount;
     for (Map<String, Deque<Task>> queues : prefersBuckets ? kinds.reversed() : kinds) {
       for (String queryId : queues.keySet()) {
-        if (hasIdleCore || isIdle(queryId)) {
+        if (hasIdleCore
+            || (isIdle(queryId) && (!isLastThread || preemption.allowsPreemption(queryId)))) {
           return takeTask(queues, queryId);
         }
       }
@@ -183,8 +226,12 @@ final class TaskThreads {
     return runningTasks.stream().noneMatch(task -> task.queryId().equals(queryId));
   }
 
+  private int getMaxThreadCount() {
+    return slotCount + Math.max(MIN_ADDITIONAL_THREAD_COUNT, slotCount + 1);
+  }
+
   private boolean allowsAdditionalThread() {
-    return runningTasks.size() - slotCount < Math.max(MIN_ADDITIONAL_THREAD_COUNT, slotCount + 1)
+    return runningTasks.size() < getMaxThreadCount()
         && System.nanoTime() - runningTasks.get(slotCount - 1).startNanos() >= LONG_TASK_NANOS;
   }
 }

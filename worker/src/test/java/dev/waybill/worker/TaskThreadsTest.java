@@ -83,6 +83,35 @@ class TaskThreadsTest {
     assertThat(order).hasToString("sssbssbb");
   }
 
+  @Test
+  void preemptsTheLatestTaskWhenLongTasksHoldEveryThread() throws InterruptedException {
+    for (String queryId : List.of("a", "b", "c", "d")) {
+      var preemption = new CompletableFuture<Void>();
+      var task =
+          new TaskThreads.Task() {
+            @Override
+            public void run(boolean hasSlot) {
+              startedTasks.add(queryId);
+              CompletableFuture.anyOf(release, preemption).join();
+            }
+
+            @Override
+            public void preempt() {
+              startedTasks.add("preempted " + queryId);
+              preemption.complete(null);
+            }
+          };
+      threads.submitTasks(queryId, List.of(task));
+      assertThat(startedTasks.take()).isEqualTo(queryId);
+    }
+
+    threads.submitTasks("short", List.of(createTask("short")));
+
+    assertThat(List.of(startedTasks.take(), startedTasks.take()))
+        .containsExactly("preempted d", "short");
+    release.complete(null);
+  }
+
   private TaskThreads.Task createTask(String name) {
     return _ -> startedTasks.add(name);
   }

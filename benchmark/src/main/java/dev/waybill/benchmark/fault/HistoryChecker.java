@@ -107,8 +107,7 @@ final class HistoryChecker {
 
   /** The workload is valid SQL, so any other error is a defect. */
   private static boolean isCausedByFault(@Nullable QueryError error) {
-    return error != null
-        && (error.code().isRetryable() || error.code() == ErrorCode.TASK_CRASHED_WORKERS);
+    return error != null && error.code().isRetryable();
   }
 
   private void checkDownload(RequestState state, ResultDigest digest) {

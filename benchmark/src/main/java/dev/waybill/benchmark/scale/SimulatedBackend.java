@@ -112,7 +112,7 @@ final class SimulatedBackend implements WorkerBackend {
 
   @Override
   public ResourceUsage getResourceUsage() {
-    return new ResourceUsage(0, 0, /* isDiskLow= */ false, Map.of());
+    return new ResourceUsage(0, 0, /* isDiskLow= */ false, /* isDiskShared= */ false, Map.of());
   }
 
   @Override

@@ -331,8 +331,10 @@ public final class LocalCluster {
     config.dataRoots().forEach(root -> arguments.add("--data=" + root));
     config.catalogUrls().forEach((name, url) -> arguments.add("--catalog=" + name + "=" + url));
     return process.startProcess(
-        JvmOptions.forCoordinator(
-            properties.findMemoryBytes().orElse(JvmOptions.DEFAULT_COORDINATOR_BYTES)),
+        CrashReporter.addCoordinatorOptions(
+            JvmOptions.forCoordinator(
+                properties.findMemoryBytes().orElse(JvmOptions.DEFAULT_COORDINATOR_BYTES)),
+            config.storeUri()),
         arguments,
         isTemporary);
   }
@@ -353,7 +355,10 @@ public final class LocalCluster {
     config.dataRoots().stream()
         .filter(ObjectStores::isRemote)
         .forEach(root -> arguments.add("--preload=" + root));
-    return process.startProcess(JvmOptions.forWorker(shape), arguments, isTemporary);
+    return process.startProcess(
+        CrashReporter.addWorkerOptions(JvmOptions.forWorker(shape), config.storeUri()),
+        arguments,
+        isTemporary);
   }
 
   private List<String> createArguments(String role) {

@@ -47,6 +47,8 @@ record ManagedProcess(Path directory, String role, int index) {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    // The CrashReporter inherits it.
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     if (!isAttached) {
       builder.redirectInput(new File("/dev/null"));
     }

@@ -2,6 +2,7 @@ package dev.waybill.cli.process;
 
 import dev.waybill.cli.client.LeaderConnection;
 import dev.waybill.cli.client.WaybillClient;
+import dev.waybill.cli.cluster.CrashReporter;
 import dev.waybill.cli.cluster.JvmOptions;
 import dev.waybill.cli.support.CatalogOptions;
 import dev.waybill.cli.support.Converters;
@@ -122,7 +123,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, URISyntaxException {
     if (options.printsJvmOptions) {
-      JvmOptions.forCoordinator(memoryBytes).forEach(System.out::println);
+      CrashReporter.addCoordinatorOptions(JvmOptions.forCoordinator(memoryBytes), options.storeUri)
+          .forEach(System.out::println);
       return 0;
     }
     options.watchClientProcess();

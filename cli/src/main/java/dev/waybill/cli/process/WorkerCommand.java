@@ -1,5 +1,6 @@
 package dev.waybill.cli.process;
 
+import dev.waybill.cli.cluster.CrashReporter;
 import dev.waybill.cli.cluster.HostResources;
 import dev.waybill.cli.cluster.JvmOptions;
 import dev.waybill.cli.cluster.WorkerShape;
@@ -110,7 +111,8 @@ public final class WorkerCommand implements Callable<Integer> {
             ? new WorkerShape(1, threadCount, memoryBytes)
             : WorkerShape.resolve(HostResources.detect(), 0, 1, threadCount, memoryBytes);
     if (options.printsJvmOptions) {
-      JvmOptions.forWorker(shape).forEach(System.out::println);
+      CrashReporter.addWorkerOptions(JvmOptions.forWorker(shape), options.storeUri)
+          .forEach(System.out::println);
       return 0;
     }
     options.watchClientProcess();

@@ -3,6 +3,7 @@ package dev.waybill.coordinator.run;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.planning.ExecutablePlan;
+import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.coordinator.state.LoggedBuckets;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.FileGroup;
@@ -88,7 +89,12 @@ final class BucketOffers {
    * avoids it.
    */
   boolean handleFailure(ExecutablePlan plan, WaybillException error) {
-    if (error.getCode() != ErrorCode.BUCKET_LOST
+    // Buckets hold the columns of other queries too, and their tasks are not subdivided.
+    boolean mayFitWithoutBuckets =
+        (error.getCode() == ErrorCode.DISK_FULL || error.getCode() == ErrorCode.OUT_OF_MEMORY)
+            && plan.stages().stream().anyMatch(PlannedStage::readsBuckets);
+    if (!mayFitWithoutBuckets
+        && error.getCode() != ErrorCode.BUCKET_LOST
         && error.getCode() != ErrorCode.SHARED_SHUFFLE_FAILED) {
       return false;
     }

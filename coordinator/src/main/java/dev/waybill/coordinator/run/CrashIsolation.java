@@ -62,11 +62,7 @@ final class CrashIsolation {
     }
     int crashCount = getSuspect(statement).getCrashCount();
     if (crashCount >= LeaderCrashes.MAX_CRASH_COUNT) {
-      return CompletableFuture.failedFuture(
-          new WaybillException(
-              ErrorCode.STATEMENT_CRASHED_COORDINATORS,
-              "%d leaders in a row crashed while they ran this statement, the last %d after it was isolated. Read the coordinators' logs"
-                  .formatted(crashCount, crashCount - LeaderCrashes.ISOLATION_CRASH_COUNT)));
+      return CompletableFuture.failedFuture(createError(getSuspect(statement)));
     }
     CompletableFuture<Void> permit = permits.get(statement);
     if (permit == null) {
@@ -86,7 +82,12 @@ final class CrashIsolation {
   /** A statement that has no query yet is idle once it is planned. */
   void onPlanningEnded(ActiveStatement statement) {
     if (statement.phase != ActiveStatement.Phase.RUNNING && permits.containsKey(statement)) {
-      logSuspect(getSuspect(statement).toBuilder().setCrashCount(0).setIsActive(false), () -> {});
+      logSuspect(
+          getSuspect(statement).toBuilder()
+              .setCrashCount(0)
+              .clearUnexplainedExitCount()
+              .setIsActive(false),
+          () -> {});
       releasePermit(statement);
     }
   }
@@ -99,7 +100,7 @@ final class CrashIsolation {
           .anyMatch(query ->
               new QueryId(query.submission().getQueryId()).equals(statement.queryId)
                   && LeaderCrashes.measureProgress(query) > suspect.getProgress())) {
-        logSuspect(suspect.toBuilder().setCrashCount(0), () -> {});
+        logSuspect(suspect.toBuilder().setCrashCount(0).clearUnexplainedExitCount(), () -> {});
         releasePermit(statement);
       }
     }
@@ -112,6 +113,21 @@ final class CrashIsolation {
       maxPermittedCount = IntMath.saturatedMultiply(maxPermittedCount, 2);
     }
     grantIsolatedPermits();
+  }
+
+  private static WaybillException createError(SuspectStatement suspect) {
+    if (suspect.getUnexplainedExitCount() > LeaderCrashes.MAX_IGNORED_EXIT_COUNT) {
+      return new WaybillException(
+          ErrorCode.RETRIES_EXHAUSTED,
+          "%d leaders were killed or lost before this statement progressed. Check whether the kernel ends them for memory"
+              .formatted(suspect.getUnexplainedExitCount()));
+    }
+    return new WaybillException(
+        ErrorCode.STATEMENT_CRASHED_COORDINATORS,
+        "%d leaders in a row crashed while they ran this statement, the last %d after it was isolated. Read the coordinators' logs"
+            .formatted(
+                suspect.getCrashCount(),
+                suspect.getCrashCount() - LeaderCrashes.ISOLATION_CRASH_COUNT));
   }
 
   private void grantIsolatedPermits() {

@@ -4,8 +4,11 @@ import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.log.FencedLog;
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.SuspectStatement;
+import dev.waybill.coordinator.state.CrashReports;
 import dev.waybill.coordinator.state.DurableState;
 import dev.waybill.coordinator.state.LoggedRun;
+import dev.waybill.protocol.StoreKeys;
+import dev.waybill.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +24,24 @@ public final class LeaderCrashes {
 
   static final int MAX_CRASH_COUNT = 5;
 
+  /**
+   * Exits without evidence of a crash count as crashes only beyond this number. Most are external
+   * kills, but the kernel ends a process that exhausts memory in the same way.
+   */
+  static final int MAX_IGNORED_EXIT_COUNT = 15;
+
   private LeaderCrashes() {}
 
   /**
-   * Logs the crash of the previous leader and applies it to {@code state}. It blocks, and must
-   * precede all work on statements, which may repeat the crash.
+   * Logs the abnormal end of the previous leader and applies it to {@code state}. It blocks, and
+   * must precede all work on statements, which may repeat a crash.
+   *
+   * @param hasSchedulerFailed whether that leader was this process, and ended with an exception
    */
-  public static void recordCrash(FencedLog log, DurableState state) {
+  public static void recordCrash(
+      FencedLog log, DurableState state, ObjectStore store, boolean hasSchedulerFailed) {
+    boolean hasCrashed =
+        CrashReports.takeReport(store, StoreKeys.COORDINATOR_CRASH_REPORT_ID) || hasSchedulerFailed;
     Map<String, Map<Integer, DurableState.LoggedQuery>> queriesByRun =
         state.getUnfinishedQueries().stream()
             .collect(
@@ -46,7 +60,7 @@ public final class LeaderCrashes {
           state
               .findCommitAttempt(new QueryId(query.submission().getQueryId()))
               .ifPresent(_ -> indexes.remove(index)));
-      indexes.forEach(index -> addRecords(run, index, queries.get(index), records));
+      indexes.forEach(index -> addRecords(run, index, queries.get(index), hasCrashed, records));
     }
     if (!records.isEmpty()) {
       log.appendRecords(records.stream().map(LogRecord::toByteArray).toList());
@@ -72,7 +86,11 @@ public final class LeaderCrashes {
   }
 
   private static void addRecords(
-      LoggedRun run, int index, DurableState.@Nullable LoggedQuery query, List<LogRecord> records) {
+      LoggedRun run,
+      int index,
+      DurableState.@Nullable LoggedQuery query,
+      boolean hasCrashed,
+      List<LogRecord> records) {
     SuspectStatement suspect = getSuspect(run, index);
     boolean hasPlan = query != null && query.plan() != null;
     // The first leader of a run does not log when it starts to plan.
@@ -80,12 +98,16 @@ public final class LeaderCrashes {
       return;
     }
     int progress = query == null ? 0 : measureProgress(query);
-    int crashCount = progress > suspect.getProgress() ? 1 : suspect.getCrashCount() + 1;
+    boolean hasProgressed = progress > suspect.getProgress();
+    int exitCount = (hasProgressed ? 0 : suspect.getUnexplainedExitCount()) + (hasCrashed ? 0 : 1);
+    boolean isCounted = hasCrashed || exitCount > MAX_IGNORED_EXIT_COUNT;
+    int crashCount = (hasProgressed ? 0 : suspect.getCrashCount()) + (isCounted ? 1 : 0);
     records.add(
         LogRecord.newBuilder()
             .setStatementSuspected(
                 suspect.toBuilder()
                     .setCrashCount(crashCount)
+                    .setUnexplainedExitCount(exitCount)
                     .setProgress(Math.max(progress, suspect.getProgress()))
                     .setIsActive(false))
             .build());

@@ -202,15 +202,7 @@ public final class RunRequests {
           "The statements of the run, each with its parameters and settings, have %d bytes; the limit is %d"
               .formatted(sizeBytes, RunRequest.MAX_SIZE_BYTES));
     }
-    int queuedCount = queries.getQueuedCount() + runs.getUnadmittedCount();
-    long queuedBytes = runs.getRuns().values().stream().mapToLong(other -> other.sizeBytes).sum();
-    if (queuedCount + run.getStatementsCount() > maxQueuedCount
-        || queuedBytes + sizeBytes > RunRequest.MAX_SIZE_BYTES) {
-      throw new WaybillException(
-          ErrorCode.QUEUE_FULL,
-          "The queue holds %d statements and %d bytes of requests; the limits are %d and %d"
-              .formatted(queuedCount, queuedBytes, maxQueuedCount, RunRequest.MAX_SIZE_BYTES));
-    }
+    new QueueLimits(runs, queries, maxQueuedCount).checkRun(run, sizeBytes);
     return runs.startRun(run).submissionDurable;
   }
 

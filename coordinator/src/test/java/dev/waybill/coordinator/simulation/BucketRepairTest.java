@@ -99,6 +99,21 @@ class BucketRepairTest {
     assertThat(cluster.getMetric(Metric.BUCKETS_RECOMPUTED)).isZero();
   }
 
+  @Test
+  void givesASlowTaskASecondAttemptOnAnotherWorker() {
+    cluster.taskDurationMillis =
+        task ->
+            task.getPlanStageId() == 1
+                    && task.getId().taskIndex() == 0
+                    && task.getId().attempt() == 0
+                ? 3_600_000
+                : 100;
+
+    cluster.awaitSuccess(submitReader());
+
+    assertThat(cluster.getMetric(Metric.BUCKETS_RECOMPUTED)).isZero();
+  }
+
   private List<SimulatedClient> runHalfOfPass() {
     List<SimulatedClient> readers =
         Stream.generate(this::submitReader).limit(READER_COUNT).toList();

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryState;
+import dev.waybill.protocol.StoreKeys;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CrashIsolationTest {
@@ -84,12 +86,34 @@ class CrashIsolationTest {
     clients.forEach(cluster::awaitSuccess);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5,", "19,", "20,RETRIES_EXHAUSTED"})
+  void blamesNoStatementForKillsOfLeaders(int killCount, ErrorCode expectedCode) {
+    cluster.taskDurationMillis = _ -> 60_000;
+    SimulatedClient client = cluster.submitQuery(createQuery());
+    while (crashCount < killCount && !client.isFinished()) {
+      cluster.runUntil(() -> isRunning(client) || client.isFinished());
+      cluster.events.runFor(1000);
+      killLeader();
+    }
+
+    QueryInfo outcome = cluster.awaitOutcome(client);
+
+    assertThat(outcome.error() == null ? null : outcome.error().code()).isEqualTo(expectedCode);
+  }
+
   private boolean isRunning(SimulatedClient client) {
     QueryInfo query = cluster.findLeader() == null ? null : cluster.describeQuery(client);
     return query != null && query.state() == QueryState.RUNNING;
   }
 
   private void crashLeader() {
+    cluster.store.objects.put(
+        StoreKeys.getCrashReportKey(StoreKeys.COORDINATOR_CRASH_REPORT_ID), new byte[0]);
+    killLeader();
+  }
+
+  private void killLeader() {
     crashCount++;
     cluster.restartCoordinator(cluster.coordinators.indexOf(cluster.findLeader()));
   }

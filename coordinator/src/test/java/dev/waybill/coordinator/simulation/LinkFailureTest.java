@@ -7,8 +7,10 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.cluster.WorkerInfo;
+import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
 import dev.waybill.coordinator.simulation.SyntheticQuery.Volume;
 import dev.waybill.protocol.worker.TaskOutcome;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -137,6 +139,67 @@ class LinkFailureTest {
         .isEqualTo(Collections.nCopies(expectedQuarantineCount, "worker-0"));
     assertThat(cluster.getMetric(Metric.WORKERS_REMOVED)).isZero();
     cluster.runUntil(() -> listExcludedHosts(cluster).isEmpty());
+  }
+
+  @Test
+  void readmitsAnExcludedWorkerWhenTheSelectedOneDrains() {
+    var cluster = SimulatedCluster.start(2, 1);
+    cluster.network.blockLink("worker-1", "worker-0");
+    cluster.awaitSuccess(submitAndSealFirstStage(cluster, 4));
+    SimulatedWorker selected =
+        cluster.getWorker(
+            listExcludedHosts(cluster).contains("worker-0") ? "worker-1" : "worker-0");
+    SimulatedClient client = cluster.submitQuery(SyntheticQuery.createChain(2, 20, Volume.LARGE));
+    cluster.events.runFor(1000);
+
+    var drainCompletion = selected.session.startDraining();
+
+    cluster.awaitSuccess(client);
+    assertThat(drainCompletion).isCompleted();
+  }
+
+  @Test
+  void resignsOnTheMinoritySideOfAPartitionUnderLoad() {
+    var cluster = SimulatedCluster.start(3, 1);
+    SimulatedCoordinator leader = cluster.findLeader();
+    SimulatedClient client = submitAndSealFirstStage(cluster, 30);
+    for (String host : List.of(leader.process.host, "worker-0")) {
+      for (String peer : List.of("worker-1", "worker-2")) {
+        cluster.network.blockLink(host, peer);
+        cluster.network.blockLink(peer, host);
+      }
+    }
+
+    cluster.events.runFor(25_000);
+
+    assertThat(cluster.getStatus().workers())
+        .extracting(WorkerInfo::host)
+        .contains("worker-1", "worker-2");
+    cluster.awaitSuccess(client);
+  }
+
+  @Test
+  void resignsBeforeALongWorkerTimeout() {
+    var cluster =
+        SimulatedCluster.start(SchedulerOptions.of(32, Duration.ofMinutes(5), null), 2, 1);
+    String leaderHost = cluster.findLeader().process.host;
+    cluster
+        .getWorkers()
+        .forEach(worker -> cluster.network.blockLink(worker.process.host, leaderHost));
+
+    cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createChain(1, 1, Volume.TINY)));
+  }
+
+  @Test
+  void keepsASilentWorkerUntilItsTimeoutAlthoughTheConnectionTimesOut() {
+    var cluster =
+        SimulatedCluster.start(SchedulerOptions.of(32, Duration.ofSeconds(75), null), 3, 1);
+    cluster.network.blockLink("worker-0", cluster.findLeader().process.host);
+
+    cluster.events.runFor(70_000);
+    assertThat(cluster.getMetric(Metric.WORKERS_REMOVED)).isZero();
+    cluster.events.runFor(10_000);
+    assertThat(cluster.getMetric(Metric.WORKERS_REMOVED)).isEqualTo(1);
   }
 
   private static List<String> listExcludedHosts(SimulatedCluster cluster) {

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waybill.coordinator.record.AuditRecord;
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.PoolRecord;
+import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,5 +77,20 @@ class PoolShareTest {
             .getAuditRecorder()
             .recordChange(
                 AuditRecord.newBuilder(), _ -> LogRecord.newBuilder().setPoolChanged(pool));
+  }
+
+  @Test
+  void acceptsAQueryWhileAnotherPoolHasFilledTheQueue() {
+    var options = new SchedulerOptions(1, 3, 10, 25, Duration.ofSeconds(10), null, 1 << 20);
+    SimulatedCluster cluster = SimulatedCluster.start(options, 1, 1);
+    List<SimulatedClient> clients =
+        Stream.generate(() -> submitQuery(cluster, "second")).limit(8).toList();
+    cluster.events.runFor(3000);
+
+    SimulatedClient first = submitQuery(cluster, "first");
+    cluster.events.runFor(3000);
+
+    assertThat(cluster.describeQuery(first)).isNotNull();
+    assertThat(clients).filteredOn(client -> cluster.describeQuery(client) != null).hasSize(4);
   }
 }

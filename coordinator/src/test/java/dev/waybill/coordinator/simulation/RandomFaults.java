@@ -19,7 +19,7 @@ final class RandomFaults {
   private static final int MAX_FAULT_MILLIS = 8000;
   private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(5);
   private static final Set<ErrorCode> FAULT_ERRORS =
-      EnumSet.of(ErrorCode.RETRIES_EXHAUSTED, ErrorCode.TASK_CRASHED_WORKERS, ErrorCode.NO_WORKERS);
+      EnumSet.of(ErrorCode.RETRIES_EXHAUSTED, ErrorCode.NO_WORKERS);
 
   /** What the queries have in common. Unless that is nothing, workers have table caches. */
   enum Sharing {
@@ -99,6 +99,31 @@ final class RandomFaults {
     }
   }
 
+  /**
+   * Cancels a query whose checkpoint is due, in the batch of events that has one of its reports.
+   */
+  private void cancelBesideReport() {
+    cluster.taskDurationMillis = _ -> events.random.nextInt(1000, 4000);
+    SimulatedClient client =
+        cluster.submitQuery(SyntheticQuery.createChain(2, 12, SyntheticQuery.Volume.TINY));
+    events.runFor(3500);
+    cluster.network.interceptor =
+        frame -> {
+          SimulatedCoordinator leader = cluster.findLeader();
+          if (leader == null || client.isCancelRequested || !frame.decodeReport().hasTaskReport()) {
+            return false;
+          }
+          client.isCancelRequested = true;
+          leader.deliverEvent(scheduler -> {
+            var _ = scheduler.getClientRequests().cancelQuery(client.queryId);
+            scheduler.onFrame(frame.getReceiver(), frame.bytes());
+          });
+          return true;
+        };
+    cluster.awaitOutcome(client);
+    cluster.network.interceptor = _ -> false;
+  }
+
   /** Throws an AssertionError if an invariant is violated. */
   void runSimulation() {
     events.runFor(FAULT_PERIOD_MILLIS);
@@ -117,6 +142,7 @@ final class RandomFaults {
     }
     cluster.awaitSuccess(
         cluster.submitQuery(SyntheticQuery.createChain(2, 2, SyntheticQuery.Volume.TINY)));
+    cancelBesideReport();
     cluster.clients.forEach(SimulatedClient::verifyOutcomeIsDurable);
     cluster.awaitCleanup();
   }

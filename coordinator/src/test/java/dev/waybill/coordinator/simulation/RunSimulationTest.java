@@ -96,10 +96,8 @@ class RunSimulationTest {
     assertThat(outcomes)
         .filteredOn(outcome -> outcome.error() != null)
         .map(outcome -> outcome.error().code())
-        .isSubsetOf(
-            ErrorCode.RETRIES_EXHAUSTED,
-            ErrorCode.TASK_CRASHED_WORKERS,
-            ErrorCode.DEPENDENCY_FAILED);
+        .isSubsetOf(ErrorCode.RETRIES_EXHAUSTED, ErrorCode.DEPENDENCY_FAILED);
+
     return (int) outcomes.stream().filter(StatementInfo::isReused).count();
   }
 

@@ -130,7 +130,8 @@ final class SimulatedCoordinator implements ConnectionListener {
     FencedLog.Recovery recovery = FencedLog.recoverLog(cluster.store);
     DurableState state = DurableState.replayLog(recovery);
     if (epoch == 0 && !lease.wasReleased()) {
-      LeaderCrashes.recordCrash(recovery.log(), state);
+      LeaderCrashes.recordCrash(
+          recovery.log(), state, cluster.store, /* hasSchedulerFailed= */ false);
     }
     long termEpoch = recovery.log().getEpoch();
     epoch = termEpoch;

@@ -90,6 +90,7 @@ final class SimulatedWorker implements WorkerBackend {
 
   int slowdownFactor = 1;
   boolean isDiskLow;
+  boolean isDiskShared;
 
   /** Whether heartbeats report that the running tasks wait for disk space. */
   boolean hasDiskShortage;
@@ -136,6 +137,17 @@ final class SimulatedWorker implements WorkerBackend {
           session.sendHeartbeat();
           maintainConnections();
         });
+  }
+
+  /** Ends the process as a fatal error of the JVM does. */
+  void crashWithReport() {
+    cluster.store.objects.put(StoreKeys.getCrashReportKey(getCrashReportId()), new byte[0]);
+    process.crash();
+  }
+
+  @Override
+  public String getCrashReportId() {
+    return incarnation.toString();
   }
 
   boolean isIdle() {
@@ -236,7 +248,7 @@ final class SimulatedWorker implements WorkerBackend {
       runningIds.forEach(id -> diskShortage.put(id.stageId(), 0L));
       outputs.keySet().forEach(id -> diskShortage.merge(id.stageId(), 1L, Long::sum));
     }
-    return new ResourceUsage(0, outputs.size(), isDiskLow, diskShortage);
+    return new ResourceUsage(0, outputs.size(), isDiskLow, isDiskShared, diskShortage);
   }
 
   private void startTasks() {

@@ -189,7 +189,7 @@ class WorkerFailureTest {
         task -> {
           if (task.context().queryId().equals(poisoned.queryId.value())
               && task.getId().taskIndex() == 2) {
-            task.worker().process.crash();
+            task.worker().crashWithReport();
           }
           return null;
         };
@@ -209,12 +209,53 @@ class WorkerFailureTest {
 
     for (int index = 0; index < crashCount; index++) {
       cluster.runUntil(() -> !cluster.getWorkers().getFirst().isIdle());
-      cluster.getWorkers().getFirst().process.crash();
+      cluster.getWorkers().getFirst().crashWithReport();
       cluster.events.runFor(100);
       cluster.restartWorker(cluster.getWorkers().getFirst());
     }
 
     assertThat(cluster.awaitOutcome(client).state()).isEqualTo(expectedState);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,", "5,", "19,", "20,RETRIES_EXHAUSTED"})
+  void blamesNoTaskForKillsOfWorkersThatAreNotReplaced(int killCount, ErrorCode expectedCode) {
+    var cluster = SimulatedCluster.start(killCount + 1, 1);
+    var remainingKillCount = new AtomicInteger(killCount);
+    cluster.taskInterceptor =
+        task -> {
+          if (remainingKillCount.getAndDecrement() > 0) {
+            task.worker().process.crash();
+          }
+          return null;
+        };
+
+    QueryInfo outcome =
+        cluster.awaitOutcome(cluster.submitQuery(SyntheticQuery.createChain(1, 1, Volume.TINY)));
+
+    assertThat(outcome.error() == null ? null : outcome.error().code()).isEqualTo(expectedCode);
+  }
+
+  @Test
+  void repeatsAPreemptedTaskWithoutCountingAFailure() {
+    var cluster = SimulatedCluster.start(1, 1);
+    cluster.taskInterceptor =
+        task -> task.getId().attempt() < 30 ? new TaskOutcome.Preempted() : null;
+
+    cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createChain(1, 1, Volume.TINY)));
+
+    assertThat(cluster.getMetric(Metric.TASKS_FAILED)).isZero();
+  }
+
+  @Test
+  void avoidsAWorkerThatLacksTheFilesOfATable() {
+    var cluster = SimulatedCluster.start(3, 1);
+    var failure = new TaskOutcome.Failed(new WaybillException(ErrorCode.INPUT_CHANGED, "deleted"));
+    cluster.taskInterceptor =
+        task -> task.worker().process.host.equals("worker-0") ? failure : null;
+    cluster.awaitOutcome(cluster.submitQuery(SyntheticQuery.createChain(1, 6, Volume.TINY)));
+
+    cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createChain(1, 6, Volume.TINY)));
   }
 
   @Test
@@ -227,7 +268,7 @@ class WorkerFailureTest {
         task -> {
           if (crashedWorkers.size() < 3) {
             crashedWorkers.add(task.worker());
-            task.worker().process.crash();
+            task.worker().crashWithReport();
           }
           return null;
         };

@@ -7,7 +7,11 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one control connection open, by reconnecting whenever it closes. */
@@ -16,8 +20,12 @@ public final class ControlConnector implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
   private static final int MIN_RECONNECT_DELAY_MILLIS = 20;
   private static final int MAX_RECONNECT_DELAY_MILLIS = 500;
+  private static final Executor RESOLVER_THREADS =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("control-resolver-", 0).daemon().factory());
 
   private final EventLoop eventLoop;
+  private final Supplier<InetSocketAddress> resolver;
   private final Bootstrap bootstrap;
   private @Nullable Channel currentChannel;
   private long delayMillis = MIN_RECONNECT_DELAY_MILLIS;
@@ -29,13 +37,29 @@ public final class ControlConnector implements AutoCloseable {
       InetSocketAddress address,
       TransportSecurity security,
       ConnectionListener listener) {
+    this(
+        eventLoop,
+        () ->
+            address.isUnresolved()
+                ? new InetSocketAddress(address.getHostString(), address.getPort())
+                : address,
+        security,
+        listener);
+  }
+
+  /** {@code resolver} may block. It returns an unresolved address if the name is unknown. */
+  ControlConnector(
+      EventLoop eventLoop,
+      Supplier<InetSocketAddress> resolver,
+      TransportSecurity security,
+      ConnectionListener listener) {
+    this.resolver = resolver;
     this.eventLoop = eventLoop;
     this.bootstrap =
         new Bootstrap()
             .group(eventLoop)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .remoteAddress(address)
             .handler(
                 new ChannelInitializer<>() {
                   @Override
@@ -44,7 +68,7 @@ public final class ControlConnector implements AutoCloseable {
                     NettyConnection.installHandlers(channel, listener);
                   }
                 });
-    eventLoop.execute(this::connect);
+    eventLoop.execute(this::resolveAddress);
   }
 
   @Override
@@ -57,10 +81,20 @@ public final class ControlConnector implements AutoCloseable {
     });
   }
 
-  private void connect() {
+  /** A lookup on the event loop would stop the heartbeats to the other coordinators. */
+  private void resolveAddress() {
     if (!isClosed) {
+      CompletableFuture.supplyAsync(resolver, RESOLVER_THREADS)
+          .thenAcceptAsync(this::connect, eventLoop);
+    }
+  }
+
+  private void connect(InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      scheduleReconnect(0);
+    } else if (!isClosed) {
       long startNanos = System.nanoTime();
-      currentChannel = bootstrap.connect().channel();
+      currentChannel = bootstrap.connect(address).channel();
       currentChannel
           .closeFuture()
           .addListener(_ ->
@@ -74,6 +108,6 @@ public final class ControlConnector implements AutoCloseable {
         connectionMillis > MAX_RECONNECT_DELAY_MILLIS
             ? MIN_RECONNECT_DELAY_MILLIS
             : Math.min(MAX_RECONNECT_DELAY_MILLIS, delayMillis + delayMillis / 20);
-    eventLoop.schedule(this::connect, delayMillis, TimeUnit.MILLISECONDS);
+    eventLoop.schedule(this::resolveAddress, delayMillis, TimeUnit.MILLISECONDS);
   }
 }

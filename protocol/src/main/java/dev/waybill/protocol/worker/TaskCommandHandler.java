@@ -272,6 +272,7 @@ final class TaskCommandHandler implements AutoCloseable {
                   .setSourceWorkerId(failure.sourceWorkerId())
                   .setIsOutputLost(failure.isOutputLost())
                   .setMessage(truncateMessage(failure.message())));
+      case TaskOutcome.Preempted _ -> report.setIsPreempted(true);
       case TaskOutcome.Failed(var error) -> report.setFailure(encodeFailure(error));
     }
     sendReport(id, report);

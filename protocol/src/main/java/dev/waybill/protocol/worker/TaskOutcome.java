@@ -40,6 +40,9 @@ public sealed interface TaskOutcome {
   record FetchFailed(StageId shuffleId, int sourceWorkerId, boolean isOutputLost, String message)
       implements TaskOutcome {}
 
+  /** The worker ended the attempt to give its thread to another query. */
+  record Preempted() implements TaskOutcome {}
+
   /** Any other failure. The coordinator decides from the error code whether to retry. */
   record Failed(WaybillException error) implements TaskOutcome {}
 }

@@ -6,6 +6,7 @@ import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.StoreKeys;
 import dev.waybill.protocol.message.StoreToken;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,11 @@ public interface WorkerBackend {
 
   /** Reads {@code StoreKeys.CLUSTER_ID} from the store; returns "" if absent. May block. */
   String readClusterId();
+
+  /** Returns the id under which this process reports its crash, or "" if it reports none. */
+  default String getCrashReportId() {
+    return System.getProperty(StoreKeys.CRASH_REPORT_ID_PROPERTY, "");
+  }
 
   /** Returns whether the store has the object {@code token}. May block. */
   default boolean hasStoreToken(StoreToken token) {

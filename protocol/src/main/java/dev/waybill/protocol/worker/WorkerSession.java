@@ -131,6 +131,7 @@ public final class WorkerSession implements ConnectionListener {
                               .collect(
                                   Collectors.toMap(
                                       entry -> entry.getKey().value(), Map.Entry::getValue)))
+                      .setIsDiskShared(usage.isDiskShared())
                       .setIsDiskLow(usage.isDiskLow())));
     }
   }
@@ -199,6 +200,7 @@ public final class WorkerSession implements ConnectionListener {
                     .setBuildId(properties.buildId())
                     .setEnvironment(EnvironmentFingerprint.getCurrent().getDescription())
                     .setClusterId(clusterId)
+                    .setCrashReportId(backend.getCrashReportId())
                     .setLacksStoreToken(!hasStoreToken)
                     .setMemoryBytes(properties.memoryBytes())
                     .setCacheId(properties.cacheId())

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -64,6 +65,23 @@ class ControlTransportTest {
   @AfterEach
   void stopClientLoop() {
     clientLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  @Test
+  void keepsTheEventLoopRunningWhileANameLookupBlocks() throws InterruptedException {
+    TransportSecurity security = TransportSecurity.createPlaintext("secret");
+    var lookup = new CompletableFuture<InetSocketAddress>();
+    try (var server = new ControlServer(LOOPBACK, security, serverListener);
+        var _ = new ControlConnector(clientLoop.next(), lookup::join, security, clientListener);
+        var _ =
+            new ControlConnector(
+                clientLoop.next(), server.getAddress(), security, clientListener)) {
+      Connection first = clientListener.connections.poll(30, TimeUnit.SECONDS);
+      lookup.complete(server.getAddress());
+
+      assertThat(first).isNotNull();
+      assertThat(clientListener.connections.take()).isNotSameAs(first);
+    }
   }
 
   @ParameterizedTest

@@ -100,6 +100,15 @@ public final class DiskSpace {
     return Math.min(limitBytes - usedBytes, freeBytes + reclaimableBytes);
   }
 
+  /** Returns whether the disks fill before the limit does, and other files hold over 1% of them. */
+  public synchronized boolean isLimitedByOtherFiles() {
+    List<File> files = directories.stream().map(Path::toFile).toList();
+    long totalBytes = files.stream().mapToLong(File::getTotalSpace).sum();
+    long occupiedBytes = totalBytes - files.stream().mapToLong(File::getFreeSpace).sum();
+    return getAvailableBytes(0) < limitBytes - usedBytes
+        && occupiedBytes - usedBytes > totalBytes / 100;
+  }
+
   /** Returns the bytes of each stage that has or lacks space, or nothing if no stage lacks any. */
   public synchronized Map<StageId, Long> getShortage() {
     refusalNanosByStage.values().removeIf(nanos -> System.nanoTime() - nanos > waitTimeoutNanos);

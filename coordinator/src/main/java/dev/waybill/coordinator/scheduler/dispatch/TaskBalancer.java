@@ -1,7 +1,9 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
+import com.google.common.collect.Iterables;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.ScanLayout;
+import dev.waybill.coordinator.planning.TaskLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.execution.QueryExecution;
 import dev.waybill.coordinator.scheduler.stage.Attempt;
@@ -10,6 +12,7 @@ import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerPool;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
+import dev.waybill.plan.stage.StageOutput;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,6 +27,7 @@ public final class TaskBalancer {
   /** Rebalancing and speculation leave the remaining attempt numbers to failures. */
   private static final int MAX_OPTIONAL_ATTEMPT_COUNT = 48;
 
+  private static final int MAX_OPTIONAL_BUCKET_ATTEMPT_COUNT = 3;
   private static final long MIN_PREEMPTED_MILLIS = 1000;
   private static final long MIN_STRAGGLER_MILLIS = 3000;
   private static final int STRAGGLER_LATENCY_FACTOR = 3;
@@ -66,7 +70,8 @@ public final class TaskBalancer {
   /** Gives idle slots a second attempt of tasks that are slow or on an unresponsive worker. */
   public void speculateTasks(Collection<QueryExecution> queries) {
     for (QueryExecution query : queries) {
-      for (StageExecution stage : query.getRunnableStages()) {
+      for (StageExecution stage :
+          Iterables.concat(query.getRunnableStages(), query.getRunnableBucketStages())) {
         if (pool.findIdleWorker(null) == null) {
           return;
         }
@@ -151,7 +156,7 @@ public final class TaskBalancer {
     if (worker != null
         && worker != attempt.worker()
         && isStraggler(attempt)
-        && allowsOptionalAttempt(attempt)
+        && (allowsOptionalAttempt(attempt) || allowsBucketCopy(attempt, worker))
         && launcher.shares.allowsLaunch(attempt.stage())) {
       context.addToCounter(Metric.TASKS_SPECULATED, 1);
       launcher.launchTasks(attempt.stage(), new int[] {attempt.getTaskIndex()}, worker);
@@ -175,11 +180,22 @@ public final class TaskBalancer {
   }
 
   private static boolean allowsOptionalAttempt(Attempt attempt) {
+    return !attempt.stage().plan.readsBuckets()
+        && allowsAttempt(attempt, MAX_OPTIONAL_ATTEMPT_COUNT);
+  }
+
+  /** The second attempt copies the bucket. A repair is useful only on the bucket's owner. */
+  private static boolean allowsBucketCopy(Attempt attempt, WorkerState worker) {
+    return worker.getCacheId() != TaskLayout.NO_CACHE_ID
+        && !(attempt.stage().plan.stage().output() instanceof StageOutput.Cache)
+        && allowsAttempt(attempt, MAX_OPTIONAL_BUCKET_ATTEMPT_COUNT);
+  }
+
+  private static boolean allowsAttempt(Attempt attempt, int maxAttemptCount) {
     StageExecution stage = attempt.stage();
     return !attempt.isExclusive()
         && stage.isRunnable()
-        && !stage.plan.readsBuckets()
         && stage.tasks.getAttempts(attempt.getTaskIndex()).size() == 1
-        && stage.tasks.getAttemptCount(attempt.getTaskIndex()) < MAX_OPTIONAL_ATTEMPT_COUNT;
+        && stage.tasks.getAttemptCount(attempt.getTaskIndex()) < maxAttemptCount;
   }
 }

@@ -10,6 +10,7 @@ import dev.waybill.coordinator.scheduler.health.ConnectivityMonitor;
 import dev.waybill.coordinator.scheduler.health.FailingWorkers;
 import dev.waybill.coordinator.scheduler.stage.Attempt;
 import dev.waybill.coordinator.scheduler.stage.ColumnCastException;
+import dev.waybill.coordinator.scheduler.stage.DiskExceededException;
 import dev.waybill.coordinator.scheduler.stage.FailureHistory;
 import dev.waybill.coordinator.scheduler.stage.FailureKind;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
@@ -19,11 +20,11 @@ import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.metadata.StageId;
 import dev.waybill.protocol.AttemptId;
 import dev.waybill.protocol.message.TaskReport;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,15 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class TaskOutcomeHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskOutcomeHandler.class);
 
-  private static final long REPLACEMENT_TIMEOUT_MILLIS = 15_000;
-
-  /**
-   * A task whose stage launches nothing until a worker that crashed while running it is replaced.
-   */
-  private record BlockedRetry(
-      StageExecution stage, FailureHistory history, WaybillException error, long deadlineMillis) {}
-
-  private final List<BlockedRetry> blockedRetries = new ArrayList<>();
   private final SchedulerContext context;
   private final WorkerRegistry workers;
   private final TaskLauncher launcher;
@@ -49,6 +41,7 @@ public final class TaskOutcomeHandler {
   private final DiskArbiter diskArbiter;
   private final BucketRepairs repairs;
   private final FailingWorkers failingWorkers;
+  private final WorkerCrashes crashes;
 
   public TaskOutcomeHandler(
       SchedulerContext context,
@@ -66,21 +59,12 @@ public final class TaskOutcomeHandler {
     this.diskArbiter = diskArbiter;
     this.repairs = repairs;
     failingWorkers = new FailingWorkers(context, workers);
+    crashes = new WorkerCrashes(context, workers);
   }
 
   public void onTick() {
     failingWorkers.onTick();
-    for (BlockedRetry retry : List.copyOf(blockedRetries)) {
-      boolean allowsRetry =
-          retry.history().allowsRetry(FailureKind.WORKER_CRASH, workers.getWorkers().size());
-      if (allowsRetry || context.getTickMillis() >= retry.deadlineMillis()) {
-        blockedRetries.remove(retry);
-        retry.stage().addLaunchBlocks(-1);
-        if (!allowsRetry) {
-          retry.stage().failConsumers(retry.error());
-        }
-      }
-    }
+    crashes.onTick();
   }
 
   /** Ignores a report about an attempt that {@code worker} is not currently assigned. */
@@ -95,8 +79,13 @@ public final class TaskOutcomeHandler {
       attempt.stage().acceptAttempt(attempt, report.getSuccess());
       return;
     }
+    if (report.getIsPreempted()) {
+      cancelAttempts(List.of(attempt));
+      return;
+    }
     endFailedAttempt(attempt);
     if (report.hasFetchFailure()) {
+      attempt.stage().markUnusedFiles();
       handleFetchFailure(attempt, report.getFetchFailure());
     } else if (report.getFailure().hasCast()) {
       attempt
@@ -125,13 +114,18 @@ public final class TaskOutcomeHandler {
 
   /** Ends the attempts of a worker that reconnected or was removed. */
   public void abandonAttempts(WorkerState worker, boolean hasCrashed) {
-    for (Attempt attempt : List.copyOf(launcher.getAttempts(worker).values())) {
+    List<Attempt> attempts = List.copyOf(launcher.getAttempts(worker).values());
+    if (hasCrashed) {
+      crashes.onWorkerExited(worker, attempts);
+    }
+    for (Attempt attempt : attempts) {
       endFailedAttempt(attempt);
+      attempt.stage().markUnusedFiles();
       if (hasCrashed) {
         retryTask(
             attempt,
-            FailureKind.WORKER_CRASH,
-            ErrorCode.TASK_CRASHED_WORKERS,
+            FailureKind.WORKER_EXIT,
+            ErrorCode.RETRIES_EXHAUSTED,
             "its worker process ended, most recently worker %d on %s"
                 .formatted(worker.getId(), worker.entry.host()));
       } else {
@@ -163,6 +157,11 @@ public final class TaskOutcomeHandler {
   }
 
   private void handleError(Attempt attempt, ErrorCode code, String message) {
+    if ((code == ErrorCode.BUCKET_LOST || code == ErrorCode.SHARED_SHUFFLE_FAILED)
+        && !attempt.stage().tasks.getAttempts(attempt.getTaskIndex()).isEmpty()) {
+      // The worker of the task's other attempt may have the bucket.
+      return;
+    }
     if (code == ErrorCode.BUCKET_LOST && repairs.tryRepairBuckets(attempt)) {
       return;
     }
@@ -174,12 +173,22 @@ public final class TaskOutcomeHandler {
         code,
         message);
     FailureKind kind = FailureKind.classifyError(code);
-    if (kind == FailureKind.TRANSIENT) {
+    // A worker that lacks the mount of a table sees its files as deleted.
+    if (kind == FailureKind.TRANSIENT || code == ErrorCode.INPUT_CHANGED) {
       FailureHistory history = attempt.stage().tasks.getFailureHistory(attempt.getTaskIndex());
       failingWorkers.recordFailure(attempt.worker(), code, history.getFailureCount(kind) == 0);
     }
     boolean exceedsDisk = code == ErrorCode.DISK_FULL && diskArbiter.isDiskFilledByQuery(attempt);
-    retryTask(attempt, exceedsDisk ? FailureKind.DISK_EXCEEDED : kind, code, message);
+    if (exceedsDisk && !attempt.worker().getHeartbeat().getIsDiskShared()) {
+      kind = FailureKind.DISK_EXCEEDED;
+    } else {
+      attempt.stage().markUnusedFiles();
+    }
+    retryTask(
+        attempt,
+        kind,
+        message,
+        text -> exceedsDisk ? new DiskExceededException(text) : new WaybillException(code, text));
   }
 
   private void handleFetchFailure(Attempt attempt, TaskReport.FetchFailure failure) {
@@ -237,6 +246,14 @@ public final class TaskOutcomeHandler {
   }
 
   private void retryTask(Attempt attempt, FailureKind kind, ErrorCode code, String message) {
+    retryTask(attempt, kind, message, text -> new WaybillException(code, text));
+  }
+
+  private void retryTask(
+      Attempt attempt,
+      FailureKind kind,
+      String message,
+      Function<String, WaybillException> errorFactory) {
     StageExecution stage = attempt.stage();
     FailureHistory history = stage.tasks.getFailureHistory(attempt.getTaskIndex());
     int failureCount = history.recordFailure(kind, workers.getWorkers().size());
@@ -245,22 +262,12 @@ public final class TaskOutcomeHandler {
           attempt, kind.getRetryDelayMillis(failureCount), history.requiresExclusiveRetry());
       return;
     }
-    var error =
-        new WaybillException(
-            code,
+    stage.failConsumers(
+        errorFactory.apply(
             failureCount == 1
                 ? message
                 : "%s failed %d times: %s"
-                    .formatted(stage.describeTask(attempt.getTaskIndex()), failureCount, message));
-    if (failureCount >= kind.maxFailureCount) {
-      stage.failConsumers(error);
-    } else {
-      dispatcher.scheduleRetry(attempt, 0, true);
-      stage.addLaunchBlocks(1);
-      blockedRetries.add(
-          new BlockedRetry(
-              stage, history, error, context.getTickMillis() + REPLACEMENT_TIMEOUT_MILLIS));
-    }
+                    .formatted(stage.describeTask(attempt.getTaskIndex()), failureCount, message)));
   }
 
   /** The ended attempt's task is already pending; one that must run alone keeps that constraint. */

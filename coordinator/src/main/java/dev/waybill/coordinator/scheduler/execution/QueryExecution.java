@@ -170,6 +170,11 @@ public final class QueryExecution implements ConsumingQuery {
     return isAwaitingRevision() || (isUpdateRequested && !hasEnded());
   }
 
+  /** Returns whether another execution of this plan could need less disk space. */
+  public boolean mayHaveUnusedFiles() {
+    return stages.getConsumers().stream().anyMatch(consumer -> consumer.stage.mayHaveUnusedFiles());
+  }
+
   /** Returns the running time of the accepted attempts that were charged to this query. */
   public long getTaskNanos() {
     return stages.getConsumers().stream().mapToLong(StageConsumer::getTaskNanos).sum();

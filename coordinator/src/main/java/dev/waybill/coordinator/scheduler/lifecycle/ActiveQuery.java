@@ -69,6 +69,7 @@ final class ActiveQuery {
 
   long timeoutMillis = Long.MAX_VALUE;
   int planningFailureCount;
+  int diskRestartCount;
 
   /** When to plan again after the store was unavailable. */
   long planningRetryMillis = Long.MAX_VALUE;

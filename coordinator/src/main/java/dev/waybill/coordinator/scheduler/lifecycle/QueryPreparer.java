@@ -7,6 +7,7 @@ import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.execution.QueryExecution;
 import dev.waybill.coordinator.scheduler.execution.StageScheduler;
+import dev.waybill.coordinator.scheduler.stage.DiskExceededException;
 import dev.waybill.coordinator.scheduler.stage.FailureKind;
 import dev.waybill.coordinator.state.DurableState;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import org.slf4j.LoggerFactory;
 /** Gives a query its plan: lists its tables, plans it, restarts it, or restores it from the log. */
 record QueryPreparer(SchedulerContext context, QueryManager queries, StageScheduler stages) {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryPreparer.class);
+  private static final int MAX_DISK_RESTART_COUNT = 1;
 
   void restoreExecution(ActiveQuery query, DurableState.LoggedQuery logged, ExecutablePlan plan) {
     query.execution = stages.resumeQuery(query.getId(), plan, logged.sealedStages());
@@ -67,11 +69,20 @@ record QueryPreparer(SchedulerContext context, QueryManager queries, StageSchedu
         || !(queries.runs.refreshInput(query.submission, error)
             || (query.execution != null
                 && queries.runs.handleBucketFailure(
-                    query.submission, query.execution.getPlan(), error)))) {
+                    query.submission, query.execution.getPlan(), error))
+            || claimDiskRestart(query, error))) {
       queries.failQuery(query, error);
       return;
     }
     restartQuery(query, error.getMessage());
+  }
+
+  /** Returns whether to restart {@code query}, which releases the files of its unused attempts. */
+  private static boolean claimDiskRestart(ActiveQuery query, WaybillException error) {
+    return error instanceof DiskExceededException
+        && query.execution != null
+        && query.execution.mayHaveUnusedFiles()
+        && ++query.diskRestartCount <= MAX_DISK_RESTART_COUNT;
   }
 
   void restartQuery(ActiveQuery query, String cause) {

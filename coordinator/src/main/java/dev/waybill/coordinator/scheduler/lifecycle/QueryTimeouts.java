@@ -48,7 +48,9 @@ final class QueryTimeouts {
                 "No worker has been available for " + NO_WORKER_TIMEOUT.toSeconds() + " s"));
       }
     }
-    if (millisWithoutWorker > 2 * context.options.workerTimeout().toMillis()) {
+    if (millisWithoutWorker
+        > Math.min(
+            2 * context.options.workerTimeout().toMillis(), NO_WORKER_TIMEOUT.toMillis() / 2)) {
       resignWithoutWorkers(queries, context.getWallClockMillis());
     }
   }

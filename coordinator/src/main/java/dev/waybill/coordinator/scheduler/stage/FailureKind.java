@@ -18,11 +18,13 @@ public enum FailureKind {
   /** The constant delay gives {@code ConnectivityMonitor} time to find the failed links. */
   SOURCE_UNREACHABLE(40, 300, Integer.MAX_VALUE),
   /**
-   * The worker process ended. From the third attempt on the task runs alone, so that only the task
-   * that causes crashes reaches the limit. The delay keeps the task from workers that crashed at
-   * the same time.
+   * The worker process ended, usually by an external kill. From the third attempt on the task runs
+   * alone, so that only a task that ends workers reaches a limit. The constant delay keeps the task
+   * from workers that ended at the same time, and leaves time to read a crash report.
    */
-  WORKER_CRASH(5, 300, 2);
+  WORKER_EXIT(20, 300, 2),
+  /** A {@link #WORKER_EXIT} after which the store has the worker's crash report. */
+  WORKER_CRASH(5, 0, 2);
 
   public final int maxFailureCount;
   private final long initialDelayMillis;
@@ -44,7 +46,7 @@ public enum FailureKind {
   }
 
   public long getRetryDelayMillis(int failureCount) {
-    return this == SOURCE_UNREACHABLE
+    return this == SOURCE_UNREACHABLE || this == WORKER_EXIT
         ? initialDelayMillis
         : initialDelayMillis << (failureCount - 1);
   }

@@ -94,6 +94,7 @@ public final class StageExecution {
 
   private int launchBlockCount;
   private boolean mayHavePartialOutputs;
+  private boolean mayHaveUnusedFiles;
 
   public StageExecution(
       StageId id,
@@ -156,6 +157,17 @@ public final class StageExecution {
 
   public ByteString getOutputSummary() {
     return Objects.requireNonNull(outputSummary);
+  }
+
+  /**
+   * Records that an attempt's output is unused. Workers keep its files until the stage's release.
+   */
+  public void markUnusedFiles() {
+    mayHaveUnusedFiles = !plan.writesResult();
+  }
+
+  public boolean mayHaveUnusedFiles() {
+    return mayHaveUnusedFiles;
   }
 
   public Set<StageConsumer> getConsumers() {
@@ -228,6 +240,7 @@ public final class StageExecution {
     if (layoutChecksum != record.getLayoutChecksum()) {
       throw new IllegalStateException("The tasks of stage " + id + " differ from the logged ones");
     }
+    markUnusedFiles();
     outputSummary = record.getOutputSummary();
     counters.restoreTotals(record);
   }
@@ -301,6 +314,7 @@ public final class StageExecution {
     }
     int[] discardedIndexes = taskIndexes.filter(outputs::hasOutput).toArray();
     for (int taskIndex : discardedIndexes) {
+      markUnusedFiles();
       outputs.removeOutput(taskIndex);
       tasks.getPendingTasks().addTask(taskIndex);
     }
@@ -314,6 +328,9 @@ public final class StageExecution {
   public boolean trySuspend() {
     if (state.isNeeded() && activeConsumers.isEmpty()) {
       changeState(StageState.SUSPENDED);
+      if (tasks.getRunningCount() > 0) {
+        markUnusedFiles();
+      }
       tasks.getAttempts().forEach(launcher::endAttempt);
       tasks.clearFailures();
       mayHavePartialOutputs = true;
@@ -326,6 +343,7 @@ public final class StageExecution {
   public void releaseOutputs() {
     if (discardOutputs(IntStream.range(0, outputs.getTaskCount())) > 0 || mayHavePartialOutputs) {
       mayHavePartialOutputs = false;
+      mayHaveUnusedFiles = false;
       workers.forEachChannel(channel -> channel.releaseStage(id));
     }
   }

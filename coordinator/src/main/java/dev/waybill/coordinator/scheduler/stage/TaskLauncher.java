@@ -212,6 +212,7 @@ public final class TaskLauncher {
   }
 
   public void cancelAttempt(Attempt attempt) {
+    attempt.stage().markUnusedFiles();
     endAttempt(attempt);
     WorkerChannel channel = attempt.worker().findAttachedChannel();
     if (channel != null) {

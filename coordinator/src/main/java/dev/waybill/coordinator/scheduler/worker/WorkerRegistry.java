@@ -3,7 +3,6 @@ package dev.waybill.coordinator.scheduler.worker;
 import dev.waybill.common.environment.EnvironmentFingerprint;
 import dev.waybill.coordinator.cluster.ClusterEvent;
 import dev.waybill.coordinator.cluster.Metric;
-import dev.waybill.coordinator.cluster.WorkerInfo;
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.WorkerRemoval;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
@@ -55,6 +54,7 @@ public final class WorkerRegistry {
 
   private final SchedulerContext context;
   private final Listener listener;
+  private final ResignationPolicy resignation;
   private final Map<Integer, WorkerState> workersById = new LinkedHashMap<>();
 
   /** Also holds removed workers until their removal is durable. */
@@ -67,12 +67,11 @@ public final class WorkerRegistry {
   private @Nullable ClusterResources resources;
 
   private boolean hasStatusChanged;
-  private boolean isResigning;
-  private long nextResignationMillis;
 
   public WorkerRegistry(SchedulerContext context, Listener listener) {
     this.context = context;
     this.listener = listener;
+    resignation = new ResignationPolicy(context);
     WorkerDirectory directory = context.state.getDirectory();
     durableDirectory =
         new WorkerDirectory(
@@ -150,6 +149,7 @@ public final class WorkerRegistry {
   public void handleRegistration(WorkerChannel channel, Registration registration) {
     WorkerState known =
         workersByIncarnation.get(MetadataMessages.decodeIncarnation(registration.getWorker()));
+    resignation.onRegistration(registration.getWorker());
     String reason = findRefusalReason(registration);
     if (reason != null) {
       LOGGER.warn("Refused the worker on {}: {}", registration.getWorker().getHost(), reason);
@@ -218,7 +218,7 @@ public final class WorkerRegistry {
     long nowMillis = context.getTickMillis();
     List<WorkerState> expiredWorkers =
         workersById.values().stream().filter(worker -> worker.hasExpired(nowMillis)).toList();
-    if (expiredWorkers.isEmpty() || isResigning || startResignation(nowMillis)) {
+    if (resignation.tryResign(workersById.values())) {
       return;
     }
     for (WorkerState worker : expiredWorkers) {
@@ -247,6 +247,7 @@ public final class WorkerRegistry {
             + (isDrained ? " left after draining" : " was removed because " + reason);
     LOGGER.info("{}", description);
     boolean hasCrashed = !isDrained && worker.getMembership() == Membership.CLOSED_BY_WORKER;
+    resignation.onWorkerRemoved(worker);
     worker.onRemoval();
     onStatusChanged();
     workersById.remove(worker.getId());
@@ -271,35 +272,6 @@ public final class WorkerRegistry {
   private static String describeWorker(WorkerState worker) {
     return "Worker %d at %s:%d"
         .formatted(worker.getId(), worker.entry.host(), worker.entry.shufflePort());
-  }
-
-  /**
-   * Tries to resign if most workers time out at once, because the likely fault is this
-   * coordinator's own link. Workers that never attached count unless the previous leader also
-   * missed most workers.
-   */
-  private boolean startResignation(long nowMillis) {
-    long isolatedEpoch = context.state.getIsolatedEpoch();
-    boolean countsUnattached =
-        isolatedEpoch == 0 || isolatedEpoch < context.environment.epoch() - 1;
-    long unreachableCount =
-        workersById.values().stream()
-            .filter(worker ->
-                worker.getStatus(nowMillis) == WorkerInfo.Status.SUSPECTED
-                    || (countsUnattached && !worker.getRegistration().hasWorker()))
-            .count();
-    if (2 * unreachableCount <= workersById.size() || nowMillis < nextResignationMillis) {
-      return false;
-    }
-    isResigning = true;
-    context.appendRecord(
-        LogRecord.newBuilder().setIsolatedEpoch(context.environment.epoch()),
-        () -> {
-          isResigning = context.environment.resignToStandby().getAsBoolean();
-          nextResignationMillis =
-              context.getTickMillis() + context.options.workerTimeout().toMillis();
-        });
-    return true;
   }
 
   private @Nullable String findRefusalReason(Registration registration) {

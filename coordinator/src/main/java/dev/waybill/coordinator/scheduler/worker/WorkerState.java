@@ -45,6 +45,9 @@ public final class WorkerState {
   /** How long a worker whose connection closed has to reconnect. */
   private static final long RECONNECT_TIMEOUT_MILLIS = 1000;
 
+  /** A connection that closes after this silence was closed by the transport's read timeout. */
+  private static final long MIN_READ_TIMEOUT_MILLIS = 20_000;
+
   public final WorkerEntry entry;
   public boolean isQueueAdvancing;
 
@@ -104,6 +107,10 @@ public final class WorkerState {
     return registration.getCacheId();
   }
 
+  public String getCrashReportId() {
+    return registration.getCrashReportId();
+  }
+
   Registration getRegistration() {
     return registration;
   }
@@ -148,9 +155,12 @@ public final class WorkerState {
   /** {@code nextMembership} tells which end closed the channel. */
   void onChannelClosed(Membership nextMembership, long nowMillis) {
     channel = null;
-    removalDeadlineMillis = nowMillis + RECONNECT_TIMEOUT_MILLIS;
+    boolean hasTimedOut = getMillisSinceMessage(nowMillis) >= MIN_READ_TIMEOUT_MILLIS;
+    if (!hasTimedOut) {
+      removalDeadlineMillis = nowMillis + RECONNECT_TIMEOUT_MILLIS;
+    }
     if (membership == Membership.ATTACHED) {
-      membership = nextMembership;
+      membership = hasTimedOut ? Membership.DETACHED : nextMembership;
     }
   }
 
@@ -171,6 +181,14 @@ public final class WorkerState {
     return !heartbeat.getIsDraining()
         && !hasExclusion(Exclusion.UNREACHABLE, nowMillis)
         && !hasExclusion(Exclusion.SLOW, nowMillis);
+  }
+
+  /** Returns whether messages of this worker have stopped without a sign that its process ended. */
+  boolean isSilent(long nowMillis) {
+    return getStatus(nowMillis) == WorkerInfo.Status.SUSPECTED
+        || (membership == Membership.DETACHED
+            && registration.hasWorker()
+            && getMillisSinceMessage(nowMillis) >= MIN_READ_TIMEOUT_MILLIS);
   }
 
   boolean hasExpired(long nowMillis) {
