@@ -15,3 +15,9 @@ FROM (VALUES (TIMESTAMP_NS '2025-06-01 00:00:00.000000001'), (TIMESTAMP_NS '2025
 -- expected: 2026 | 2026 | true | false
 -- expected: 9999 | 9999 | true | true
 SELECT year(coalesce(t, DATE '9999-12-31')), year(if(t IS NULL, '9999-12-31', t)), coalesce(t, DATE '9999-12-31') > DATE '2026-01-01', coalesce(t::TIMESTAMP, DATE '9999-12-31') > DATE '2026-01-01' FROM (VALUES (TIMESTAMP_NS '2026-01-01 00:00:00.000000001'), (NULL)) v(t) ORDER BY t;
+
+SELECT year(c), c = TIMESTAMP '2026-01-01', c > TIMESTAMP '2026-01-01' FROM (FROM (SELECT coalesce(t, DATE '9999-12-31') AS c
+  FROM (VALUES (TIMESTAMP_NS '2026-01-01 00:00:00.000000007'), (NULL)) v(t))) ORDER BY 1;
+-- expected: 2026 | false | true
+-- expected: 9999 | false | true
+-- DuckDB: fails to convert the constant

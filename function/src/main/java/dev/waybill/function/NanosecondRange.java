@@ -51,6 +51,25 @@ public final class NanosecondRange {
             NANOS_PER_MICROSECOND);
   }
 
+  /**
+   * Returns {@code choice} as a TIMESTAMP_NS, or NULL beyond that range, for a hidden output of its
+   * query.
+   */
+  public static Expression extractNanoseconds(Expression choice) {
+    return resolveCall(
+        "make_timestamp_ns",
+        SpecialForms.createTryCast(convertToEpochNanoseconds(choice), Type.BIGINT));
+  }
+
+  /**
+   * Returns a choice again, from the outputs for {@link #extractNanoseconds} and for the choice
+   * itself.
+   */
+  public static Expression restoreChoice(Expression nanoseconds, Expression microseconds) {
+    return new SpecialForm(
+        Form.COALESCE, List.of(coerce(nanoseconds, Type.TIMESTAMP), microseconds), Type.TIMESTAMP);
+  }
+
   private static Expression convertChoiceArgument(Expression argument) {
     return argument.type().equals(Type.BOOLEAN)
         ? argument

@@ -46,12 +46,19 @@ public final class NestedCoercion {
 
   /** {@code scalarCombiner} returns the common type of two other types, or throws. */
   static Type resolveCommonType(List<Expression> expressions, BinaryOperator<Type> scalarCombiner) {
-    return completeType(
+    Type type =
         expressions.stream()
             .filter(expression -> !TypeCoercion.isStringLiteral(expression))
             .map(NestedCoercion::getPartialType)
-            .reduce(UNTYPED, (left, right) -> combineTypes(left, right, scalarCombiner)),
-        TypeCoercion.getUntypedType(expressions));
+            .reduce(UNTYPED, (left, right) -> combineTypes(left, right, scalarCombiner));
+    // NULL that was passed for a LIST or MAP parameter keeps that kind.
+    return type.equals(UNTYPED)
+        ? expressions.stream()
+            .map(Expression::type)
+            .filter(Type::isNested)
+            .findFirst()
+            .orElseThrow()
+        : completeType(type, TypeCoercion.getUntypedType(expressions));
   }
 
   /** Applies {@code conversion} to the arguments of a constructor that has an untyped part. */

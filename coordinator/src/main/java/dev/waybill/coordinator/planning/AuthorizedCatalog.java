@@ -52,9 +52,14 @@ record AuthorizedCatalog(
     return tables.listExternalTableNames().stream().filter(this::isReadable).toList();
   }
 
-  /** The name of an omitted view is looked up as a table, which reports the missing right. */
+  /**
+   * The name of an omitted view is looked up as a table, which finds the added table or reports the
+   * missing right.
+   */
   Map<String, String> selectViews(Catalog catalog) {
-    return Maps.filterKeys(catalog.getViews(), this::isReadable);
+    return Maps.filterKeys(
+        catalog.getViews(),
+        name -> isReadable(name) && !QueryRecords.isAddedTable(submission, name));
   }
 
   void checkPrivilege(Privilege privilege, String name) {

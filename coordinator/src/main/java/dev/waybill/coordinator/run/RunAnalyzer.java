@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -139,7 +140,12 @@ public final class RunAnalyzer {
       DialectOptions dialect = statements.get(index).dialect();
       StatementNames names =
           parsed.resolveNames(new NameResolver(scope, parsed, dialect)::resolveName);
-      views.addStatement(index, names, new ViewReads(parsed.readNames(), dialect));
+      Set<String> temporaryNames =
+          parsed.readNames().stream()
+              .filter(
+                  name -> !parsed.isTemporary() || scope.findCatalogName(name, parsed).isPresent())
+              .collect(Collectors.toSet());
+      views.addStatement(index, names, new ViewReads(parsed.readNames(), temporaryNames, dialect));
     }
     return allNames;
   }
@@ -235,9 +241,16 @@ public final class RunAnalyzer {
     for (var pendingNames = new ArrayDeque<>(directNames); !pendingNames.isEmpty(); ) {
       String viewName = pendingNames.remove();
       ViewReads view =
-          viewFinder.apply(viewName).orElse(new ViewReads(Set.of(), DialectOptions.DEFAULT));
+          viewFinder
+              .apply(viewName)
+              .orElse(new ViewReads(Set.of(), Set.of(), DialectOptions.DEFAULT));
       List<String> viewReadNames =
-          view.names().stream().map(name -> resolver.resolveName(name, view.dialect())).toList();
+          view.names().stream()
+              .map(name ->
+                  view.temporaryNames().contains(name)
+                      ? resolver.resolveName(name, view.dialect())
+                      : resolver.resolvePermanentName(name, view.dialect()))
+              .toList();
       resolver.checkView(viewName, viewReadNames);
       viewReadNames.stream().filter(readNames::add).forEach(pendingNames::add);
     }
@@ -254,9 +267,11 @@ public final class RunAnalyzer {
   private Optional<ViewReads> parseStoredView(String name) {
     return Optional.ofNullable(storedViews.get(name))
         .map(ViewDefinition::decodeText)
-        .map(view ->
-            new ViewReads(
-                startParsing(view.queryText(), view.dialect()).join().readNames(), view.dialect()));
+        .map(view -> {
+          Set<String> names = startParsing(view.queryText(), view.dialect()).join().readNames();
+          return new ViewReads(
+              names, Objects.requireNonNullElse(view.temporaryNames(), names), view.dialect());
+        });
   }
 
   /** Lists the tables only for a run that qualifies a name with the default schema. */
@@ -308,9 +323,12 @@ public final class RunAnalyzer {
     String resolveName(String name, DialectOptions dialect) {
       Optional<String> catalogName = scope.findCatalogName(name, statement);
       catalogName.ifPresent(found -> temporaryNames.put(name, found));
-      return catalogName.orElseGet(() ->
-          TableReferences.resolveName(
-              TableReferences.qualifyName(name, dialect), RunAnalyzer.this::isExistingName));
+      return catalogName.orElseGet(() -> resolvePermanentName(name, dialect));
+    }
+
+    String resolvePermanentName(String name, DialectOptions dialect) {
+      return TableReferences.resolveName(
+          TableReferences.qualifyName(name, dialect), RunAnalyzer.this::isExistingName);
     }
 
     /** A permanent view must mean the same in every run. */

@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * so the first choice, by position, is corrected from the sorted statements.
  */
 final class RunViews {
-  /** The unresolved names that a view reads directly. */
-  record ViewReads(Set<String> names, DialectOptions dialect) {}
+  /**
+   * The unresolved names that a view reads directly, and those of them that temporary objects can
+   * hide.
+   */
+  record ViewReads(Set<String> names, Set<String> temporaryNames, DialectOptions dialect) {}
 
   /** A statement after which a name has {@code definition}, or is no view if that is null. */
   private record Change(

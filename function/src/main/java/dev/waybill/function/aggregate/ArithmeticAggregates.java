@@ -39,6 +39,17 @@ final class ArithmeticAggregates {
               "Exact sum of numbers or intervals; a floating-point sum is rounded once",
               ArithmeticAggregates::resolveSum),
           define(
+              "try_sum",
+              "x",
+              "`sum` that is NULL if a sum of decimals exceeds 38 digits. The Spark dialect uses it",
+              types ->
+                  types.getFirst() instanceof DecimalType type
+                      ? ofDecomposable(
+                          type,
+                          Type.ofDecimal(Type.MAX_DECIMAL_PRECISION, type.scale()),
+                          () -> new IntegerSumAccumulator(type, /* isTry= */ true))
+                      : resolveSum(types)),
+          define(
               "fsum kahan_sum sumkahan",
               "x",
               "`sum` of `x` as a DOUBLE",

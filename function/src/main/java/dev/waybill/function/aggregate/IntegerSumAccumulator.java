@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Sums integers or unscaled decimals in 192 bits, so that only the final value can overflow.
@@ -26,6 +27,7 @@ final class IntegerSumAccumulator extends ArrayAccumulator {
   private static final int MAX_PRECISION_WITHOUT_CARRY = 22;
 
   private final Type inputType;
+  private final boolean isTry;
   private final boolean hasCarryColumn;
   private final EmptyFlags emptyFlags = new EmptyFlags();
   private final LongScratch lowOutput = new LongScratch();
@@ -36,6 +38,12 @@ final class IntegerSumAccumulator extends ArrayAccumulator {
   private long[] highWords = new long[0];
 
   IntegerSumAccumulator(Type inputType) {
+    this(inputType, /* isTry= */ false);
+  }
+
+  /** If {@code isTry}, a sum that overflows is NULL. */
+  IntegerSumAccumulator(Type inputType, boolean isTry) {
+    this.isTry = isTry;
     this.inputType = inputType;
     hasCarryColumn = inputType.precision() > MAX_PRECISION_WITHOUT_CARRY;
   }
@@ -150,9 +158,19 @@ final class IntegerSumAccumulator extends ArrayAccumulator {
 
   @Override
   public Vector getResults(int startGroupId, int count) {
+    var sums = (Int128Vector) getStates(startGroupId, count)[0];
+    boolean[] nulls = null;
     if (hasUpperWords()) {
       for (int groupId = startGroupId; groupId < startGroupId + count; groupId++) {
         if (!fitsInLong(groupId) && getSum(groupId).abs().compareTo(OVERFLOW_THRESHOLD) >= 0) {
+          if (isTry) {
+            if (nulls == null) {
+              nulls =
+                  Arrays.copyOf(Objects.requireNonNullElse(sums.nulls(), new boolean[0]), count);
+            }
+            nulls[groupId - startGroupId] = true;
+            continue;
+          }
           throw new WaybillException(
               ErrorCode.NUMERIC_OVERFLOW,
               "Overflow in sum: %s is out of range for %s"
@@ -162,7 +180,7 @@ final class IntegerSumAccumulator extends ArrayAccumulator {
         }
       }
     }
-    return getStates(startGroupId, count)[0];
+    return nulls == null ? sums : new Int128Vector(sums.high(), sums.low(), nulls);
   }
 
   @Override

@@ -136,12 +136,29 @@ final class NestedTextCasts {
     if (item.equalsIgnoreCase("NULL")) {
       return null;
     }
-    return type.isNested() || type.equals(Type.JSON)
-        ? item
-        : QUOTED
-            .matcher(item)
-            .replaceAll(match ->
-                Matcher.quoteReplacement(
-                    ESCAPE.matcher(match.group(match.group(1) != null ? 1 : 2)).replaceAll("$1")));
+    if (type.isNested() || type.equals(Type.JSON)) {
+      return item;
+    }
+    // Quotes inside brackets belong to the text of a nested value.
+    var text = new StringBuilder();
+    Matcher quoted = QUOTED.matcher(item);
+    int depth = 0;
+    int position = 0;
+    while (position < item.length()) {
+      char character = item.charAt(position);
+      if ((character == '\'' || character == '"')
+          && quoted.region(position, item.length()).lookingAt()) {
+        text.append(
+            depth > 0
+                ? quoted.group()
+                : ESCAPE.matcher(quoted.group(quoted.group(1) != null ? 1 : 2)).replaceAll("$1"));
+        position = quoted.end();
+      } else {
+        depth += "[{(".indexOf(character) >= 0 ? 1 : "]})".indexOf(character) >= 0 ? -1 : 0;
+        text.append(character);
+        position++;
+      }
+    }
+    return text.toString();
   }
 }

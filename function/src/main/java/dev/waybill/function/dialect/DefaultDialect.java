@@ -36,7 +36,7 @@ public record DefaultDialect(DialectOptions options) implements Dialect {
   }
 
   @Override
-  public Expression coerceForAssignment(Expression value, Type type, boolean isByName) {
+  public Expression coerceForAssignment(Expression value, Type type, FieldMatching matching) {
     return coerce(value, type);
   }
 

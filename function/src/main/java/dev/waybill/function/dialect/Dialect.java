@@ -47,11 +47,8 @@ public interface Dialect {
     return values.stream().map(value -> coerce(value, type)).toList();
   }
 
-  /**
-   * Converts {@code value} for a table column of {@code type}. {@code isByName} is true in UPDATE,
-   * MERGE and INSERT BY NAME, where Spark matches struct fields by name instead of by index.
-   */
-  Expression coerceForAssignment(Expression value, Type type, boolean isByName);
+  /** Converts {@code value} for a table column of {@code type}. */
+  Expression coerceForAssignment(Expression value, Type type, FieldMatching matching);
 
   /** Returns the type of a choice among {@code values}, such as CASE or UNION. */
   Type resolveCommonType(List<Expression> values);

@@ -28,6 +28,7 @@ public final class JsonPath {
     CHILD,
     ALL_MEMBERS,
     ALL_ELEMENTS,
+    ALL_CHILDREN,
     DESCENDANTS
   }
 
@@ -76,7 +77,12 @@ public final class JsonPath {
               ErrorCode.INVALID_ARGUMENT,
               "Invalid JSON path '%s' at '%s'".formatted(text, path.substring(position)));
         }
-        parsedSteps.add(parseStep(matcher));
+        boolean selectsAllDescendants =
+            matcher.group("members") != null && path.charAt(position - 1) == '.';
+        parsedSteps.add(
+            selectsAllDescendants
+                ? new Step(Axis.ALL_CHILDREN, null, NO_INDEX)
+                : parseStep(matcher));
       }
     }
     steps = parsedSteps.toArray(Step[]::new);
@@ -134,7 +140,8 @@ public final class JsonPath {
       for (int index = selected.size() - 1; index < selected.size(); index++) {
         addChildren(document, selected.get(index), selected);
       }
-    } else if (step.axis == Axis.ALL_MEMBERS ? document.isObject(entry) : document.isArray(entry)) {
+    } else if ((step.axis != Axis.ALL_ELEMENTS && document.isObject(entry))
+        || (step.axis != Axis.ALL_MEMBERS && document.isArray(entry))) {
       addChildren(document, entry, selected);
     }
   }

@@ -267,7 +267,11 @@ public final class ListFunctions {
                 Closures.applyToElements(
                     Closure.Kind.LIST_TRANSFORM,
                     arguments.getLast(),
-                    index -> resolveCall("list_extract", arguments.getFirst(), index))));
+                    index ->
+                        resolveCall(
+                            "list_extract",
+                            arguments.getFirst(),
+                            resolveCall("greatest", index, Literal.of(Type.INTEGER, 0L))))));
   }
 
   private static void defineSlice(ScalarFunction function, long first, long last) {

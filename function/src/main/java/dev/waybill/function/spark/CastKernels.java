@@ -34,6 +34,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -198,7 +199,11 @@ record CastKernels(Type source, Type target, ZoneId zone, boolean isLegacy) {
   }
 
   private void parseText(Row row) {
-    String text = row.getString(0).trim();
+    // Spark's own parsers also ignore DEL, unlike those of Java, which it uses for fractions.
+    String text =
+        target.isFloatingPoint() || target.isDecimal()
+            ? row.getString(0).trim()
+            : trimControlCharacters(row.getString(0));
     try {
       if (target.isInteger()) {
         row.setCheckedLong(parseInteger(text));
@@ -262,5 +267,18 @@ record CastKernels(Type source, Type target, ZoneId zone, boolean isLegacy) {
       case "f", "false", "n", "no", "0" -> false;
       default -> throw new IllegalArgumentException(text);
     };
+  }
+
+  private static String trimControlCharacters(String text) {
+    IntPredicate isIgnored = index -> text.charAt(index) <= ' ' || text.charAt(index) == 0x7F;
+    int start = 0;
+    int end = text.length();
+    while (start < end && isIgnored.test(start)) {
+      start++;
+    }
+    while (start < end && isIgnored.test(end - 1)) {
+      end--;
+    }
+    return text.substring(start, end);
   }
 }

@@ -139,11 +139,7 @@ final class ConditionalCalls {
     List<Expression> values = call.coerceToCommonType();
     Type type = values.getFirst().type();
     boolean isGreatest = call.name().equals("greatest");
-    call.checkArguments(
-        call.convertParameters().arguments().stream()
-            .allMatch(value ->
-                isUntyped(value)
-                    || SparkTypes.isString(value.type()) == SparkTypes.isString(type)));
+    call.checkArguments(!SparkTypes.mixesStrings(call.arguments()));
     if (type.isNested()) {
       throw new WaybillException(
           ErrorCode.UNSUPPORTED_FEATURE,

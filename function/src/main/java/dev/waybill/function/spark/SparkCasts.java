@@ -28,6 +28,7 @@ import dev.waybill.function.NestedCoercion;
 import dev.waybill.function.NumericParameters;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.cast.Casts;
+import dev.waybill.function.dialect.FieldMatching;
 import dev.waybill.function.time.SparkDateTimes;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Closure;
@@ -44,12 +45,10 @@ import java.util.stream.IntStream;
 /**
  * Lowers Spark's casts. It uses the engine's own cast wherever that has the same results, because
  * the optimizer understands it.
- *
- * @param isByName whether struct fields correspond by name instead of by index
  */
-record SparkCasts(ZoneId zone, ErrorMode mode, boolean isByName) {
+record SparkCasts(ZoneId zone, ErrorMode mode, FieldMatching matching) {
   SparkCasts(ZoneId zone, ErrorMode mode) {
-    this(zone, mode, /* isByName= */ false);
+    this(zone, mode, FieldMatching.BY_INDEX);
   }
 
   static void defineCalls(CallTable table) {
@@ -102,7 +101,8 @@ record SparkCasts(ZoneId zone, ErrorMode mode, boolean isByName) {
           "Cannot cast %s to %s"
               .formatted(SparkTypes.formatType(source), SparkTypes.formatType(target)));
     } else if (target.isNested()) {
-      Expression result = convertNested(value, target);
+      Expression result =
+          new SparkCasts(zone, mode, matching.enterType(target)).convertNested(value, target);
       return mode == ErrorMode.TRY && target instanceof MapType
           ? Closures.createTry(result)
           : result;
@@ -191,7 +191,7 @@ record SparkCasts(ZoneId zone, ErrorMode mode, boolean isByName) {
                       NumericParameters.convertForTarget(
                           selectField(
                               value,
-                              SparkTypes.findSourceIndex(value.type(), target, index, isByName)),
+                              SparkTypes.findSourceIndex(value.type(), target, index, matching)),
                           children.get(index)),
                       children.get(index)))
               .toList(),

@@ -9,6 +9,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.NumericParameters;
 import dev.waybill.function.dialect.Dialect;
+import dev.waybill.function.dialect.FieldMatching;
 import dev.waybill.function.spark.library.SparkIdentifiers;
 import dev.waybill.function.spark.library.SparkScalarLibrary;
 import dev.waybill.plan.expression.Expression;
@@ -85,15 +86,15 @@ public record SparkDialect(DialectOptions options) implements Dialect {
 
   /** Spark's store assignment is ANSI in both modes. */
   @Override
-  public Expression coerceForAssignment(Expression source, Type type, boolean isByName) {
+  public Expression coerceForAssignment(Expression source, Type type, FieldMatching matching) {
     Expression value = NumericParameters.convertForTarget(source, type);
-    if (!isUntyped(value) && !SparkTypes.canAssign(value.type(), type, isByName)) {
+    if (!isUntyped(value) && !SparkTypes.canAssign(value.type(), type, matching)) {
       throw new WaybillException(
           ErrorCode.INVALID_QUERY,
           "Cannot store %s as %s without an explicit cast"
               .formatted(SparkTypes.formatType(value.type()), SparkTypes.formatType(type)));
     }
-    return new SparkCasts(getZone(), ErrorMode.ANSI, isByName).convertValue(value, type);
+    return new SparkCasts(getZone(), ErrorMode.ANSI, matching).convertValue(value, type);
   }
 
   @Override

@@ -25,6 +25,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
 import dev.waybill.function.NumericParameters;
 import dev.waybill.function.cast.NestedCasts;
+import dev.waybill.function.dialect.FieldMatching;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
@@ -94,6 +95,50 @@ public final class SparkTypes {
 
   static boolean isString(Type type) {
     return type.kind() == TypeKind.VARCHAR;
+  }
+
+  /**
+   * Returns whether {@code values} has both strings and values of another type, so that either
+   * could be converted.
+   */
+  public static boolean mixesStrings(List<Expression> values) {
+    return NumericParameters.convertBesideNumber(values).stream()
+            .filter(value -> !isUntyped(value))
+            .map(value -> isString(value.type()))
+            .distinct()
+            .count()
+        > 1;
+  }
+
+  /**
+   * Throws if structs among {@code types} differ in their field names, which could correspond by
+   * name or by index.
+   */
+  public static void checkFieldNames(List<Type> types) {
+    List<Type> nestedTypes = types.stream().filter(Type::isNested).distinct().toList();
+    if (nestedTypes.size() < 2
+        || !nestedTypes.stream().allMatch(type -> hasSameShape(type, nestedTypes.getFirst()))) {
+      return;
+    }
+    for (int index = 0; index < nestedTypes.getFirst().getChildTypes().size(); index++) {
+      int childIndex = index;
+      for (Type type : nestedTypes) {
+        if (type instanceof StructType struct
+            && !struct
+                .fields()
+                .get(index)
+                .name()
+                .equalsIgnoreCase(
+                    ((StructType) nestedTypes.getFirst()).fields().get(index).name())) {
+          throw new WaybillException(
+              ErrorCode.INVALID_QUERY,
+              "Cannot combine %s and %s, whose field names differ, without an explicit cast"
+                  .formatted(formatType(nestedTypes.getFirst()), formatType(type)));
+        }
+      }
+      checkFieldNames(
+          nestedTypes.stream().map(type -> type.getChildTypes().get(childIndex)).toList());
+    }
   }
 
   static boolean isExact(Type type) {
@@ -187,7 +232,7 @@ public final class SparkTypes {
         0);
   }
 
-  static boolean canAssign(Type source, Type target, boolean isByName) {
+  static boolean canAssign(Type source, Type target, FieldMatching matching) {
     if (source.equals(Type.VOID) || target.equals(Type.VOID)) {
       return source.equals(Type.VOID);
     }
@@ -196,9 +241,9 @@ public final class SparkTypes {
           && IntStream.range(0, source.getChildTypes().size())
               .allMatch(index ->
                   canAssign(
-                      source.getChildTypes().get(findSourceIndex(source, target, index, isByName)),
+                      source.getChildTypes().get(findSourceIndex(source, target, index, matching)),
                       target.getChildTypes().get(index),
-                      isByName));
+                      matching.enterType(source)));
     }
     return source.kind() == target.kind()
         || isString(target)
@@ -210,8 +255,8 @@ public final class SparkTypes {
    * Returns the index of the child of {@code source} that converts to child {@code targetIndex} of
    * {@code target}.
    */
-  static int findSourceIndex(Type source, Type target, int targetIndex, boolean isByName) {
-    if (!(isByName
+  static int findSourceIndex(Type source, Type target, int targetIndex, FieldMatching matching) {
+    if (!(matching == FieldMatching.BY_NAME
         && source instanceof StructType sourceStruct
         && target instanceof StructType targetStruct)) {
       return targetIndex;

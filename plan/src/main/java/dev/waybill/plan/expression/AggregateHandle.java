@@ -57,7 +57,8 @@ public enum AggregateHandle implements WindowHandle {
   MODE(Trait.REQUIRES_VALUE_ORDER, Trait.ORDER_SENSITIVE),
   ENTROPY(Trait.REQUIRES_VALUE_ORDER, Trait.ZERO_ON_EMPTY_INPUT),
   PRODUCT(Trait.REQUIRES_VALUE_ORDER),
-  GEOMETRIC_MEAN(Trait.REJECTS_VALUES, Trait.REQUIRES_VALUE_ORDER);
+  GEOMETRIC_MEAN(Trait.REJECTS_VALUES, Trait.REQUIRES_VALUE_ORDER),
+  TRY_SUM;
 
   /** A property that decides which rewrites and algorithms are valid. */
   public enum Trait {

@@ -16,7 +16,6 @@ import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DropContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DropSchemaContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExplainContext;
-import dev.waybill.sql.frontend.parser.SqlParser.IdentifierContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ModificationContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ModifyContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
@@ -30,6 +29,7 @@ import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.sql.frontend.parser.ViewDefinition;
 import dev.waybill.storage.table.TableCatalog;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Resolves the names and types of one parsed statement. */
@@ -119,24 +119,19 @@ final class StatementBinder {
         || !syntax.tableOption().stream().allMatch(CommentOptionContext.class::isInstance)) {
       throw createInvalid(syntax, "A view has a query, and no column types or table options");
     }
-    RootQueryBinder.BoundQuery query =
-        queries.bindQuery(syntax.query(), name, Syntax.getCreatedColumnNames(syntax));
-
-    String queryText = Syntax.getSourceText(syntax.query());
-    if (syntax.createdColumns() != null) {
-      queryText =
-          "SELECT * FROM (%s) AS v%s"
-              .formatted(
-                  queryText,
-                  syntax.createdColumns().identifier().stream()
-                      .map(IdentifierContext::getText)
-                      .collect(Collectors.joining(",", "(", ")")));
-    }
+    RootQueryBinder.BoundView view = queries.bindView(syntax, name);
+    Set<String> temporaryNames =
+        syntax.TEMPORARY() == null
+            ? null
+            : TableReferences.findReadNames(syntax).stream()
+                .filter(readName -> tables.findTemporaryName(readName).isPresent())
+                .collect(Collectors.toSet());
     return new AnalyzedStatement.CreateView(
         name,
         mode,
-        new ViewDefinition(queryText, queries.getDialectOptions()).encodeText(),
-        query.fields());
+        new ViewDefinition(view.queryText(), queries.getDialectOptions(), temporaryNames)
+            .encodeText(),
+        view.fields());
   }
 
   private AnalyzedStatement.Write bindModification(ModificationContext syntax) {

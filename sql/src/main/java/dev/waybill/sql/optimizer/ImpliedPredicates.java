@@ -58,7 +58,11 @@ final class ImpliedPredicates {
   private static Expression replaceFallibleCasts(Expression original, List<Expression> failures) {
     Expression expression =
         Expressions.mapArguments(original, argument -> replaceFallibleCasts(argument, failures));
-    if (!Expressions.isForm(expression, Form.CAST) || !FunctionRegistry.canFail(expression)) {
+    // TRY_CAST to a nested type makes only the invalid part NULL, which does not reveal the
+    // failure.
+    if (!Expressions.isForm(expression, Form.CAST)
+        || expression.type().isNested()
+        || !FunctionRegistry.canFail(expression)) {
       return expression;
     }
     var tryCast = new SpecialForm(Form.TRY_CAST, expression.arguments(), expression.type());

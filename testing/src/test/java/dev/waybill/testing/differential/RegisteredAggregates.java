@@ -57,7 +57,9 @@ final class RegisteredAggregates {
 
   /** Expands {@code geometric_mean}, which in DuckDB is a macro without modifiers. */
   static String translateToDuckDb(String sql) {
-    return sql.replace("geometric_mean(", "avg(").replaceAll("/\\*DuckDB (\\w+)\\*/", "$1");
+    return sql.replace("geometric_mean(", "avg(")
+        .replace("try_sum(", "sum(")
+        .replaceAll("/\\*DuckDB (\\w+)\\*/", "$1");
   }
 
   /** Returns a call with random modifiers. {@code over} is empty or an OVER clause. */

@@ -14,7 +14,6 @@ import dev.waybill.common.type.MapType;
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.Closures;
-import dev.waybill.function.NestedCoercion;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.kernel.EncodedList;
@@ -197,8 +196,7 @@ final class ArrayFunctions {
    */
   static List<Expression> coerceArrayAndElement(CallSite call) {
     Expression element = call.arguments().getLast();
-    Type type =
-        call.resolveCommonType(List.of(NestedCoercion.describeChild(call.get(0), 0), element));
+    Type type = call.resolveElementType(call.get(0), element);
     return List.of(call.castValue(call.get(0), new ListType(type)), call.castValue(element, type));
   }
 

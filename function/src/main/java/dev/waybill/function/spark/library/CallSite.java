@@ -8,9 +8,11 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.FunctionRegistry;
+import dev.waybill.function.NestedCoercion;
 import dev.waybill.function.NumericParameters;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.dialect.Dialect;
+import dev.waybill.function.spark.SparkTypes;
 import dev.waybill.function.time.SparkDateTimes;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Expression;
@@ -146,7 +148,16 @@ record CallSite(Dialect dialect, Definition definition, String name, List<Expres
     return dialect.resolveCommonType(values);
   }
 
+  /** Returns the common type of {@code value} and the elements or keys of {@code collection}. */
+  Type resolveElementType(Expression collection, Expression value) {
+    List<Expression> values = List.of(NestedCoercion.describeChild(collection, 0), value);
+    checkArguments(
+        !SparkTypes.mixesStrings(values), "a string only with a collection of strings; add a cast");
+    return resolveCommonType(values);
+  }
+
   List<Expression> coerceToCommonType(List<Expression> values) {
+    SparkTypes.checkFieldNames(values.stream().map(Expression::type).toList());
     Type type = resolveCommonType(values);
     return values.stream().map(value -> castValue(value, type)).toList();
   }

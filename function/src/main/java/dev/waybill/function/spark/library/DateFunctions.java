@@ -166,6 +166,9 @@ final class DateFunctions {
     call.checkArguments(
         type.equals(VARCHAR) || (type.isInteger() && !type.equals(BIGINT)),
         "a day count of type INT");
+    call.checkArguments(
+        !(call.get(1) instanceof Literal count && count.text().contains(".")),
+        "a day count without a fraction");
     return callBuiltin(
         operator,
         call.coerceValue(call.get(0), Parameter.DATE),

@@ -42,7 +42,27 @@ final class JsonText {
 
   /** Returns the content of the current value if it is a string, and otherwise its JSON text. */
   static String readUnquoted(JsonParser parser) throws IOException {
-    return parser.hasToken(JsonToken.VALUE_STRING) ? parser.getText() : copyValue(parser);
+    return parser.hasToken(JsonToken.VALUE_STRING)
+        ? parser.getText()
+        : escapeSurrogates(copyValue(parser));
+  }
+
+  /**
+   * Spark copies a value through Jackson's generator of UTF-8, which escapes the characters above
+   * U+FFFF.
+   */
+  private static String escapeSurrogates(String json) {
+    if (json.codePointCount(0, json.length()) == json.length()) {
+      return json;
+    }
+    var text = new StringBuilder();
+    json.chars()
+        .forEach(unit ->
+            text.append(
+                Character.isSurrogate((char) unit)
+                    ? "\\u%04X".formatted(unit)
+                    : Character.toString(unit)));
+    return text.toString();
   }
 
   static String copyValue(JsonParser parser) throws IOException {

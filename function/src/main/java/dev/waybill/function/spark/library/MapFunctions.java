@@ -8,7 +8,6 @@ import dev.waybill.common.type.Field;
 import dev.waybill.common.type.MapType;
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
-import dev.waybill.function.NestedCoercion;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.CoreFunction;
@@ -87,8 +86,7 @@ final class MapFunctions {
     Type keyType =
         call.name().equals("[]")
             ? map.keyType()
-            : call.resolveCommonType(
-                List.of(NestedCoercion.describeChild(call.get(0), 0), call.get(1)));
+            : call.resolveElementType(call.get(0), call.get(1));
     return callBuiltin(
         builtinName,
         call.castValue(call.get(0), new MapType(keyType, map.valueType())),

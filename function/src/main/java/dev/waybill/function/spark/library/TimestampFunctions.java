@@ -346,7 +346,10 @@ final class TimestampFunctions {
     }
 
     ZonedDateTime addUnits(ZonedDateTime time, long count) {
-      return time.plus(count, unit);
+      // QUARTER_YEARS adds whole years first, which loses February 29.
+      return unit.equals(IsoFields.QUARTER_YEARS)
+          ? time.plusMonths(Math.multiplyExact(count, 3))
+          : time.plus(count, unit);
     }
   }
 }

@@ -153,7 +153,12 @@ public final class Decorrelator {
   }
 
   private JoinInput.Grouped pushDomain(PlanNode node) {
-    return new DomainPushDown(outer, correlation, columnFactory).rewriteSubquery(node);
+    return new DomainPushDown(
+            outer,
+            correlation,
+            Correlation.containsExpression(node, Guards::canFail),
+            columnFactory)
+        .rewriteSubquery(node);
   }
 
   /**

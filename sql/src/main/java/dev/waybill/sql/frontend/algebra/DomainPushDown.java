@@ -25,6 +25,7 @@ import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.node.Window;
 import dev.waybill.sql.rewrite.ColumnRenamer;
 import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,14 +38,24 @@ import java.util.stream.IntStream;
  * below it is correlated, and each operator that it passes treats the domain columns as keys.
  */
 final class DomainPushDown {
+  /** Bounds the doubling of a plan by subqueries that each copy the filters before them. */
+  private static final int MAX_COPIED_JOIN_COUNT = 32;
+
   private final Correlation correlation;
+  private final boolean canFail;
   private final ColumnFactory columnFactory;
   private final PlanNode domain;
+  private boolean hasOmittedGuard;
 
   /** A plan whose {@code keys} hold the values of the outer columns that each row belongs to. */
   private record Rewritten(PlanNode plan, List<Column> keys) {}
 
-  DomainPushDown(PlanNode outer, Correlation correlation, ColumnFactory columnFactory) {
+  /**
+   * If {@code canFail}, the subquery must not see the values of rows that {@code outer} rejects.
+   */
+  DomainPushDown(
+      PlanNode outer, Correlation correlation, boolean canFail, ColumnFactory columnFactory) {
+    this.canFail = canFail;
     this.correlation = correlation;
     this.columnFactory = columnFactory;
     List<Column> columns = correlation.getOuterColumns();
@@ -63,14 +74,23 @@ final class DomainPushDown {
    * Returns a plan with at least the values that {@code columns} have in {@code node}. It omits the
    * joins of earlier subqueries, which would otherwise double the plan for each subquery.
    */
-  private static PlanNode findDomainSource(PlanNode node, List<Column> columns) {
+  private PlanNode findDomainSource(PlanNode node, List<Column> columns) {
     if (node instanceof Filter filter) {
       PlanNode source = findDomainSource(filter.input(), columns);
-      List<Expression> conjuncts =
-          Expressions.splitConjuncts(filter.condition()).stream()
-              .filter(conjunct -> source.outputs().containsAll(Expressions.findColumns(conjunct)))
-              .toList();
-      return PlanNodes.createFilter(source, conjuncts);
+      List<Expression> conjuncts = Expressions.splitConjuncts(filter.condition());
+      List<Expression> available =
+          Lists.filter(
+              conjuncts,
+              conjunct -> source.outputs().containsAll(Expressions.findColumns(conjunct)));
+      if (available.size() < conjuncts.size()) {
+        if (canFail && filter.findNodes(Join.class).size() <= MAX_COPIED_JOIN_COUNT) {
+          return filter;
+        }
+        hasOmittedGuard = true;
+      }
+      return PlanNodes.createFilter(
+          source,
+          Lists.filter(available, conjunct -> !hasOmittedGuard || !Guards.canFail(conjunct)));
     }
     boolean preservesFirstInput =
         switch (node) {

@@ -190,7 +190,7 @@ record ListSubquery(
 
   /** Returns the list of {@code value} for the elements that satisfy the conditions. */
   private Expression collectValues(Expression value) {
-    Expression condition = Expressions.createAnd(conditions);
+    Expression condition = combineConditions();
     if (!conditions.isEmpty() && Expressions.findColumns(value).contains(parameters.getLast())) {
       // A filter would change the indexes, so it follows the transformation.
       Expression rows =
@@ -209,6 +209,21 @@ record ListSubquery(
             ? list
             : Closures.createCall(Closure.Kind.LIST_FILTER, List.of(list), parameters, condition),
         value);
+  }
+
+  /**
+   * Unlike a filter, a lambda evaluates AND in order, so the conjuncts that cannot fail must guard
+   * the others.
+   */
+  private Expression combineConditions() {
+    List<Expression> conjuncts = Expressions.splitConjuncts(Expressions.createAnd(conditions));
+    List<Expression> fallibleConjuncts = Lists.filter(conjuncts, Guards::canFail);
+    Expression guard =
+        Expressions.createAnd(
+            Lists.filter(conjuncts, conjunct -> !fallibleConjuncts.contains(conjunct)));
+    return fallibleConjuncts.isEmpty()
+        ? guard
+        : Decorrelator.applyGuard(guard, Expressions.createAnd(fallibleConjuncts));
   }
 
   private Expression transformElements(Expression elements, Expression value) {

@@ -93,6 +93,12 @@ final class PredicatePullUp {
     for (Expression conjunct : conjuncts) {
       (correlation.isCorrelated(conjunct) ? pulledConjuncts : localConjuncts).add(conjunct);
     }
+    if (!pulledConjuncts.isEmpty()) {
+      List<Expression> guardedConjuncts =
+          Lists.filter(localConjuncts, conjunct -> Guards.requiresGuard(conjunct, input.plan()));
+      localConjuncts.removeAll(guardedConjuncts);
+      pulledConjuncts.addAll(guardedConjuncts);
+    }
     return new JoinInput(PlanNodes.createFilter(input.plan(), localConjuncts), pulledConjuncts);
   }
 

@@ -12,6 +12,7 @@ import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.TableReferences;
+import dev.waybill.sql.frontend.parser.ViewDefinition;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
 import dev.waybill.storage.table.TimeTravel;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,10 @@ final class BindingState {
   private DialectRules rules;
   private DialectOptions options;
   private boolean isDescribing;
+
+  /** Within a temporary view, the only names that can refer to temporary objects. */
+  private @Nullable Set<String> temporaryNames;
+
   private boolean hasConvertedInResult;
 
   BindingState(
@@ -112,6 +118,7 @@ final class BindingState {
     String qualifiedName = TableReferences.qualifyName(name, options);
     return tables
         .findTemporaryName(name)
+        .filter(_ -> temporaryNames == null || temporaryNames.contains(name))
         .orElseGet(() ->
             TableReferences.resolveName(
                 qualifiedName,
@@ -210,15 +217,21 @@ final class BindingState {
     return result;
   }
 
-  /** Runs {@code binder} in the dialect of a view. */
-  Relation bindInDialect(DialectOptions dialect, Supplier<Relation> binder) {
+  /**
+   * Runs {@code binder} with the dialect and the names that were in effect when {@code view} was
+   * created.
+   */
+  Relation bindInView(ViewDefinition view, Supplier<Relation> binder) {
+    Set<String> outerNames = temporaryNames;
     DialectRules outerRules = rules;
     DialectOptions outerOptions = options;
-    options = dialect;
-    rules = DialectRules.of(dialect);
+    temporaryNames = view.temporaryNames();
+    options = view.dialect();
+    rules = DialectRules.of(options);
     try {
       return binder.get();
     } finally {
+      temporaryNames = outerNames;
       rules = outerRules;
       options = outerOptions;
     }

@@ -170,4 +170,14 @@ final class DefaultQueryRules implements QueryRules {
   public boolean matchesGroupKeysBeforeAliases() {
     return false;
   }
+
+  @Override
+  public boolean rejectsAmbiguity() {
+    return false;
+  }
+
+  @Override
+  public boolean resolvesUnionsPairwise() {
+    return false;
+  }
 }

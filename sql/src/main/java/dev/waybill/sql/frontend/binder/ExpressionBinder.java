@@ -131,7 +131,11 @@ final class ExpressionBinder {
                   : getState().getExpressionRules().bindNode(this, node);
           SqlLimits.checkExpression(expression);
           TypeNames.checkDepth(expression.type());
-          return expression;
+          // A cast to the same type, which the optimizer removes, marks a key that the statement
+          // spells out.
+          return !(node instanceof ColumnReferenceContext) && scope.isDerivedGroupKey(expression)
+              ? SpecialForms.createCast(expression, expression.type())
+              : expression;
         });
   }
 

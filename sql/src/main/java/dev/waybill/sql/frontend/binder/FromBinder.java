@@ -139,6 +139,9 @@ final class FromBinder {
       case NamedTableContext table -> bindTableName(table.name());
       case DerivedTableContext derived ->
           queries.bindQuery(derived.query(), outerScope).withNames("", List.of());
+      case NestedTableContext nested when nested.tableAlias() != null ->
+          queries.applyNameRules(
+              state.getQueryRules().bindFrom(queries, List.of(nested.joinedTable()), outerScope));
       case NestedTableContext nested ->
           state.getQueryRules().bindFrom(queries, List.of(nested.joinedTable()), outerScope);
       case FunctionTableContext function ->
@@ -158,8 +161,18 @@ final class FromBinder {
     };
   }
 
-  static Relation applyAlias(Relation table, ParserRuleContext syntax) {
+  Relation applyAlias(Relation table, ParserRuleContext syntax) {
     TableAliasContext alias = syntax.getRuleContext(TableAliasContext.class, 0);
+    if (alias != null && alias.columnNames() != null && state.getQueryRules().rejectsAmbiguity()) {
+      long columnCount =
+          table.columns().stream().filter(column -> !column.requiresQualifier()).count();
+      int nameCount = alias.columnNames().identifier().size();
+      if (nameCount < columnCount) {
+        throw SqlException.createInvalid(
+            alias,
+            "The table has %d columns, but only %d column names".formatted(columnCount, nameCount));
+      }
+    }
     return alias == null
         ? table
         : table.withNames(

@@ -7,6 +7,7 @@ import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.ListType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.TypeCoercion;
@@ -302,6 +303,11 @@ final class FunctionBinder {
       validateDistinctCall(AggregateFunctions.resolve(aggregate, function.argumentTypes()));
     }
     WindowBinder.BoundWindow window = new WindowBinder(binder).bindWindow(call.over());
+    if (!function.usesFrame()
+        && window.order().orderBy().isEmpty()
+        && binder.getState().getQueryRules().rejectsAmbiguity()) {
+      throw createInvalid(call, "The window of %s requires ORDER BY".formatted(name));
+    }
     if (!orderBy.isEmpty() && !ordersByValue()) {
       if (!function.usesFrame() || !window.isWholePartition()) {
         throw createUnsupported(
@@ -311,6 +317,12 @@ final class FunctionBinder {
       if (function.handle().displayName().startsWith("arg_")) {
         throw createUnsupported(
             call, "ORDER BY in the arguments of " + name + " with an OVER clause");
+      }
+      if (hasDistinct
+          && STRING_AGGREGATES.contains(name)
+          && !orderBy.getFirst().value().type().equals(Type.VARCHAR)) {
+        return joinDistinctValues(
+            coerceArguments(arguments, function.argumentTypes()), orderBy.getFirst(), filter);
       }
       window = window.withRowOrder(orderBy);
     }
@@ -324,6 +336,38 @@ final class FunctionBinder {
             window.order(),
             window.frame());
     return deferCall(binder.getScope(), value, function.resultType());
+  }
+
+  /**
+   * A window orders distinct values only by themselves, so this collects them before their
+   * conversion to text.
+   */
+  private Expression joinDistinctValues(
+      List<Expression> arguments, SortExpression key, @Nullable Expression filter) {
+    if (!arguments
+        .getFirst()
+        .equals(binder.getState().getDialect().coerce(key.value(), Type.VARCHAR))) {
+      throw createUnsupported(
+          call, "With DISTINCT and OVER, ordering by anything but the argument");
+    }
+    Expression isIncluded =
+        Expressions.createAnd(
+            concatenate(
+                Expressions.splitConjuncts(filter),
+                List.of(resolveCall("is_not_null", key.value()))));
+    Expression values =
+        new FunctionBinder(binder, call, "list", List.of())
+            .deferWindow(
+                List.of(key.value()),
+                List.of(key),
+                /* hasDistinct= */ true,
+                /* ignoresNulls= */ false,
+                isIncluded);
+    Expression texts = binder.getState().getDialect().coerce(values, new ListType(Type.VARCHAR));
+    return resolveCall(
+        "array_to_string",
+        texts,
+        arguments.size() > 1 ? arguments.getLast() : Literal.of(Type.VARCHAR, ","));
   }
 
   private List<Expression> bindArguments(

@@ -11,6 +11,7 @@ import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.dialect.Dialect;
+import dev.waybill.function.spark.SparkTypes;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
@@ -181,11 +182,19 @@ final class GeneratorBinder {
         SetOperationBinder.coerceRows(
             values.stream().gather(Gatherers.windowFixed(columnCount)).toList(),
             "The rows of stack",
-            dialect::resolveCommonType,
+            this::resolveStackType,
             dialect);
     List<Expression> structs =
         Lists.map(rows, row -> NestedValueBinder.createStruct(numberColumns("col", row)));
     return NestedValueBinder.listFields(deferRows(resolveCall("list_value", structs)).element());
+  }
+
+  private Type resolveStackType(List<Expression> values) {
+    if (SparkTypes.mixesStrings(values)) {
+      throw createInvalid(
+          syntax, "A column of stack has both strings and other values; cast them to one type");
+    }
+    return binder.getState().getDialect().resolveCommonType(values);
   }
 
   private List<NamedColumn> bindJsonTuple(List<Expression> arguments) {

@@ -5,22 +5,32 @@ import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.frontend.algebra.Correlation;
 import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.GroupingValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.WindowValue;
 import dev.waybill.sql.frontend.parser.SqlLimits;
+import dev.waybill.sql.frontend.parser.SqlParser;
+import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CubeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ExpressionItemContext;
 import dev.waybill.sql.frontend.parser.SqlParser.GroupByContext;
 import dev.waybill.sql.frontend.parser.SqlParser.GroupingElementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.GroupingSetsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.GroupingSuffixContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.RollupContext;
 import dev.waybill.sql.frontend.parser.SqlParser.SimpleGroupingContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +41,7 @@ final class GroupByBinder {
 
   private final ExpressionBinder binder;
   private final SelectList selectList;
+  private final Set<Expression> boundKeys = new LinkedHashSet<>();
 
   GroupByBinder(ExpressionBinder binder, SelectList selectList) {
     this.binder = binder.withUngroupedInput();
@@ -42,7 +53,8 @@ final class GroupByBinder {
       return ONE_EMPTY_SET;
     }
     if (syntax.ALL() != null) {
-      return List.of(Lists.filter(selectList.getValues(), this::isImplicitKey));
+      boundKeys.addAll(Lists.filter(selectList.getValues(), this::isImplicitKey));
+      return List.of(List.copyOf(boundKeys));
     }
     GroupingSuffixContext suffix = syntax.groupingSuffix();
     if (suffix != null) {
@@ -58,13 +70,68 @@ final class GroupByBinder {
   }
 
   /**
-   * Returns the keys before WITH ROLLUP, WITH CUBE or a trailing GROUPING SETS, in the order of the
-   * bits of {@code grouping_id()}.
+   * Returns the bound keys in the order of the text, which is that of the bits of {@code
+   * grouping_id()}.
    */
-  List<Expression> bindListedKeys(@Nullable GroupByContext syntax) {
-    if (syntax == null || syntax.groupingSuffix() == null) {
-      return List.of();
+  Set<Expression> getBoundKeys() {
+    return boundKeys;
+  }
+
+  /**
+   * Returns the keys of grouping sets that are computed only from other keys, such as {@code
+   * id::DOUBLE} beside {@code id}. An implicit part of an expression, as in {@code id / 2}, must
+   * not match such a key, because a set can have one key without the other.
+   */
+  static Set<Expression> findDerivedKeys(ExpressionBinder binder, SqlParser.SelectContext select) {
+    Set<Expression> columnKeys = new HashSet<>();
+    Set<Expression> derivedKeys = new HashSet<>();
+    for (ParserRuleContext key : listGroupingSetKeys(select.groupBy())) {
+      ParserRuleContext node = findItemSyntax(binder.getScope(), select, key);
+      if (Syntax.findNodes(node, ColumnReferenceContext.class).stream()
+              .allMatch(reference ->
+                  binder
+                      .getScope()
+                      .findInputColumn(Syntax.getNameParts(reference.name()))
+                      .isPresent())
+          && Syntax.findNodes(node, QueryContext.class).isEmpty()) {
+        (node instanceof ColumnReferenceContext ? columnKeys : derivedKeys)
+            .add(binder.withUngroupedInput().bindExpression(node));
+      }
     }
+    derivedKeys.removeIf(
+        key -> Constants.isConstant(key) || !columnKeys.containsAll(Expressions.findColumns(key)));
+    return derivedKeys;
+  }
+
+  /**
+   * Returns the select item that {@code key} references by position or alias, or else {@code key}.
+   */
+  private static ParserRuleContext findItemSyntax(
+      Scope scope, SqlParser.SelectContext select, ParserRuleContext key) {
+    if (select.selectClause() == null
+        || (key instanceof ColumnReferenceContext reference
+            && scope.findInputColumn(Syntax.getNameParts(reference.name())).isPresent())) {
+      return key;
+    }
+    int position = 0;
+    for (ExpressionItemContext item :
+        select.selectClause().getRuleContexts(ExpressionItemContext.class)) {
+      ParserRuleContext alias = item.label() != null ? item.label() : item.identifier();
+      boolean hasPosition =
+          item.equals(select.selectClause().selectItem(position++))
+              && key.getText().equals(Integer.toString(position));
+      if (hasPosition
+          || (alias != null
+              && key instanceof ColumnReferenceContext
+              && Syntax.getIdentifier(alias).equalsIgnoreCase(Syntax.getIdentifier(key)))) {
+        return Syntax.unwrapExpression(item.expression());
+      }
+    }
+    return key;
+  }
+
+  /** Returns the keys before WITH ROLLUP, WITH CUBE or a trailing GROUPING SETS. */
+  private List<Expression> bindListedKeys(GroupByContext syntax) {
     if (!syntax.groupingElement().stream().allMatch(SimpleGroupingContext.class::isInstance)) {
       throw createInvalid(
           syntax, "Only expressions can precede WITH ROLLUP, WITH CUBE or GROUPING SETS");
@@ -89,8 +156,7 @@ final class GroupByBinder {
   }
 
   private boolean isImplicitKey(Expression item) {
-    return (!Constants.isConstant(item)
-            || binder.getState().getQueryRules().groupsByConstantItems())
+    return (dependsOnRow(item) || binder.getState().getQueryRules().groupsByConstantItems())
         && Expressions.findColumns(item).stream()
             .map(binder.getScope()::getDeferredValue)
             .noneMatch(value ->
@@ -98,6 +164,25 @@ final class GroupByBinder {
                     || value instanceof GroupingValue
                     || value instanceof WindowValue
                     || value instanceof DeferredValue.GeneratorValue);
+  }
+
+  /** An uncorrelated subquery is a constant. */
+  private boolean dependsOnRow(Expression value) {
+    return Expressions.findColumns(value).stream()
+        .anyMatch(column ->
+            switch (binder.getScope().getDeferredValue(column)) {
+              case DeferredValue.ScalarSubquery(PlanNode plan) ->
+                  !Correlation.findFreeColumns(plan).isEmpty();
+              case DeferredValue.MarkSubquery subquery ->
+                  !Correlation.findFreeColumns(subquery.plan()).isEmpty()
+                      || !subquery
+                          .plan()
+                          .outputs()
+                          .containsAll(
+                              Expressions.findColumns(
+                                  Expressions.splitConjuncts(subquery.condition())));
+              case null, default -> true;
+            });
   }
 
   private List<List<Expression>> bindElement(GroupingElementContext element) {
@@ -135,9 +220,19 @@ final class GroupByBinder {
   }
 
   private List<Expression> bindKeys(ExpressionContext keys) {
-    return Syntax.getRowFields(keys).stream()
-        .map(key -> selectList.findByPosition(key).orElseGet(() -> binder.bindExpression(key)))
-        .toList();
+    List<Expression> values = Syntax.getRowFields(keys).stream().map(this::bindKey).toList();
+    boundKeys.addAll(values);
+    return values;
+  }
+
+  private Expression bindKey(ParserRuleContext key) {
+    Optional<Expression> item = selectList.findByPosition(key);
+    if (item.isPresent()
+        && selectList.hasStar()
+        && binder.getState().getQueryRules().rejectsAmbiguity()) {
+      throw createInvalid(key, "A position in GROUP BY is ambiguous beside * in the select list");
+    }
+    return item.orElseGet(() -> binder.bindExpression(key));
   }
 
   private static List<List<Expression>> multiplySets(

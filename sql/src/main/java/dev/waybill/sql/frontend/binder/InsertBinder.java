@@ -14,6 +14,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.dialect.Dialect;
+import dev.waybill.function.dialect.FieldMatching;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
@@ -76,10 +77,10 @@ final class InsertBinder {
       BindingState state,
       Expression value,
       Field column,
-      boolean isByName,
+      FieldMatching matching,
       ParserRuleContext position) {
     try {
-      return state.getDialect().coerceForAssignment(value, column.type(), isByName);
+      return state.getDialect().coerceForAssignment(value, column.type(), matching);
     } catch (WaybillException e) {
       throw createInvalid(
           position, "%s for column \"%s\"".formatted(e.getMessage(), column.name()));
@@ -174,7 +175,7 @@ final class InsertBinder {
                   queries.getState(),
                   source.columns().get(sourceIndex).getValue(),
                   field,
-                  syntax.NAME() != null,
+                  selectFieldMatching(syntax),
                   syntax.query());
       Literal constant = partitionValues.get(columns.size());
       if (constant != null && sourceIndex >= 0) {
@@ -225,7 +226,11 @@ final class InsertBinder {
               value ->
                   SpecialForms.createCast(
                       convertValue(
-                          queries.getState(), value, field, /* isByName= */ false, syntax.query()),
+                          queries.getState(),
+                          value,
+                          field,
+                          selectFieldMatching(syntax),
+                          syntax.query()),
                       field.type())));
     }
     return IntStream.range(0, rows.size())
@@ -359,5 +364,14 @@ final class InsertBinder {
               .formatted(type, result));
     }
     return result;
+  }
+
+  private static FieldMatching selectFieldMatching(InsertContext syntax) {
+    if (syntax.NAME() != null) {
+      return FieldMatching.BY_NAME;
+    }
+    return syntax.columnNames() == null
+        ? FieldMatching.BY_INDEX
+        : FieldMatching.BY_NAME_IN_COLLECTIONS;
   }
 }

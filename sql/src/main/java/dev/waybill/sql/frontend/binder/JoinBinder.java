@@ -10,6 +10,7 @@ import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.frontend.algebra.Correlation;
@@ -31,6 +32,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Translates one join of a FROM clause. */
 final class JoinBinder {
@@ -105,9 +108,12 @@ final class JoinBinder {
       builder.addFilter(condition);
       return builder.getPlan();
     }
-    if (Expressions.findColumns(condition).stream()
-        .noneMatch(column ->
-            readsInput(scope, column, left.plan()) && readsInput(scope, column, right.plan()))) {
+    Predicate<Expression> readsBothInputs =
+        value -> readsInput(scope, value, left.plan()) && readsInput(scope, value, right.plan());
+    if (Expressions.findColumns(condition).stream().noneMatch(readsBothInputs)
+        && (type == JoinType.FULL
+            || !containsExpression(
+                condition, readsBothInputs.and(value -> guardsSubquery(scope, value))))) {
       return joinAfterSubqueries(type, scope, condition);
     }
     if (type == JoinType.FULL) {
@@ -121,14 +127,35 @@ final class JoinBinder {
   private PlanNode joinAfterSubqueries(JoinType type, Scope scope, Expression condition) {
     var leftBuilder = new PlanBuilder(state, scope, left.plan());
     var rightBuilder = new PlanBuilder(state, scope, right.plan());
-    Expression resolvedCondition =
-        Expressions.mapColumns(
-            condition,
-            column ->
-                (readsInput(scope, column, right.plan()) ? rightBuilder : leftBuilder)
-                    .resolveExpression(column));
+    Expression resolvedCondition = resolveOnInputs(scope, condition, leftBuilder, rightBuilder);
     return createJoin(
         type, leftBuilder.getPlan(), rightBuilder.getPlan(), List.of(resolvedCondition));
+  }
+
+  private Expression resolveOnInputs(
+      Scope scope, Expression value, PlanBuilder leftBuilder, PlanBuilder rightBuilder) {
+    if (value instanceof Column || guardsSubquery(scope, value)) {
+      if (!readsInput(scope, value, right.plan())) {
+        return leftBuilder.resolveExpression(value);
+      } else if (!readsInput(scope, value, left.plan())) {
+        return rightBuilder.resolveExpression(value);
+      }
+    }
+    return Expressions.mapArguments(
+        value, argument -> resolveOnInputs(scope, argument, leftBuilder, rightBuilder));
+  }
+
+  /** Returns whether {@code value} evaluates a subquery only for some rows. */
+  private static boolean guardsSubquery(Scope scope, Expression value) {
+    return (Expressions.isForm(value, SpecialForm.Form.CASE)
+            || Expressions.isForm(value, SpecialForm.Form.COALESCE))
+        && Expressions.findColumns(value.arguments().subList(1, value.arguments().size())).stream()
+            .anyMatch(column -> scope.getDeferredValue(column) != null);
+  }
+
+  private static boolean containsExpression(Expression value, Predicate<Expression> predicate) {
+    return predicate.test(value)
+        || value.arguments().stream().anyMatch(argument -> containsExpression(argument, predicate));
   }
 
   /** Turns {@code condition} into a correlated filter of the input that is not preserved. */
@@ -143,7 +170,11 @@ final class JoinBinder {
         List.of());
   }
 
-  private static boolean readsInput(Scope scope, Column column, PlanNode input) {
+  private static boolean readsInput(Scope scope, Expression expression, PlanNode input) {
+    if (!(expression instanceof Column column)) {
+      return Expressions.findColumns(expression).stream()
+          .anyMatch(reference -> readsInput(scope, reference, input));
+    }
     Set<Column> references = new HashSet<>();
     DeferredValue value = scope.getDeferredValue(column);
     if (value instanceof ScalarSubquery(PlanNode plan)) {
@@ -161,6 +192,7 @@ final class JoinBinder {
     List<Expression> conjuncts = new ArrayList<>();
     Map<NamedColumn, List<NamedColumn>> replacements = new HashMap<>();
     List<NamedColumn> mergedColumns = new ArrayList<>();
+    List<NamedColumn> hiddenColumns = new ArrayList<>();
     for (String name : names) {
       NamedColumn leftColumn = findUsingColumn(left, name, "left");
       NamedColumn rightColumn = findUsingColumn(right, name, "right");
@@ -175,23 +207,40 @@ final class JoinBinder {
             case RIGHT -> values.getLast();
             default -> values.getFirst();
           };
-      mergedColumns.add(NamedColumn.of(leftColumn.name(), mergedValue));
-      replacements.put(
-          leftColumn, List.of(mergedColumns.getLast(), leftColumn.withRequiredQualifier()));
+      NamedColumn merged = NamedColumn.of(leftColumn.name(), mergedValue);
+      mergedColumns.add(
+          type == JoinType.FULL ? merged : type == JoinType.RIGHT ? rightColumn : leftColumn);
+      if (type == JoinType.FULL || type == JoinType.RIGHT) {
+        hiddenColumns.add(leftColumn.withRequiredQualifier());
+      }
+      if (type == JoinType.FULL || type == JoinType.LEFT || type == JoinType.INNER) {
+        hiddenColumns.add(rightColumn.withRequiredQualifier());
+      }
+      replacements.put(leftColumn, List.of(merged, leftColumn.withRequiredQualifier()));
       replacements.put(rightColumn, List.of(rightColumn.withRequiredQualifier()));
     }
     Relation joined = createResult(type, createJoin(type, left.plan(), right.plan(), conjuncts));
+    if (state.getQueryRules().listsUsingColumnsFirst()) {
+      // For table.*, Spark lists the columns that require a qualifier first, those of the last join
+      // before the others.
+      List<NamedColumn> others =
+          Lists.filter(joined.columns(), column -> !replacements.containsKey(column));
+      return new Relation(
+          joined.plan(),
+          Stream.of(
+                  hiddenColumns,
+                  Lists.filter(others, NamedColumn::requiresQualifier),
+                  mergedColumns,
+                  Lists.filter(others, column -> !column.requiresQualifier()))
+              .flatMap(List::stream)
+              .toList(),
+          List.of());
+    }
     List<NamedColumn> columns =
         joined.columns().stream()
             .flatMap(column -> replacements.getOrDefault(column, List.of(column)).stream())
             .toList();
-    return new Relation(
-        joined.plan(),
-        state.getQueryRules().listsUsingColumnsFirst()
-            ? concatenate(
-                mergedColumns, Lists.filter(columns, column -> !mergedColumns.contains(column)))
-            : columns,
-        List.of());
+    return new Relation(joined.plan(), columns, List.of());
   }
 
   private static NamedColumn findUsingColumn(Relation input, String name, String side) {

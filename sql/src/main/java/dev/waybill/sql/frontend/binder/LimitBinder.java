@@ -6,6 +6,7 @@ import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 
 import dev.waybill.common.type.Type;
+import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Column;
@@ -17,10 +18,14 @@ import dev.waybill.sql.frontend.algebra.LogicalPlans;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.LimitContext;
 import dev.waybill.sql.frontend.parser.SqlParser.OffsetContext;
+import dev.waybill.sql.frontend.parser.Syntax;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Translates LIMIT, FETCH and OFFSET. A NULL value is equivalent to an absent clause. */
+/**
+ * Translates LIMIT, FETCH and OFFSET. In the default dialect, a NULL value is equivalent to an
+ * absent clause.
+ */
 final class LimitBinder {
   private final BindingState state;
   private final Scope scope = Scope.createEmpty(null);
@@ -66,10 +71,19 @@ final class LimitBinder {
       return defaultValue;
     }
     state.getParameters().requireType(syntax, Type.BIGINT);
+    Expression written = binder.bindNumericOperand(syntax);
+    if (state.getQueryRules().rejectsAmbiguity()
+        && state.getParameters().hasValues()
+        && (!written.type().isInteger()
+            || (ConstantFolder.foldConstants(written) instanceof Literal literal
+                && literal.isNull()))) {
+      throw createInvalid(
+          syntax,
+          "LIMIT or OFFSET must be an integer other than NULL: " + Syntax.getSourceText(syntax));
+    }
     Expression value =
         SpecialForms.createCoalesce(
-            List.of(
-                TypeCoercion.coerce(binder.bindNumericOperand(syntax), Type.BIGINT), defaultValue));
+            List.of(TypeCoercion.coerce(written, Type.BIGINT), defaultValue));
     if (!Constants.isConstant(value)) {
       return value;
     }

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  *
  * @param qualifier the lower-case name or alias of its table; empty if it has none
  * @param requiresQualifier whether a USING join has replaced it by a merged column
- * @param hasSuffix whether a numeric suffix has made its name unique
+ * @param duplication whether its query has other columns of the same name
  * @param valueSupplier throws for a column of an unsupported type, which a query may pass through
  *     {@code *} as long as nothing reads it
  */
@@ -21,12 +21,20 @@ record NamedColumn(
     String qualifier,
     String name,
     boolean requiresQualifier,
-    boolean hasSuffix,
+    Duplication duplication,
     boolean isReadable,
     Supplier<Expression> valueSupplier) {
 
+  enum Duplication {
+    NONE,
+    /** A later column has the same name and another value, so no reference may use the name. */
+    AMBIGUOUS,
+    /** A numeric suffix has made the name unique. */
+    SUFFIXED
+  }
+
   static NamedColumn of(String name, Expression value) {
-    return new NamedColumn("", name, false, false, true, () -> value);
+    return new NamedColumn("", name, false, Duplication.NONE, true, () -> value);
   }
 
   static NamedColumn ofUnreadable(String name, String errorMessage) {
@@ -34,7 +42,7 @@ record NamedColumn(
         "",
         name,
         false,
-        false,
+        Duplication.NONE,
         false,
         () -> {
           throw new WaybillException(ErrorCode.UNSUPPORTED_FEATURE, errorMessage);
@@ -46,20 +54,32 @@ record NamedColumn(
   }
 
   NamedColumn withName(String newQualifier, String newName) {
-    return new NamedColumn(newQualifier, newName, false, hasSuffix, isReadable, valueSupplier);
+    return new NamedColumn(
+        newQualifier,
+        newName,
+        false,
+        newName.equals(name) ? duplication : Duplication.NONE,
+        isReadable,
+        valueSupplier);
   }
 
   NamedColumn withSuffixedName(String newQualifier, String newName) {
-    return new NamedColumn(newQualifier, newName, false, true, isReadable, valueSupplier);
+    return new NamedColumn(
+        newQualifier, newName, false, Duplication.SUFFIXED, isReadable, valueSupplier);
+  }
+
+  NamedColumn withDuplication(Duplication newDuplication) {
+    return new NamedColumn(
+        qualifier, name, requiresQualifier, newDuplication, isReadable, valueSupplier);
   }
 
   NamedColumn withSpelling(String spelling) {
     return new NamedColumn(
-        qualifier, spelling, requiresQualifier, hasSuffix, isReadable, valueSupplier);
+        qualifier, spelling, requiresQualifier, duplication, isReadable, valueSupplier);
   }
 
   NamedColumn withRequiredQualifier() {
-    return new NamedColumn(qualifier, name, true, hasSuffix, isReadable, valueSupplier);
+    return new NamedColumn(qualifier, name, true, duplication, isReadable, valueSupplier);
   }
 
   /** Returns whether a reference with these qualifier parts, which may be none, can see it. */

@@ -154,6 +154,7 @@ final class PivotBinder {
     }
     List<Expression> operands =
         Lists.map(Syntax.getRowFields(syntax.value()), binder.withUngroupedInput()::bindExpression);
+    SetOperationBinder.checkComparable(operands, "PIVOT", state.getQueryRules());
     usedColumns.addAll(Expressions.findColumns(operands));
     List<Cell> factors =
         Lists.map(

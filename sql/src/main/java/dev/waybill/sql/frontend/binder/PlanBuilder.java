@@ -4,13 +4,11 @@ import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.algebra.Decorrelator.applyGuard;
 
 import dev.waybill.function.Closures;
-import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Closure;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.expression.ComparisonOperator;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
@@ -21,6 +19,7 @@ import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
 import dev.waybill.sql.frontend.algebra.Correlation;
 import dev.waybill.sql.frontend.algebra.Decorrelator;
+import dev.waybill.sql.frontend.algebra.Guards;
 import dev.waybill.sql.frontend.algebra.ProjectionBuilder;
 import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.GroupingValue;
@@ -31,7 +30,6 @@ import dev.waybill.sql.rewrite.ColumnRenamer;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,28 +78,57 @@ final class PlanBuilder {
     computedValues.put(placeholder, placeholder);
   }
 
-  /** Applies the conjuncts without subqueries first, so that the subqueries see fewer rows. */
+  /**
+   * Applies the conjuncts without subqueries first, so that the subqueries see fewer rows. A
+   * conjunct that can fail follows every subquery that cannot, and every one before it in the text.
+   */
   void addFilter(Expression condition) {
+    List<Expression> conjuncts = Expressions.splitConjuncts(condition);
+    List<Expression> safeSubqueries =
+        Lists.filter(conjuncts, conjunct -> containsSubquery(conjunct) && !canFailOnRow(conjunct));
     List<Expression> earlyConjuncts = new ArrayList<>();
-    List<Expression> lateConjuncts = new ArrayList<>();
-    for (Expression conjunct : Expressions.splitConjuncts(condition)) {
+    List<Expression> lateConjuncts = new ArrayList<>(safeSubqueries);
+    for (Expression conjunct : conjuncts) {
       boolean isLate =
           containsSubquery(conjunct) || (!lateConjuncts.isEmpty() && requiresGuard(conjunct));
-      (isLate ? lateConjuncts : earlyConjuncts).add(conjunct);
+      if (!safeSubqueries.contains(conjunct)) {
+        (isLate ? lateConjuncts : earlyConjuncts).add(conjunct);
+      }
     }
     addConjuncts(earlyConjuncts);
-    lateConjuncts.forEach(conjunct -> addConjuncts(List.of(conjunct)));
+    List<Expression> pendingConjuncts = new ArrayList<>();
+    for (Expression conjunct : lateConjuncts) {
+      if (containsSubquery(conjunct)) {
+        addConjuncts(pendingConjuncts);
+        pendingConjuncts.clear();
+      }
+      pendingConjuncts.add(conjunct);
+    }
+    addConjuncts(pendingConjuncts);
+  }
+
+  private boolean requiresGuard(Expression conjunct) {
+    return Guards.requiresGuard(conjunct, getPlan());
   }
 
   /**
-   * Returns whether {@code conjunct} may fail for rows that an earlier conjunct removes. A possible
-   * join key is exempt, because its tables would otherwise form a cross product.
+   * Returns whether the current row decides if {@code expression} or one of its subqueries fails.
    */
-  private static boolean requiresGuard(Expression conjunct) {
-    boolean isJoinKey =
-        Expressions.isCall(conjunct, ComparisonOperator.EQUAL)
-            && conjunct.arguments().stream().noneMatch(Constants::isConstant);
-    return !isJoinKey && FunctionRegistry.canFail(ConstantFolder.foldConstants(conjunct));
+  private boolean canFailOnRow(Expression expression) {
+    return Guards.canFail(expression)
+        || Expressions.findColumns(expression).stream()
+            .anyMatch(column ->
+                switch (scope.getDeferredValue(column)) {
+                  case ScalarSubquery(PlanNode plan) ->
+                      Guards.canFailOnOuterValue(plan)
+                          || (!Decorrelator.hasAtMostOneRow(plan)
+                              && !Correlation.findFreeColumns(plan).isEmpty());
+                  case MarkSubquery subquery ->
+                      Guards.canFailOnOuterValue(subquery.plan())
+                          || Expressions.splitConjuncts(subquery.condition()).stream()
+                              .anyMatch(this::canFailOnRow);
+                  case null, default -> false;
+                });
   }
 
   private void addConjuncts(List<Expression> conjuncts) {
@@ -232,7 +259,7 @@ final class PlanBuilder {
   }
 
   private Column joinScalarSubquery(Column placeholder, PlanNode plan, Expression guard) {
-    Expression inputGuard = canFailOnOuterValue(plan) ? guard : Literal.TRUE;
+    Expression inputGuard = Guards.canFailOnOuterValue(plan) ? guard : Literal.TRUE;
     Expression outputGuard = Decorrelator.hasAtMostOneRow(plan) ? inputGuard : guard;
     PlanNode subquery = copySubquery(plan, inputGuard);
     Column output = defineOutput(placeholder, outputGuard);
@@ -246,7 +273,7 @@ final class PlanBuilder {
     Expression comparison =
         value.condition() == null ? null : resolveExpression(value.condition(), guard);
     boolean canFail =
-        canFailOnOuterValue(value.plan())
+        Guards.canFailOnOuterValue(value.plan())
             || (comparison != null && FunctionRegistry.canFail(comparison));
     Expression inputGuard = canFail ? guard : Literal.TRUE;
     PlanNode subquery = copySubquery(value.plan(), inputGuard);
@@ -262,15 +289,6 @@ final class PlanBuilder {
     return output;
   }
 
-  private static boolean canFailOnOuterValue(PlanNode subquery) {
-    Set<Column> outerColumns = Correlation.findFreeColumns(subquery);
-    return Correlation.containsExpression(
-        subquery,
-        expression ->
-            !Collections.disjoint(Expressions.findColumns(expression), outerColumns)
-                && FunctionRegistry.canFail(ConstantFolder.foldConstants(expression)));
-  }
-
   /**
    * Points the outer references of {@code subquery} at the current plan, with NULL in the rows
    * where {@code guard} is not true. Its own columns are renamed, because an alias can evaluate it
@@ -284,12 +302,16 @@ final class PlanBuilder {
             ? subquery
             : Correlation.substituteOuterValues(subquery, computedKeys);
     Set<Column> outerColumns = Correlation.findFreeColumns(groupedSubquery);
-    return ColumnRenamer.renameColumns(
-        groupedSubquery,
-        column ->
-            outerColumns.contains(column)
-                ? resolveOuterReference(column, guard)
-                : state.getColumnFactory().createColumn(column.type()));
+    PlanNode copy =
+        ColumnRenamer.renameColumns(
+            groupedSubquery,
+            column ->
+                outerColumns.contains(column)
+                    ? resolveOuterReference(column, guard)
+                    : state.getColumnFactory().createColumn(column.type()));
+    return guard.equals(Literal.TRUE)
+        ? copy
+        : Guards.propagateGuard(copy, () -> projection.addColumn(guard));
   }
 
   private Column resolveOuterReference(Column reference, Expression guard) {

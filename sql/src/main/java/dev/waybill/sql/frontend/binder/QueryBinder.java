@@ -3,7 +3,10 @@ package dev.waybill.sql.frontend.binder;
 import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
+import dev.waybill.function.TypeCoercion;
+import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.sql.frontend.algebra.LogicalPlans;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
@@ -25,6 +28,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.WithContext;
 import dev.waybill.sql.frontend.parser.StatementParser;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.ViewDefinition;
+import dev.waybill.sql.rewrite.Lists;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -63,9 +67,16 @@ final class QueryBinder {
         () ->
             bindNested(() -> {
               declareCommonTables(query.with(), outerScope);
-              return new LimitBinder(this)
-                  .applyLimit(bindOrderedBody(query, outerScope), query.limit(), query.offset());
+              return applyNameRules(
+                  new LimitBinder(this)
+                      .applyLimit(
+                          bindOrderedBody(query, outerScope), query.limit(), query.offset()));
             }));
+  }
+
+  /** Applies the dialect's rule for repeated column names to a relation that becomes one table. */
+  Relation applyNameRules(Relation relation) {
+    return state.getQueryRules().rejectsAmbiguity() ? relation.markAmbiguousNames() : relation;
   }
 
   private Relation bindNested(Supplier<Relation> queryBinder) {
@@ -103,8 +114,7 @@ final class QueryBinder {
       ViewDefinition view = ViewDefinition.decodeText(queryText);
       var statement =
           (QueryStatementContext) StatementParser.parseStatement(view.queryText(), view.dialect());
-      return state.bindInDialect(
-          view.dialect(), () -> bindQuery(statement.query(), Scope.createEmpty(null)));
+      return state.bindInView(view, () -> bindQuery(statement.query(), Scope.createEmpty(null)));
     } catch (SqlException e) {
       throw new SqlException(
           e.getCode(), reference.getStart(), "In view \"%s\", %s".formatted(name, e.getMessage()));
@@ -177,8 +187,9 @@ final class QueryBinder {
       case ValuesQueryContext values ->
           new ConstantTableBinder(this, outerScope).bindValues(values);
       case InlineQueryContext inline ->
-          FromBinder.applyAlias(
-              InlineTableBinder.bindRows(this, inline.inlineRows(), outerScope), inline);
+          new FromBinder(this)
+              .applyAlias(
+                  InlineTableBinder.bindRows(this, inline.inlineRows(), outerScope), inline);
       case PivotQueryContext pivot when !pivot.value().isEmpty() ->
           throw PivotBinder.createUnlistedValuesError(pivot.value(0));
       case PivotQueryContext pivot ->
@@ -205,7 +216,42 @@ final class QueryBinder {
             ? Scope.createEmpty(outerScope)
             : new Scope(
                 outerScope,
-                state.getQueryRules().bindFrom(this, select.from().joinedTable(), outerScope));
+                separateNullKeys(
+                    select,
+                    state.getQueryRules().bindFrom(this, select.from().joinedTable(), outerScope)));
     return new SelectBinder(this, select, scope).bindSelect(orderBy);
+  }
+
+  /**
+   * Gives the untyped NULL columns that are keys of grouping sets their own outputs, if they would
+   * otherwise be one key.
+   */
+  private Relation separateNullKeys(SelectContext select, Relation input) {
+    List<ParserRuleContext> keys = GroupByBinder.listGroupingSetKeys(select.groupBy());
+    List<NamedColumn> nullKeys =
+        Lists.filter(
+            input.columns(),
+            column ->
+                column.isReadable()
+                    && column.getValue().equals(TypeCoercion.UNTYPED_NULL)
+                    && keys.stream()
+                        .anyMatch(key ->
+                            key instanceof ColumnReferenceContext reference
+                                && column.matchesName(Syntax.getNameParts(reference.name()))));
+    if (nullKeys.size() < 2) {
+      return input;
+    }
+    List<Expression> nulls = Lists.map(nullKeys, NamedColumn::getValue);
+    List<Column> outputs = state.getColumnFactory().createColumns(nulls);
+    return new Relation(
+        LogicalPlans.appendColumns(input.plan(), nulls, outputs),
+        Lists.map(
+            input.columns(),
+            column ->
+                nullKeys.contains(column)
+                    ? NamedColumn.of(column.name(), outputs.get(nullKeys.indexOf(column)))
+                        .withName(column.qualifier(), column.name())
+                    : column),
+        input.ordering());
   }
 }

@@ -122,4 +122,13 @@ interface QueryRules {
    * Returns {@code scan}, which reads all of {@code table}, with the column types of the dialect.
    */
   Relation convertColumns(Relation scan, TableSnapshot table);
+
+  /**
+   * Returns whether a name of several columns or aliases, and any other form with several possible
+   * meanings, is an error.
+   */
+  boolean rejectsAmbiguity();
+
+  /** Returns whether each operator of a chain of UNION resolves its own column types. */
+  boolean resolvesUnionsPairwise();
 }

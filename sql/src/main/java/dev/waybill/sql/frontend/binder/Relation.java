@@ -105,9 +105,55 @@ record Relation(PlanNode plan, List<NamedColumn> columns, List<SortKey> ordering
       }
       renamedColumns.add(
           name.equals(baseName)
-              ? column.withName(qualifier, name)
+              ? column
+                  .withName(qualifier, name)
+                  .withDuplication(
+                      index < columnAliases.size()
+                          ? NamedColumn.Duplication.NONE
+                          : column.duplication())
               : column.withSuffixedName(qualifier, name));
     }
     return new Relation(plan, renamedColumns, ordering);
+  }
+
+  /**
+   * Makes a name ambiguous if columns with different values have it. The later ones receive
+   * suffixes that no other column has.
+   */
+  Relation markAmbiguousNames() {
+    List<NamedColumn> results =
+        new ArrayList<>(Lists.filter(columns, column -> !column.requiresQualifier()));
+    Map<String, Integer> firstIndexByName = new HashMap<>();
+    List<Integer> renamedIndexes = new ArrayList<>();
+    for (int index = 0; index < results.size(); index++) {
+      NamedColumn column = results.get(index);
+      if (column.duplication() == NamedColumn.Duplication.SUFFIXED) {
+        renamedIndexes.add(index);
+        continue;
+      }
+      Integer firstIndex = firstIndexByName.putIfAbsent(Syntax.foldCase(column.name()), index);
+      if (firstIndex != null) {
+        renamedIndexes.add(index);
+        NamedColumn first = results.get(firstIndex);
+        if (!first.isReadable()
+            || !column.isReadable()
+            || !first.getValue().equals(column.getValue())) {
+          results.set(firstIndex, first.withDuplication(NamedColumn.Duplication.AMBIGUOUS));
+        }
+      }
+    }
+    Map<String, Integer> lastSuffixByName = new HashMap<>();
+    for (int index : renamedIndexes) {
+      NamedColumn column = results.get(index);
+      String name = column.name();
+      while (firstIndexByName.putIfAbsent(Syntax.foldCase(name), index) != null) {
+        name =
+            column.name()
+                + "_"
+                + lastSuffixByName.merge(Syntax.foldCase(column.name()), 1, Integer::sum);
+      }
+      results.set(index, column.withSuffixedName(column.qualifier(), name));
+    }
+    return new Relation(plan, results, ordering);
   }
 }

@@ -9,9 +9,13 @@ import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.ConstantRows;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
+import dev.waybill.sql.frontend.parser.SqlParser.SelectContext;
+import dev.waybill.sql.frontend.parser.SqlParser.StarItemContext;
+import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.storage.table.TableCatalog;
@@ -20,6 +24,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Binds the outermost query of one statement. */
@@ -44,9 +50,46 @@ public final class RootQueryBinder {
     queries = new QueryBinder(state);
   }
 
-  /** Binds {@code query} as the table {@code name}, whose first columns get {@code columnNames}. */
-  public BoundQuery bindQuery(QueryContext query, String name, List<String> columnNames) {
-    return createQuery(bindRoot(query).withNames(name, columnNames));
+  /** The columns of a view, and the text of a query that returns them. */
+  public record BoundView(String queryText, List<Field> fields) {}
+
+  /**
+   * Binds the query of the view {@code name}, whose first columns get the names that {@code syntax}
+   * lists.
+   */
+  public BoundView bindView(CreateContext syntax, String name) {
+    Relation source = bindRoot(syntax.query());
+    Relation view = source.withNames(name, Syntax.getCreatedColumnNames(syntax));
+    String text = Syntax.getSourceText(syntax.query());
+    boolean hasStar =
+        !Syntax.findNodes(syntax.query(), StarItemContext.class).isEmpty()
+            || !Syntax.findNodes(syntax.query(), TableQueryContext.class).isEmpty()
+            || Syntax.findNodes(syntax.query(), SelectContext.class).stream()
+                .anyMatch(select -> select.selectClause() == null);
+    if (syntax.createdColumns() != null
+        && hasStar
+        && source.columns().stream()
+            .allMatch(column -> column.duplication() == NamedColumn.Duplication.NONE)) {
+      // An added column can shift the columns of *, so the list applies by their present names.
+      text =
+          IntStream.range(0, source.columns().size())
+              .mapToObj(index ->
+                  quoteName(source.columns().get(index).name())
+                      + " AS "
+                      + quoteName(view.columns().get(index).name()))
+              .collect(Collectors.joining(", ", "SELECT ", " FROM (" + text + ")"));
+    } else if (syntax.createdColumns() != null) {
+      text =
+          view.getNames().stream()
+              .map(this::quoteName)
+              .collect(Collectors.joining(",", "SELECT * FROM (" + text + ") AS v(", ")"));
+    }
+    return new BoundView(text, createQuery(view).fields());
+  }
+
+  private String quoteName(String name) {
+    String quote = state.getOptions().language() == DialectOptions.Language.SPARK ? "`" : "\"";
+    return quote + name.replace(quote, quote + quote) + quote;
   }
 
   public BoundQuery bindQuery(QueryContext query) {

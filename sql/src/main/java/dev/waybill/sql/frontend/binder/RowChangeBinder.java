@@ -8,6 +8,7 @@ import dev.waybill.common.type.TableDefinition;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
+import dev.waybill.function.dialect.FieldMatching;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
@@ -42,6 +43,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -219,8 +221,7 @@ final class RowChangeBinder {
       return Lists.map(
           table.fields(),
           field ->
-              InsertBinder.convertValue(
-                  queries.getState(),
+              convertValue(
                   scope
                       .findInputColumn(List.of(field.name()))
                       .orElseThrow(() ->
@@ -229,7 +230,6 @@ final class RowChangeBinder {
                               "* requires the column \"%s\" in the source".formatted(field.name())))
                       .getValue(),
                   field,
-                  /* isByName= */ true,
                   clause));
     }
     List<String> names =
@@ -243,6 +243,15 @@ final class RowChangeBinder {
         names,
         clause.expressions().expression(),
         binder);
+  }
+
+  private Expression convertValue(Expression value, Field column, ParserRuleContext position) {
+    BindingState state = queries.getState();
+    return InsertBinder.replaceEmptyPartitionValue(
+        state,
+        table,
+        column,
+        InsertBinder.convertValue(state, value, column, FieldMatching.BY_NAME, position));
   }
 
   private List<Expression> bindAssignments(AssignmentsContext syntax, ExpressionBinder binder) {
@@ -276,14 +285,7 @@ final class RowChangeBinder {
       ExpressionContext syntax = remainingExpressions.next();
       Field column = table.fields().get(index);
       queries.getState().getParameters().requireType(syntax, column.type());
-      values.set(
-          index,
-          InsertBinder.convertValue(
-              queries.getState(),
-              binder.bindExpression(syntax),
-              column,
-              /* isByName= */ true,
-              syntax));
+      values.set(index, convertValue(binder.bindExpression(syntax), column, syntax));
     }
     return values;
   }

@@ -50,11 +50,13 @@ final class Scope {
   private final @Nullable Scope parent;
   private final Relation input;
   private boolean isLambda;
+  private Set<Expression> derivedGroupKeys = Set.of();
   private AliasVisibility aliasVisibility = AliasVisibility.ALL;
   private final List<Expression> resolvedValues = new ArrayList<>();
   private final Map<List<Object>, Expression> itemsBySyntaxKey = new HashMap<>();
   private final Set<Column> inputColumns;
   private final Map<String, Expression> aliases = new HashMap<>();
+  private final Set<String> ambiguousAliases = new HashSet<>();
   private final Map<Column, DeferredValue> deferredValues = new LinkedHashMap<>();
   private final Map<Object, Column> placeholdersByKey = new HashMap<>();
   private final Map<Column, ParserRuleContext> positions = new HashMap<>();
@@ -87,6 +89,16 @@ final class Scope {
 
   boolean isInputColumn(Column column) {
     return inputColumns.contains(column);
+  }
+
+  /** Sets the result of {@link GroupByBinder#findDerivedKeys}. */
+  void setDerivedGroupKeys(Set<Expression> keys) {
+    derivedGroupKeys = keys;
+  }
+
+  boolean isDerivedGroupKey(Expression value) {
+    return (!derivedGroupKeys.isEmpty() && derivedGroupKeys.contains(value))
+        || (parent != null && parent.isDerivedGroupKey(value));
   }
 
   void setAliasVisibility(AliasVisibility visibility) {
@@ -167,6 +179,9 @@ final class Scope {
             : null;
     if (alias != null
         && listMatches(nameParts).stream().map(NamedColumn::getValue).allMatch(isShadowed)) {
+      if (isAmbiguousAlias(nameParts.getFirst())) {
+        throw createAmbiguityError(nameParts);
+      }
       return Optional.of(NamedColumn.of(nameParts.getFirst(), alias));
     }
     return findInputColumn(nameParts).or(() -> findSeriesColumn(nameParts));
@@ -211,7 +226,44 @@ final class Scope {
                       .map(NamedColumn::getQualifiedName)
                       .collect(Collectors.joining(" and "))));
     }
+    if (matches.stream()
+        .anyMatch(column -> column.duplication() == NamedColumn.Duplication.AMBIGUOUS)) {
+      throw createAmbiguityError(nameParts);
+    }
     return matches.stream().findFirst();
+  }
+
+  private static WaybillException createAmbiguityError(List<String> nameParts) {
+    return new WaybillException(
+        ErrorCode.INVALID_QUERY,
+        "Column \"%s\" is ambiguous: several items of a select list have this name"
+            .formatted(String.join(".", nameParts)));
+  }
+
+  void markAmbiguousAlias(String name) {
+    ambiguousAliases.add(Syntax.foldCase(name));
+  }
+
+  boolean isAmbiguousAlias(String name) {
+    return ambiguousAliases.contains(Syntax.foldCase(name));
+  }
+
+  /**
+   * Makes the name of each of {@code items} an alias, except that an ambiguous one yields to an
+   * input column.
+   */
+  void addOutputAliases(List<NamedColumn> items) {
+    for (NamedColumn item : items) {
+      if (item.isReadable() && item.duplication() != NamedColumn.Duplication.AMBIGUOUS) {
+        Expression previous = aliases.putIfAbsent(Syntax.foldCase(item.name()), item.getValue());
+        if (previous != null && !previous.equals(item.getValue())) {
+          markAmbiguousAlias(item.name());
+        }
+      }
+    }
+    ambiguousAliases.stream()
+        .filter(name -> !listMatches(List.of(name)).isEmpty())
+        .forEach(aliases::remove);
   }
 
   /** Returns the input columns of this block and the enclosing ones. */

@@ -3,6 +3,7 @@ package dev.waybill.sql.frontend.binder;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
@@ -14,6 +15,7 @@ import dev.waybill.sql.frontend.algebra.Decorrelator;
 import dev.waybill.sql.frontend.algebra.LogicalPlans;
 import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
 import dev.waybill.sql.frontend.parser.SqlException;
+import dev.waybill.sql.frontend.parser.SqlParser;
 import dev.waybill.sql.frontend.parser.SqlParser.NumberLiteralContext;
 import dev.waybill.sql.frontend.parser.SqlParser.OrderByContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ParameterContext;
@@ -23,13 +25,15 @@ import dev.waybill.sql.frontend.parser.SqlParser.StringLiteralContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -63,11 +67,11 @@ final class SelectBinder {
     this.binder = new ExpressionBinder(queries, scope);
     this.builder = new PlanBuilder(queries.getState(), scope);
     scope.setAliasVisibility(rules.getAliasVisibility(Clause.SELECT_AND_GROUP_BY));
+    scope.setDerivedGroupKeys(GroupByBinder.findDerivedKeys(binder, syntax));
     this.selectList = new SelectList(binder, syntax);
     var groupBy = new GroupByBinder(binder, selectList);
     this.groupingSets = groupBy.bindGroupingSets(syntax.groupBy());
-    this.groupKeys = new LinkedHashSet<>(groupBy.bindListedKeys(syntax.groupBy()));
-    groupingSets.forEach(groupKeys::addAll);
+    this.groupKeys = groupBy.getBoundKeys();
     rules.checkSelect(syntax, scope);
   }
 
@@ -178,6 +182,7 @@ final class SelectBinder {
     if (clause == null || clause.DISTINCT() == null) {
       return List.of();
     }
+    SetOperationBinder.checkComparable(selectList.getValues(), "DISTINCT", rules);
     return clause.ON() == null
         ? selectList.getValues()
         : clause.expressions().expression().stream().map(this::bindOutputKey).toList();
@@ -189,11 +194,24 @@ final class SelectBinder {
           .map(value -> SortExpression.of(value, orderBy.sortOrder(), rules))
           .toList();
     }
-    return orderBy.sortItem().stream()
-        .flatMap(item ->
-            Syntax.getRowFields(item.expression()).stream()
-                .map(key -> SortExpression.of(bindOutputKey(key), item.sortOrder(), rules)))
-        .toList();
+    if (rules.prefersAliasInSortKey()) {
+      scope.addOutputAliases(selectList.getItems());
+    }
+    return orderBy.sortItem().stream().flatMap(this::bindSortItem).toList();
+  }
+
+  /** A row is never NULL, so NULLS FIRST and NULLS LAST do not apply to its fields. */
+  private Stream<SortExpression> bindSortItem(SqlParser.SortItemContext item) {
+    List<? extends ParserRuleContext> fields = Syntax.getRowFields(item.expression());
+    return fields.stream()
+        .map(field -> SortExpression.of(bindOutputKey(field), item.sortOrder(), rules))
+        .map(key ->
+            fields.size() == 1
+                ? key
+                : new SortExpression(
+                    key.value(),
+                    key.isDescending(),
+                    rules.sortsNullsFirst(false) != key.isDescending()));
   }
 
   private Expression bindOutputKey(ParserRuleContext key) {
@@ -237,6 +255,13 @@ final class SelectBinder {
         Lists.filter(
             Lists.union(distinctKeys, Lists.map(ordering, SortExpression::value)),
             key -> !itemValues.contains(key)));
+    if (distinctKeys.isEmpty() && !isAggregated()) {
+      values.addAll(
+          values.stream()
+              .filter(NanosecondRange::dropsNanoseconds)
+              .map(NanosecondRange::extractNanoseconds)
+              .toList());
+    }
     PlanNode plan = builder.projectExpressions(values);
     List<Column> outputs = plan.outputs();
     Function<Expression, Column> toColumn = value -> outputs.get(values.indexOf(value));
@@ -253,19 +278,36 @@ final class SelectBinder {
                   1,
                   columnFactory);
     }
-    return new Relation(plan, nameOutputs(outputs.iterator()), sortKeys);
+    return new Relation(plan, nameOutputs(values, outputs), sortKeys);
   }
 
   /** The keyword NULL stays untyped, so that a set operation or an outer block can type it. */
-  private List<NamedColumn> nameOutputs(Iterator<Column> outputs) {
+  private List<NamedColumn> nameOutputs(List<Expression> values, List<Column> outputs) {
+    Iterator<Column> itemOutputs = outputs.iterator();
+    Map<List<Object>, Column> outputsByNameAndValue = new HashMap<>();
     List<NamedColumn> columns = new ArrayList<>();
     for (NamedColumn item : selectList.getItems()) {
-      Column output = item.isReadable() ? outputs.next() : null;
-      columns.add(
-          output == null || item.getValue().equals(TypeCoercion.UNTYPED_NULL)
-              ? item.withName("", item.name())
-              : NamedColumn.of(
-                  item.name(), NarrowedValues.narrowValue(output, item.getValue().type())));
+      Column output = item.isReadable() ? itemOutputs.next() : null;
+      if (output == null || item.getValue().equals(TypeCoercion.UNTYPED_NULL)) {
+        columns.add(item.withName("", item.name()));
+        continue;
+      }
+      // A repetition of an item does not make its name ambiguous.
+      Expression value =
+          NarrowedValues.narrowValue(
+              rules.rejectsAmbiguity()
+                  ? outputsByNameAndValue.computeIfAbsent(
+                      List.of(Syntax.foldCase(item.name()), item.getValue()), _ -> output)
+                  : output,
+              item.getValue().type());
+      int nanosecondIndex =
+          NanosecondRange.dropsNanoseconds(item.getValue())
+              ? values.indexOf(NanosecondRange.extractNanoseconds(item.getValue()))
+              : -1;
+      if (nanosecondIndex >= 0) {
+        value = NanosecondRange.restoreChoice(outputs.get(nanosecondIndex), value);
+      }
+      columns.add(NamedColumn.of(item.name(), value).withDuplication(item.duplication()));
     }
     return columns;
   }

@@ -5,6 +5,7 @@ import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
 import dev.waybill.function.SpecialForms;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
 import dev.waybill.sql.frontend.parser.SqlParser;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionItemContext;
@@ -37,6 +38,7 @@ final class SelectList {
 
   private final List<ParserRuleContext> groupingSetKeys;
   private final Set<Expression> groupedItemValues = new HashSet<>();
+  private boolean hasStar;
 
   /** Without a SELECT clause, the list is {@code *}. */
   SelectList(ExpressionBinder binder, SelectContext select) {
@@ -51,6 +53,7 @@ final class SelectList {
     for (SelectItemContext item : syntax.selectItem()) {
       if (item instanceof StarItemContext star) {
         items.addAll(expandStar(star));
+        hasStar = true;
       } else {
         items.addAll(bindColumns((ExpressionItemContext) item));
       }
@@ -58,6 +61,10 @@ final class SelectList {
     if (items.isEmpty()) {
       throw createInvalid(syntax, "EXCLUDE removes every column of the select list");
     }
+  }
+
+  boolean hasStar() {
+    return hasStar;
   }
 
   List<NamedColumn> getItems() {
@@ -92,6 +99,9 @@ final class SelectList {
       return Optional.empty();
     }
     String name = Syntax.getIdentifier(reference.name().identifier());
+    if (scope.isAmbiguousAlias(name)) {
+      return Optional.empty();
+    }
     List<Expression> matches =
         items.stream()
             .filter(item -> item.name().equalsIgnoreCase(name))
@@ -113,18 +123,19 @@ final class SelectList {
     if (generated.isEmpty() && syntax.columnNames() != null) {
       throw createInvalid(syntax.columnNames(), "A list of aliases requires a generator");
     }
-    generated.ifPresent(columns -> columns.forEach(this::addGeneratedAlias));
+    generated.ifPresent(columns -> columns.forEach(this::addAlias));
     return generated.orElseGet(() -> List.of(bindItem(syntax)));
   }
 
-  /**
-   * An earlier alias takes precedence over the column of a generator, but not over that of UNNEST.
-   */
-  private void addGeneratedAlias(NamedColumn column) {
-    if (scope.findAlias(column.name()).isEmpty()
-        || scope.getDeferredValues(DeferredValue.GeneratorValue.class).isEmpty()) {
-      scope.addAlias(column.name(), column.getValue());
+  private void addAlias(NamedColumn item) {
+    if (binder.getState().getQueryRules().rejectsAmbiguity()
+        && scope
+            .findAlias(item.name())
+            .filter(value -> !value.equals(item.getValue()))
+            .isPresent()) {
+      scope.markAmbiguousAlias(item.name());
     }
+    scope.addAlias(item.name(), item.getValue());
   }
 
   private NamedColumn bindItem(ExpressionItemContext syntax) {
@@ -133,7 +144,7 @@ final class SelectList {
     if (alias != null) {
       checkNumberSuffix(syntax);
       NamedColumn item = separateGroupKey(NamedColumn.of(Syntax.getIdentifier(alias), value));
-      scope.addAlias(item.name(), item.getValue());
+      addAlias(item);
       return item;
     }
     Optional<NamedColumn> column =
@@ -174,7 +185,9 @@ final class SelectList {
       return item;
     }
     Expression value = item.getValue();
-    while (!groupedItemValues.add(value)) {
+    // A literal inside an expression never stands for a key.
+    while ((value instanceof Literal literal && !literal.isNull())
+        || !groupedItemValues.add(value)) {
       value = SpecialForms.createCast(value, value.type());
     }
     return NamedColumn.of(item.name(), value);

@@ -4,6 +4,7 @@ import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.MapType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.NumericParameters;
 import dev.waybill.function.TypeCoercion;
@@ -29,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Lowers UNION, INTERSECT and EXCEPT to unions, aggregates, windows and joins. */
@@ -57,7 +59,15 @@ final class SetOperationBinder {
     List<Relation> operands = new ArrayList<>(List.of(bindIntersection(terms.getFirst())));
     for (int index = 0; index < operators.size(); index++) {
       SetOperatorContext operator = operators.get(index);
-      operands.add(bindIntersection(terms.get(index + 1)));
+      Relation next = bindIntersection(terms.get(index + 1));
+      if (operands.size() > 1
+          && state.getQueryRules().resolvesUnionsPairwise()
+          && attachPosition(operator, () -> convertsToText(operands, next))) {
+        Relation prefix = attachPosition(operator, () -> applyOperator(operator, operands));
+        operands.clear();
+        operands.add(prefix);
+      }
+      operands.add(next);
       boolean continuesRun =
           operator.UNION() != null
               && index + 1 < operators.size()
@@ -89,6 +99,9 @@ final class SetOperationBinder {
       return joinOperands(JoinType.LEFT_ANTI, operator.ALL() != null, alignedOperands);
     }
     List<PlanNode> inputs = coerceOperands(alignedOperands);
+    if (operator.ALL() == null) {
+      checkComparable(inputs.getFirst().outputs(), "UNION", state.getQueryRules());
+    }
     PlanNode union =
         state.checkDepth(
             new Union(inputs, columnFactory.createColumns(inputs.getFirst().outputs())));
@@ -100,6 +113,7 @@ final class SetOperationBinder {
   /** With ALL, the n-th copy of a left row matches the n-th copy of the equal right row. */
   private Relation joinOperands(JoinType type, boolean retainsDuplicates, List<Relation> operands) {
     List<PlanNode> inputs = coerceOperands(operands);
+    checkComparable(inputs.getFirst().outputs(), "INTERSECT or EXCEPT", state.getQueryRules());
     PlanNode left =
         retainsDuplicates
             ? numberDuplicates(inputs.getFirst())
@@ -128,6 +142,45 @@ final class SetOperationBinder {
       columns.add(NamedColumn.of(name, isUntyped ? TypeCoercion.UNTYPED_NULL : outputs.get(index)));
     }
     return new Relation(plan, columns, List.of());
+  }
+
+  /** Two maps may or may not be equal if only the order of their entries differs. */
+  static void checkComparable(
+      List<? extends Expression> values, String operation, QueryRules rules) {
+    if (rules.rejectsAmbiguity()
+        && values.stream()
+            .anyMatch(value -> value.type().containsType(MapType.class::isInstance))) {
+      throw new WaybillException(
+          ErrorCode.INVALID_QUERY,
+          operation + " cannot compare MAP values; use array_sort(map_entries(...))");
+    }
+  }
+
+  /**
+   * Returns whether {@code next} turns a column into text, whose value depends on the type that
+   * {@code operands} have in common.
+   */
+  private boolean convertsToText(List<Relation> operands, Relation next) {
+    int columnCount = next.columns().size();
+    for (int index = 0; index < columnCount; index++) {
+      int columnIndex = index;
+      Function<Relation, Expression> selector =
+          operand -> operand.columns().get(columnIndex).getValue();
+      Predicate<Relation> hasText =
+          operand ->
+              operand.columns().size() != columnCount
+                  || selector.apply(operand).type().containsType(Type.VARCHAR::equals);
+      if (hasText.test(next)
+          && operands.stream().noneMatch(hasText)
+          && state
+              .getQueryRules()
+              .resolveSetColumnType(
+                  Lists.map(LogicalPlans.concatenate(operands, List.of(next)), selector))
+              .containsType(Type.VARCHAR::equals)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private PlanNode numberDuplicates(PlanNode input) {

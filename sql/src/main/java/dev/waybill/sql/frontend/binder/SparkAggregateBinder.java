@@ -10,6 +10,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.type.ListType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
+import dev.waybill.function.Closures;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.NumericParameters;
 import dev.waybill.function.SpecialForms;
@@ -142,6 +143,9 @@ final class SparkAggregateBinder {
     if (syntax.DISTINCT() == null && SparkArguments.isTableStar(binder, syntax.arguments())) {
       throw createInvalid(syntax, "count(table.*) is ambiguous; use count(*) or list the columns");
     }
+    if (syntax.arguments() == null && syntax.getChild(2).getText().equals(")")) {
+      throw createInvalid(syntax, "count requires an argument; use count(*)");
+    }
     if (arguments.size() < 2) {
       boolean countsAllRows =
           syntax.DISTINCT() == null
@@ -162,7 +166,8 @@ final class SparkAggregateBinder {
   Expression bindSum() {
     Expression value = getNumber(0);
     Type type = value.type();
-    Expression sum = deferCall("sum", List.of(NarrowedValues.widenDecimal(value)));
+    Expression sum =
+        deferCall(selectSumFunction(type), List.of(NarrowedValues.widenDecimal(value)));
     if (!type.isInteger() && !type.isDecimal()) {
       return sum;
     }
@@ -191,10 +196,27 @@ final class SparkAggregateBinder {
     }
     Type resultType =
         createDecimal(type.precision() + AVERAGE_EXTRA_DIGITS, type.scale() + AVERAGE_EXTRA_DIGITS);
-    return DecimalAverage.createCall(
-        deferCall("sum", List.of(value), conditions),
-        deferCall("count", List.of(value), conditions),
-        resultType);
+    Expression average =
+        DecimalAverage.createCall(
+            deferCall(selectSumFunction(type), List.of(value), conditions),
+            deferCall("count", List.of(value), conditions),
+            resultType);
+    return returnsNullOnOverflow() ? Closures.createTry(average) : average;
+  }
+
+  private boolean returnsNullOnOverflow() {
+    return name.startsWith("try_") || !dialect.isAnsi();
+  }
+
+  /**
+   * The optimizer has more rules for {@code sum}, which cannot overflow unless its result lacks the
+   * extra digits.
+   */
+  private String selectSumFunction(Type type) {
+    return returnsNullOnOverflow()
+            && type.precision() + SUM_EXTRA_DIGITS > Type.MAX_DECIMAL_PRECISION
+        ? "try_sum"
+        : "sum";
   }
 
   Expression bindExtreme() {
@@ -315,6 +337,8 @@ final class SparkAggregateBinder {
             resolveCall("sqrt", resolveCall("-", resolveCall("*", count, count), count)));
     return SpecialForms.createCase(
         List.of(
+            resolveCall("isnan", deferStatistic("var_pop")),
+            deferStatistic("var_pop"),
             resolveCall("=", deferStatistic("var_pop"), ZERO),
             NULL_DOUBLE,
             resolveCall("=", countLessTwo, ZERO),
@@ -352,8 +376,40 @@ final class SparkAggregateBinder {
     return FunctionBinder.deferGrouping(binder, arguments, syntax);
   }
 
+  /**
+   * The shared statistics fail for NaN and infinity, so they read 0 instead, and a separate
+   * aggregate makes the result NaN.
+   */
   Expression deferStatistic(String function) {
-    return deferCall(function, Lists.map(arguments, this::castToDouble));
+    List<Expression> values = Lists.map(arguments, this::castToDouble);
+    boolean areFinite =
+        arguments.stream()
+            .map(Expression::type)
+            .allMatch(type -> type.isInteger() || type.isDecimal());
+    if (areFinite || function.matches("(regr_)?count|covar_\\w+|regr_sxy")) {
+      return deferCall(function, values);
+    }
+    Expression result =
+        deferCall(
+            function,
+            Lists.map(
+                values,
+                value ->
+                    resolveCall(
+                        "if", resolveCall("not", resolveCall("isfinite", value)), ZERO, value)));
+    Expression first = function.equals("regr_sxx") ? values.getLast() : values.getFirst();
+    Expression last = function.equals("regr_syy") ? values.getFirst() : values.getLast();
+    Expression zeroOrNan =
+        deferCall(
+            "max",
+            List.of(resolveCall("*", resolveCall("*", first, ZERO), last)),
+            values.size() > 1 ? createNotNullTests() : List.of());
+    // A statistic of a sample is NULL for one row, whatever its value.
+    Expression nan =
+        function.matches("variance|stddev|\\w+_samp")
+            ? resolveCall("+", result, zeroOrNan)
+            : zeroOrNan;
+    return resolveCall("if", resolveCall("isnan", zeroOrNan), nan, result);
   }
 
   Expression deferCall(String function, List<Expression> values) {

@@ -15,6 +15,8 @@ import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FieldAccessContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
+import dev.waybill.sql.frontend.parser.SqlParser.StringLiteralContext;
+import dev.waybill.sql.frontend.parser.SqlParser.SubscriptContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
@@ -72,6 +74,10 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
     return switch (Syntax.unwrapExpression(value)) {
       case ColumnReferenceContext reference -> Syntax.getNameParts(reference.name()).getLast();
       case FieldAccessContext access -> Syntax.getIdentifier(access.label());
+      case SubscriptContext subscript
+          when subscript.first != null
+              && Syntax.unwrapExpression(subscript.first) instanceof StringLiteralContext key ->
+          Syntax.getStringValue(key.string());
       default -> defaultName;
     };
   }

@@ -49,7 +49,8 @@ record SparkQueryRules(SparkDialect dialect) implements QueryRules {
 
   @Override
   public void checkNaturalJoin(List<NamedColumn> commonColumns, JoinClauseContext syntax) {
-    if (commonColumns.stream().anyMatch(NamedColumn::hasSuffix)) {
+    if (commonColumns.stream()
+        .anyMatch(column -> column.duplication() != NamedColumn.Duplication.NONE)) {
       throw SqlException.createUnsupported(
           syntax, "A NATURAL JOIN on a column name that a table has twice");
     }
@@ -248,6 +249,16 @@ record SparkQueryRules(SparkDialect dialect) implements QueryRules {
 
   @Override
   public boolean matchesGroupKeysBeforeAliases() {
+    return true;
+  }
+
+  @Override
+  public boolean rejectsAmbiguity() {
+    return true;
+  }
+
+  @Override
+  public boolean resolvesUnionsPairwise() {
     return true;
   }
 }

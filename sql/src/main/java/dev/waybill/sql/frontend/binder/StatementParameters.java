@@ -95,6 +95,11 @@ public final class StatementParameters {
     return findNames(comparisons::containsKey);
   }
 
+  /** Returns false while a statement with parameters is only described. */
+  boolean hasValues() {
+    return values != null || names.isEmpty();
+  }
+
   void addComparison(ParameterContext parameter, ParameterComparison comparison) {
     comparisons.put(parameter, comparison);
   }

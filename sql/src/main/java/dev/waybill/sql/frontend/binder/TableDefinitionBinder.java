@@ -8,6 +8,7 @@ import dev.waybill.common.type.Field;
 import dev.waybill.common.type.PartitionField;
 import dev.waybill.common.type.PartitionField.Transform;
 import dev.waybill.common.type.TableDefinition;
+import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.AddColumnsContext;
@@ -27,6 +28,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** Translates the columns, partitioning and properties of CREATE TABLE. */
@@ -55,6 +57,7 @@ final class TableDefinitionBinder {
       }
     }
     syntax.tableOption().forEach(binder::addOption);
+    binder.checkNames(0, syntax);
     boolean isSparkFileTable =
         state.getOptions().language() == DialectOptions.Language.SPARK
             && syntax.tableOption().stream()
@@ -91,6 +94,7 @@ final class TableDefinitionBinder {
         binder.addColumn(column.identifier(), column.dataType());
       }
     }
+    binder.checkNames(table.fields().size(), syntax);
     return new TableChange.AddColumns(
         binder.fields.subList(table.fields().size(), binder.fields.size()));
   }
@@ -105,6 +109,15 @@ final class TableDefinitionBinder {
               "Column", name, table.fields().stream().map(Field::name)));
     }
     return index;
+  }
+
+  private void checkNames(int startIndex, ParserRuleContext position) {
+    for (Field field : fields.subList(startIndex, fields.size())) {
+      if (Stream.of(Scan.FILE_PATH_COLUMN, Scan.ROW_POSITION_COLUMN)
+          .anyMatch(field.name()::equalsIgnoreCase)) {
+        throw createInvalid(position, "The column name \"%s\" is reserved".formatted(field.name()));
+      }
+    }
   }
 
   private void addColumn(IdentifierContext identifier, DataTypeContext type) {

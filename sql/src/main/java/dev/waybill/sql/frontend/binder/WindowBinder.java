@@ -30,6 +30,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.SelectContext;
 import dev.waybill.sql.frontend.parser.SqlParser.WindowDefinitionContext;
 import dev.waybill.sql.frontend.parser.Syntax;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -228,7 +229,15 @@ final class WindowBinder {
 
   /** Replaces the offsets by key values, and gives them and the key one type. */
   private BoundWindow createRangeWindow(
-      List<Expression> partitionBy, SortExpression key, Frame frame) {
+      List<Expression> partitionBy, SortExpression writtenKey, Frame frame) {
+    // The arithmetic of TIME wraps around at midnight.
+    SortExpression key =
+        writtenKey.value().type().equals(Type.TIME)
+            ? new SortExpression(
+                resolveCall("+", Literal.of(Type.DATE, LocalDate.EPOCH), writtenKey.value()),
+                writtenKey.isDescending(),
+                writtenKey.isNullsFirst())
+            : writtenKey;
     FrameBound start = addOffset(key, frame.start());
     FrameBound end = addOffset(key, frame.end());
     Type type =

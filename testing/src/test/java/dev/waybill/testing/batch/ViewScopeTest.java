@@ -1,0 +1,91 @@
+package dev.waybill.testing.batch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.common.id.QueryId;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.testing.ResultFiles;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What the names in a view's query, and the name of a view, refer to. */
+class ViewScopeTest extends RunFixture {
+  private static final Map<String, String> SPARK = Map.of("sql.dialect", "spark");
+
+  @Test
+  void laterTemporaryObjectDoesNotChangeAnEarlierView() {
+    RunInfo run =
+        runForDay(
+            "night",
+            1,
+            """
+            script: CREATE TEMP VIEW totals AS SELECT max(v) AS total FROM history;
+            CREATE TEMP VIEW history AS SELECT 9 AS v;
+            SELECT total || ' ' || v FROM totals, history\
+            """);
+    assertThat(readValue(run, "script")).isEqualTo("0 9");
+  }
+
+  @Test
+  void viewFollowsTheReplacementOfATemporaryView() {
+    RunInfo run =
+        runForDay(
+            "night",
+            1,
+            """
+            script: CREATE TEMP VIEW "a b" AS SELECT 1 AS v; CREATE TEMP VIEW copy AS FROM "a b";
+            CREATE OR REPLACE TEMP VIEW "a b" AS SELECT 2 AS v; SELECT v::VARCHAR FROM copy\
+            """);
+    assertThat(readValue(run, "script")).isEqualTo("2");
+  }
+
+  @Test
+  void temporaryViewReadsTheTableThatItHides() {
+    String report = "report: SELECT v::VARCHAR FROM history";
+    RunInfo run =
+        runForDay(
+            "night", 1, "view: CREATE TEMP VIEW history AS SELECT v + 1 AS v FROM history", report);
+    assertThat(readValue(run, "report")).isEqualTo("1");
+    assertThat(readValue(runForDay("night", 1, "later_" + report), "later_report")).isEqualTo("1");
+  }
+
+  @Test
+  void addedTableHidesAView() {
+    writeValue("../corrected/rates", 7);
+    cluster.runQuery("CREATE VIEW rates AS SELECT 42 AS v", Map.of());
+    QueryId queryId =
+        service
+            .submitQuery(
+                new QueryRequest(
+                    "request",
+                    "",
+                    "FROM rates",
+                    Map.of(),
+                    new QuerySettings(Map.of()),
+                    Map.of("Rates", directory.resolve("corrected").toString()),
+                    ""))
+            .queryId();
+    assertThat(
+            ResultFiles.readRows(
+                cluster.getResultFiles(service.awaitQuery(queryId, Duration.ofMinutes(5)))))
+        .hasToString("[[7]]");
+  }
+
+  @Test
+  void columnListSurvivesAnAddedColumn() {
+    cluster.runQuery(
+        "CREATE TABLE orders (id INT, region STRING) USING parquet PARTITIONED BY (region)", SPARK);
+    cluster.runQuery(
+        "CREATE VIEW spark_view (order_id, `sales region`) AS SELECT * FROM orders", SPARK);
+    cluster.runQuery("CREATE VIEW default_view (order_id, sales_region) AS FROM orders", Map.of());
+    cluster.runQuery("ALTER TABLE orders ADD COLUMNS (note STRING)", SPARK);
+    cluster.runQuery("INSERT INTO orders VALUES (2, 'fragile', 'south')", SPARK);
+    assertThat(
+            cluster.queryRows(
+                "SELECT `sales region`, sales_region FROM spark_view, default_view", SPARK))
+        .hasToString("[[south, south]]");
+  }
+}
