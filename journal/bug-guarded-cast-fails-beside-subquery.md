@@ -9,6 +9,7 @@
   subqueries, and local conjuncts stayed below correlated ones.
 - **Fix:** `Guards` decides for all of these. A conjunct that can fail follows the subqueries that cannot and the
   correlated conditions, unless it joins two tables. The domain of a subquery that can fail keeps all filters.
+  Under `TRY`, the operand of `IN (query)` fails in place instead of in the join.
 - **Failed attempts:** None.
 - **Cost:** Such a domain repeats the joins of the earlier subqueries, up to 32 joins. A correlated aggregate with a
   local conjunct that can fail needs a domain. Not measured.

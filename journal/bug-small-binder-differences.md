@@ -10,6 +10,7 @@
   where the statement spells it out, so an implicit cast cannot match it. The guard of a subquery in `ON` is evaluated
   on the input that it reads, or else in a lateral join. The names came with [the search of
   scopes](bug-table-alias-hides-lambda-parameter.md).
+  A computed RANGE or GROUPS offset that is NULL or negative fails instead of giving an empty frame.
 - **Failed attempts:** None.
 - **Cost:** In a `FULL JOIN`, a guard that reads both inputs still does not protect its subquery, which then fails
   explicitly.

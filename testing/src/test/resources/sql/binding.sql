@@ -84,3 +84,12 @@ SELECT array_to_string('{"sizes":[7,{"a":8}],"b":9}' ->> '$..*', ' ');
 
 SELECT list_select([10, 20, 30], [-1, 1])::VARCHAR;
 -- expected: [NULL, 10]
+
+SELECT count(*) OVER (ORDER BY id RANGE priority PRECEDING) FROM priorities;
+-- error: USER_ERROR neither negative nor NULL
+
+SELECT count(*) OVER (ORDER BY id RANGE -id PRECEDING) FROM priorities;
+-- error: USER_ERROR neither negative nor NULL
+
+SELECT ('[1, 2]'::JSON)['1']::INTEGER;
+-- expected: 2

@@ -44,3 +44,10 @@ CREATE TABLE quantity_events AS FROM (VALUES (1, '{"quantity": 4}'), (2, '{"quan
 
 SELECT size FROM quantity_events JOIN boxes USING (size) WHERE (payload::JSON::STRUCT(quantity INTEGER)).quantity > 0;
 -- error: INVALID_CAST many
+
+SELECT TRY(payload::INTEGER IN (SELECT size + 9 FROM boxes)), TRY(coalesce(payload::INTEGER IN (FROM boxes), true))
+FROM attributes ORDER BY id;
+-- expected: false | true
+-- expected: NULL | NULL
+-- expected: true | true
+-- DuckDB: refuses a subquery in TRY

@@ -60,3 +60,9 @@ SELECT code = 1 FROM (VALUES ('one'), ('1')) v(code);
 SELECT x, x = 'a' FROM (VALUES ('a'), ('A')) v(x) UNION SELECT 'b', false ORDER BY x = 'A' DESC LIMIT 1;
 -- expected: A | false
 -- DuckDB: refuses a sort key that is no select item
+
+SELECT t > DATE '2024-01-01', t BETWEEN DATE '2023-01-01' AND DATE '2024-01-01'
+FROM (VALUES ('2024-01-01'), ('2024-01-01 10:00:00')) v(t) ORDER BY t;
+-- expected: false | true
+-- expected: true | false
+-- DuckDB: refuses an ordering of text and a date

@@ -2,7 +2,6 @@ package dev.waybill.function;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.expression.Literal;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -14,24 +13,22 @@ import java.util.function.UnaryOperator;
  * type and every implicit cast consults this class, so the binder's callers need not.
  */
 public final class NumericParameters {
-  private static final ScopedValue<UnaryOperator<Literal>> CONVERTER = ScopedValue.newInstance();
+  private static final ScopedValue<UnaryOperator<Expression>> CONVERTER = ScopedValue.newInstance();
 
   private NumericParameters() {}
 
   /**
-   * Runs {@code binder}. {@code converter} returns the number for the literal of a numeric
-   * parameter, and any other literal unchanged.
+   * Runs {@code binder}. {@code converter} returns the number for a text whose values are all
+   * numeric parameters, and any other text unchanged.
    */
-  public static <T> T bindWithConverter(UnaryOperator<Literal> converter, Supplier<T> binder) {
+  public static <T> T bindWithConverter(UnaryOperator<Expression> converter, Supplier<T> binder) {
     return ScopedValue.where(CONVERTER, converter).call(binder::get);
   }
 
   /** Returns the number of a numeric parameter, or else {@code value}. */
   public static Expression convertToNumber(Expression value) {
-    return value instanceof Literal literal
-            && TypeCoercion.isStringLiteral(literal)
-            && CONVERTER.isBound()
-        ? CONVERTER.get().apply(literal)
+    return value.type().equals(Type.VARCHAR) && CONVERTER.isBound()
+        ? CONVERTER.get().apply(value)
         : value;
   }
 

@@ -35,18 +35,23 @@ final class BitwiseCalls {
         call -> {
           List<Expression> operands = call.coerceToCommonType();
           call.checkArguments(operands.getFirst().type().isInteger());
+          Type type =
+              operands.getFirst().type().equals(Type.VOID) ? INTEGER : operands.getFirst().type();
           return FunctionRegistry.resolveCall(
               call.name().replace("^", "xor"),
-              operands.stream()
-                  .map(operand -> call.dialect().createCast(operand, operand.type()))
-                  .toList());
+              operands.stream().map(operand -> call.dialect().createCast(operand, type)).toList());
         });
     table.define(
         "~",
         1,
         1,
         call ->
-            call.dialect().resolveCall("^", getInteger(call), Literal.of(call.getType(0), -1L)));
+            call.dialect()
+                .resolveCall(
+                    "^",
+                    getInteger(call),
+                    Literal.of(
+                        call.getType(0).equals(Type.VOID) ? INTEGER : call.getType(0), -1L)));
     Map.of("shiftleft", "<<", "shiftright", ">>", "shiftrightunsigned", ">>>")
         .forEach((name, operator) ->
             table.define(

@@ -120,6 +120,7 @@ final class ConditionalCalls {
     List<Expression> results =
         IntStream.range(0, call.getCount()).filter(isResult).mapToObj(call::get).toList();
 
+    SparkTypes.checkFieldNames(results.stream().map(Expression::type).toList());
     Type type = call.dialect().resolveCommonType(results);
     return new SpecialForm(
         SpecialForm.Form.CASE,

@@ -54,6 +54,7 @@ record SparkCall(SparkDialect dialect, String name, List<Expression> arguments) 
   }
 
   List<Expression> coerceToCommonType() {
+    SparkTypes.checkFieldNames(arguments.stream().map(Expression::type).toList());
     return dialect.coerceAll(arguments, dialect.resolveCommonType(arguments));
   }
 

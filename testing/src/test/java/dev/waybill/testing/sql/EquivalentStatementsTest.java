@@ -53,6 +53,8 @@ class EquivalentStatementsTest {
       (SELECT sum(x) FROM (VALUES (#), (3)) v(x))
       sum(#) OVER (), lag(price, @, #) OVER (ORDER BY id), ntile(@) OVER (ORDER BY id)
       DATE '2026-01-31' + @, (id, quantity) = (@, #)
+      quantity >= coalesce(#, #), quantity >= CASE WHEN id > 1 THEN # END, coalesce((SELECT #), 1)
+      (WITH p AS (SELECT # AS x) SELECT sum(x * id) FROM p, items WHERE quantity >= x)
       """;
 
   private static final String DEFAULT_EXPRESSIONS =

@@ -5,6 +5,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.TableDefinition;
 import dev.waybill.function.dialect.Dialect;
+import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.PlanNode;
@@ -154,6 +155,11 @@ final class BindingState {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /** See {@link ParameterOrigins#addColumns}. */
+  void traceParameters(List<Column> outputs, List<? extends List<? extends Expression>> rows) {
+    parameters.getOrigins().addColumns(outputs, rows);
   }
 
   StatementParameters getParameters() {

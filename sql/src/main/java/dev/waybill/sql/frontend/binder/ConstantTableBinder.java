@@ -75,9 +75,12 @@ final class ConstantTableBinder {
     if (!literalRows.isEmpty()) {
       inputs.addFirst(new ConstantRows(literalRows, columnFactory.createColumns(rows.getFirst())));
     }
-    return inputs.size() == 1
-        ? inputs.getFirst()
-        : new Union(inputs, columnFactory.createColumns(rows.getFirst()));
+    PlanNode plan =
+        inputs.size() == 1
+            ? inputs.getFirst()
+            : new Union(inputs, columnFactory.createColumns(rows.getFirst()));
+    binder.getState().traceParameters(plan.outputs(), rows);
+    return plan;
   }
 
   Relation bindTableFunction(FunctionTableContext syntax) {

@@ -5,6 +5,7 @@ import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
 import dev.waybill.common.type.Type;
+import dev.waybill.function.NumericParameters;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Expression;
@@ -172,7 +173,7 @@ final class ExpressionBinder {
   Expression bindNumericOperand(ParserRuleContext syntax) {
     return Syntax.unwrapExpression(syntax) instanceof ParameterContext parameter
         ? getState().getParameters().bindNumber(parameter)
-        : bindExpression(syntax);
+        : NumericParameters.convertToNumber(bindExpression(syntax));
   }
 
   /** Translates {@code node} as the default dialect does. */

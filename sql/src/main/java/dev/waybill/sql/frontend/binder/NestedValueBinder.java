@@ -132,6 +132,14 @@ final class NestedValueBinder {
     } else if (type instanceof MapType) {
       return resolveCall(CoreFunction.MAP_VALUE, value, subscript);
     }
+    if (type.equals(Type.JSON)
+        && subscript instanceof Literal key
+        && key.type().equals(Type.VARCHAR)
+        && key.text().matches("\\d+")) {
+      // A JSON Pointer selects an element of an array, or a member of an object.
+      return resolveCall(
+          CoreFunction.JSON_EXTRACT, value, Literal.of(Type.VARCHAR, "/" + key.text()));
+    }
     return resolveCall(
         type.equals(Type.JSON) ? CoreFunction.JSON_EXTRACT : CoreFunction.LIST_ELEMENT,
         value,

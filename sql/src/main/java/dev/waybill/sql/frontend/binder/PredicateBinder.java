@@ -14,14 +14,18 @@ import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.scalar.ListAggregates;
 import dev.waybill.plan.expression.Closure;
 import dev.waybill.plan.expression.ComparisonOperator;
+import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
+import dev.waybill.sql.frontend.algebra.Guards;
 import dev.waybill.sql.frontend.parser.SqlParser;
 import dev.waybill.sql.frontend.parser.SqlParser.BetweenContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ComparatorContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ComparisonContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DistinctFromContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionsContext;
+import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
 import dev.waybill.sql.frontend.parser.SqlParser.InContext;
 import dev.waybill.sql.frontend.parser.SqlParser.InListContext;
 import dev.waybill.sql.frontend.parser.SqlParser.LikeContext;
@@ -215,7 +219,32 @@ final class PredicateBinder {
   private Expression bindAnyRow(String operator, PredicateContext left, QueryContext query) {
     List<Expression> fields =
         Syntax.getRowFields(left).stream().map(binder::bindExpression).toList();
-    return binder.createSubqueryBinder().bindAny(operator, fields, query);
+    if (fields.stream().noneMatch(Guards::canFail) || !isInTry(left)) {
+      return binder.createSubqueryBinder().bindAny(operator, fields, query);
+    }
+    // The join evaluates the fields outside TRY, so only a second evaluation in place may fail.
+    Expression result =
+        binder
+            .createSubqueryBinder()
+            .bindAny(operator, Lists.map(fields, Closures::createTry), query);
+    return resolveCall(
+        CoreFunction.LIST_ELEMENT,
+        resolveCall(
+            CoreFunction.LIST_VALUE,
+            concatenate(List.of(result), Lists.map(fields, Expressions::createIsNull))),
+        Literal.of(Type.BIGINT, 1L));
+  }
+
+  private static boolean isInTry(ParserRuleContext syntax) {
+    for (ParserRuleContext node = syntax;
+        node != null && !(node instanceof QueryContext);
+        node = node.getParent()) {
+      if (node instanceof FunctionCallContext call
+          && Syntax.getLowerCaseIdentifier(call.functionName()).equals("try")) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -5,7 +5,6 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.function.NestedCoercion;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
@@ -47,11 +46,8 @@ record Relation(PlanNode plan, List<NamedColumn> columns, List<SortKey> ordering
     return columns.stream().map(NamedColumn::getValue).toList();
   }
 
-  /**
-   * Returns the values, with parameters and constants such as {@code []} instead of their columns,
-   * so that their context can type them.
-   */
-  List<Expression> getUntypedValues(StatementParameters parameters) {
+  /** Returns the values, with constants such as {@code []} instead of their columns. */
+  List<Expression> getUntypedValues() {
     Map<Column, Expression> assignments =
         plan instanceof Project project ? PlanNodes.getAssignments(project) : Map.of();
     return Lists.map(
@@ -59,10 +55,7 @@ record Relation(PlanNode plan, List<NamedColumn> columns, List<SortKey> ordering
         value -> {
           Expression item =
               value instanceof Column column ? assignments.getOrDefault(column, value) : value;
-          boolean isUntyped =
-              (item instanceof Literal literal && parameters.isParameterValue(literal))
-                  || (NestedCoercion.hasUntypedPart(item) && Constants.isConstant(item));
-          return isUntyped ? item : value;
+          return NestedCoercion.hasUntypedPart(item) && Constants.isConstant(item) ? item : value;
         });
   }
 

@@ -264,6 +264,7 @@ final class SelectBinder {
     }
     PlanNode plan = builder.projectExpressions(values);
     List<Column> outputs = plan.outputs();
+    binder.getState().traceParameters(outputs, List.of(values));
     Function<Expression, Column> toColumn = value -> outputs.get(values.indexOf(value));
     List<SortKey> sortKeys = SortExpression.toSortKeys(ordering, toColumn);
     if (!distinctKeys.isEmpty()) {

@@ -105,6 +105,7 @@ final class SetOperationBinder {
     PlanNode union =
         state.checkDepth(
             new Union(inputs, columnFactory.createColumns(inputs.getFirst().outputs())));
+    state.traceParameters(union.outputs(), Lists.map(inputs, PlanNode::outputs));
     return createResult(
         operator.ALL() != null ? union : LogicalPlans.createDistinct(union, union.outputs()),
         alignedOperands);
@@ -195,16 +196,16 @@ final class SetOperationBinder {
   private List<PlanNode> coerceOperands(List<Relation> operands) {
     List<List<Expression>> rows =
         coerceRows(
-            Lists.map(operands, operand -> operand.getUntypedValues(state.getParameters())),
+            Lists.map(operands, Relation::getUntypedValues),
             "The inputs of a set operation",
             state.getQueryRules()::resolveSetColumnType,
             state.getDialect());
     return IntStream.range(0, operands.size())
-        .<PlanNode>mapToObj(index ->
-            new Project(
-                operands.get(index).plan(),
-                rows.get(index),
-                columnFactory.createColumns(rows.get(index))))
+        .<PlanNode>mapToObj(index -> {
+          List<Column> outputs = columnFactory.createColumns(rows.get(index));
+          state.traceParameters(outputs, List.of(rows.get(index)));
+          return new Project(operands.get(index).plan(), rows.get(index), outputs);
+        })
         .toList();
   }
 

@@ -38,7 +38,12 @@ final class SparkAggregateTable {
         "bit_and bit_or bit_xor",
         1,
         1,
-        call -> call.deferCall(call.getName(), call.getArguments()));
+        call ->
+            call.deferCall(
+                call.getName(),
+                call.getArguments().getFirst().type().equals(Type.VOID)
+                    ? call.castArguments(Type.INTEGER)
+                    : call.getArguments()));
     define(
         "bool_and every",
         1,

@@ -49,6 +49,7 @@ public final class StatementParameters {
   private final Map<ParameterContext, ParameterComparison> comparisons = new HashMap<>();
   private final Set<Literal> boundLiterals = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private final ParameterOrigins origins = new ParameterOrigins(this::isParameterValue);
   private long boundLength;
 
   /** {@code values} is null for a statement that is only described. */
@@ -130,14 +131,13 @@ public final class StatementParameters {
 
   /** Runs {@code binder}, during which {@link NumericParameters} recognizes these parameters. */
   public <T> T bindWithNumbers(DialectOptions dialect, Supplier<T> binder) {
-    ExpressionRules rules = DialectRules.of(dialect).expressions();
-    return NumericParameters.bindWithConverter(literal -> convertToNumber(literal, rules), binder);
+    DialectRules rules = DialectRules.of(dialect);
+    return NumericParameters.bindWithConverter(
+        text -> origins.convertToNumber(text, rules), binder);
   }
 
-  private Literal convertToNumber(Literal literal, ExpressionRules rules) {
-    String text =
-        isParameterValue(literal) ? literal.text().strip().replaceFirst("^\\+(?!-)", "") : "";
-    return Constants.isNumber(text) ? rules.parseNumber(text) : literal;
+  ParameterOrigins getOrigins() {
+    return origins;
   }
 
   /** Binds a parameter in a position that requires a number, even if none is beside it. */

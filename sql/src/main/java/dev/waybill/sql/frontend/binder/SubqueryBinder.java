@@ -46,8 +46,10 @@ final class SubqueryBinder {
     Relation rows = bindRows(query);
     checkColumnCount(query, rows, 1);
     PlanNode plan = rows.projectValues(columnFactory);
-    return deferSubquery(
-        query, List.of(), new ScalarSubquery(plan), plan.outputs().getFirst().type());
+    Column output =
+        deferSubquery(query, List.of(), new ScalarSubquery(plan), plan.outputs().getFirst().type());
+    queries.getState().traceParameters(List.of(output), List.of(rows.getValues()));
+    return output;
   }
 
   /** Binds {@code ARRAY(query)}, whose elements have the order of the query. */
@@ -96,7 +98,7 @@ final class SubqueryBinder {
     Relation rows = bindRows(query);
     checkColumnCount(query, rows, fields.size());
     List<Expression> values = new ArrayList<>();
-    for (Expression value : rows.getUntypedValues(queries.getState().getParameters())) {
+    for (Expression value : rows.getValues()) {
       values.add(
           NumericParameters.convertBesideNumber(List.of(fields.get(values.size()), value))
               .getLast());

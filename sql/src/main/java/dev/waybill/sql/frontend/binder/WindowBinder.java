@@ -6,6 +6,7 @@ import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 
 import dev.waybill.common.type.Type;
+import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates OVER clauses. */
 final class WindowBinder {
+  private static final String INVALID_OFFSET_MESSAGE =
+      "A frame offset must be neither negative nor NULL";
   private static final FrameBound CURRENT_ROW = new FrameBound(BoundKind.CURRENT_ROW, null);
   private static final Frame DEFAULT_FRAME =
       new Frame(
@@ -216,13 +219,16 @@ final class WindowBinder {
     if (frame.RANGE() == null || offset.type().equals(Type.VARCHAR)) {
       offset = TypeCoercion.coerce(offset, frame.RANGE() == null ? Type.BIGINT : Type.INTERVAL);
     }
+    Expression isValid = resolveCall(">=", offset, new Literal(offset.type(), false, 0, 0, ""));
     if (Constants.isConstant(offset)) {
-      Expression isValid = resolveCall(">=", offset, new Literal(offset.type(), false, 0, 0, ""));
       if (!Constants.evaluateConstant(
               binder.getState().getDialect(), isValid, Type.BOOLEAN, "The offset")
           .equals(Literal.TRUE)) {
-        throw createInvalid(syntax, "A frame offset must be neither negative nor NULL");
+        throw createInvalid(syntax, INVALID_OFFSET_MESSAGE);
       }
+    } else if (frame.ROWS() == null) {
+      Expression error = resolveCall("error", Literal.of(Type.VARCHAR, INVALID_OFFSET_MESSAGE));
+      offset = SpecialForms.createCase(List.of(isValid, offset, error));
     }
     return new FrameBound(isPreceding ? BoundKind.PRECEDING : BoundKind.FOLLOWING, offset);
   }
