@@ -16,13 +16,17 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** What is readable of a log that may have missing or corrupt objects. Reading changes nothing. */
 public final class SalvagedLog {
   private final ObjectStore store;
   private final List<String> losses = new ArrayList<>();
   private final List<LogObject> entriesBeforeLoss = new ArrayList<>();
-  private final List<LogObject> entriesAfterLoss = new ArrayList<>();
+
+  /** The later entries, by the number of losses that precede them. */
+  private final Map<Integer, List<LogObject>> entriesAfterLoss = new TreeMap<>();
+
   private byte[] snapshot = new byte[0];
   private long lastIndex;
 
@@ -59,9 +63,12 @@ public final class SalvagedLog {
     return LogObject.concatenateRecords(entriesBeforeLoss);
   }
 
-  /** Returns the readable records after the first lost one. */
-  public List<byte[]> getRecordsAfterLoss() {
-    return LogObject.concatenateRecords(entriesAfterLoss);
+  /** Returns the readable records after the first lost one, divided at each further loss. */
+  public List<List<byte[]>> getSegmentsAfterLoss() {
+    return IntStream.rangeClosed(1, losses.size())
+        .mapToObj(
+            count -> LogObject.concatenateRecords(entriesAfterLoss.getOrDefault(count, List.of())))
+        .toList();
   }
 
   /** Makes recovery start from {@code state}. The next compaction deletes the damaged log. */
@@ -107,7 +114,10 @@ public final class SalvagedLog {
       if (entry == null) {
         losses.add(Objects.requireNonNull(errorsByIndex.get(index)));
       } else {
-        (losses.isEmpty() ? entriesBeforeLoss : entriesAfterLoss).add(entry);
+        (losses.isEmpty()
+                ? entriesBeforeLoss
+                : entriesAfterLoss.computeIfAbsent(losses.size(), _ -> new ArrayList<>()))
+            .add(entry);
       }
       lastIndex = index;
     }

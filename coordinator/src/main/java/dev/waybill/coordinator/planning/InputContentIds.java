@@ -3,11 +3,15 @@ package dev.waybill.coordinator.planning;
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.RunId;
+import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.InputIdentity;
 import dev.waybill.coordinator.state.QueryRecords;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.sql.cost.ClusterShape;
 import dev.waybill.sql.frontend.AnalyzedStatement;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.table.TableCatalog;
@@ -27,7 +31,29 @@ public final class InputContentIds {
    */
   private static final String CATALOG_INPUT = "CATALOG";
 
+  static final ClusterShape REFERENCE_SHAPE = new ClusterShape(1, 1, 1L << 30);
+
   private InputContentIds() {}
+
+  /**
+   * Returns whether the files that the write {@code plan} selects may depend on costs or on other
+   * tables. A reference plan then selects them by the statement's own filters.
+   */
+  static boolean requiresReferencePlan(
+      Submission submission, AnalyzedStatement.Query query, ExecutablePlan plan) {
+    return submission.getIsWrite()
+        && (query.root().findNodes(Scan.class).size() > 1
+            || !query.root().findNodes(Join.class).isEmpty()
+            || !plan.settings().get(QuerySettings.SCAN_PRUNING)
+            || plan.stages().stream().anyMatch(PlannedStage::readsBuckets));
+  }
+
+  static QuerySettings createReferenceSettings(QuerySettings settings) {
+    return settings
+        .withValue(QuerySettings.SCAN_PRUNING, "true")
+        .withValue(QuerySettings.RANGE_DERIVATION, "false")
+        .withValue(QuerySettings.NULL_KEY_FILTERS, "false");
+  }
 
   /**
    * Returns an id for each table and view that {@code plan} reads, except the table that it writes.
@@ -38,6 +64,7 @@ public final class InputContentIds {
       AnalyzedStatement statement,
       AnalyzedStatement.@Nullable Query query,
       ExecutablePlan plan,
+      ExecutablePlan referencePlan,
       QueryCatalog tables,
       Map<String, String> views) {
     Map<String, String> contentIds = new HashMap<>();
@@ -49,7 +76,7 @@ public final class InputContentIds {
     for (String name : plan.tables().keySet()) {
       contentIds.put(
           name.toLowerCase(Locale.ROOT),
-          describeInput(name, submission, plan, tables).formatText());
+          describeInput(name, submission, plan, referencePlan, tables).formatText());
     }
     switch (statement) {
       case AnalyzedStatement.CreateTable create -> contentIds.remove(create.name());
@@ -80,27 +107,30 @@ public final class InputContentIds {
   }
 
   private static InputIdentity describeInput(
-      String name, Submission submission, ExecutablePlan plan, QueryCatalog tables) {
+      String name,
+      Submission submission,
+      ExecutablePlan plan,
+      ExecutablePlan referencePlan,
+      QueryCatalog tables) {
     Optional<CatalogEntry> entry = tables.findCreatedTable(name);
-    if (entry.isPresent()) {
-      String tableId = computeTableId(entry.get(), submission);
-      return new InputIdentity(
-          isIdentifiedByWrites(entry.get(), submission) ? tableId : plan.computeInputDigest(name),
-          tableId,
-          "",
-          "");
-    }
     TableSnapshot snapshot = Objects.requireNonNull(plan.tables().get(name)).snapshot();
+    String tableId =
+        entry.map(table -> computeTableId(table, submission)).orElseGet(snapshot::getContentId);
+    if (entry.isPresent() && isIdentifiedByWrites(entry.get(), submission)) {
+      return new InputIdentity(tableId, tableId, "", "", "");
+    }
     var portable = new PortableDigest();
     // A query is simply computed again on another host.
-    if (submission.getIsWrite() && !ObjectStores.isRemote(snapshot.uri())) {
-      portable.addSelections(plan, name);
+    if (entry.isEmpty() && submission.getIsWrite() && !ObjectStores.isRemote(snapshot.uri())) {
+      portable.addSelections(referencePlan, name);
     }
+    String selectionId = plan.computeInputDigest(name);
     return new InputIdentity(
-        plan.computeInputDigest(name),
-        snapshot.getContentId(),
+        selectionId,
+        tableId,
         portable.getId(),
-        portable.getObserverId());
+        portable.getObserverId(),
+        submission.getIsWrite() ? referencePlan.computeInputDigest(name) : "");
   }
 
   private static String computeTableId(CatalogEntry entry, Submission submission) {

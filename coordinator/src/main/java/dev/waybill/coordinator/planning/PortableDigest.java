@@ -16,15 +16,13 @@ import java.util.TreeSet;
 final class PortableDigest {
   private final Set<String> selectionIds = new TreeSet<>();
   private final Set<String> observers = new TreeSet<>();
-  private boolean isComplete = true;
 
+  /** {@code plan} must read no buckets. */
   void addSelections(ExecutablePlan plan, String tableName) {
     TableSnapshot snapshot = Objects.requireNonNull(plan.tables().get(tableName)).snapshot();
     for (PlannedStage stage : plan.stages()) {
       for (Scan scan : stage.stage().findNodes(Scan.class)) {
-        if (scan.tableName().equals(tableName) && scan.buckets() != null) {
-          isComplete = false;
-        } else if (scan.tableName().equals(tableName)) {
+        if (scan.tableName().equals(tableName)) {
           addSelection(Objects.requireNonNull(stage.scanLayout()).splits().getFiles());
         }
       }
@@ -34,9 +32,9 @@ final class PortableDigest {
     }
   }
 
-  /** Returns an empty text if the selection is unknown, because a scan reads buckets. */
+  /** Returns an empty text if no version depends on the host. */
   String getId() {
-    return isComplete && !observers.isEmpty() ? IdDigests.deriveId(List.copyOf(selectionIds)) : "";
+    return observers.isEmpty() ? "" : IdDigests.deriveId(List.copyOf(selectionIds));
   }
 
   /** Returns an empty text if no version depends on the host. */

@@ -121,7 +121,20 @@ public final class SqlPlanner implements Planner {
         submission.getRunKey().isEmpty()
             ? Map.of()
             : InputContentIds.computeIds(
-                submission, statement, query, plan, tables, catalog.getViews());
+                submission,
+                statement,
+                query,
+                plan,
+                query != null && InputContentIds.requiresReferencePlan(submission, query, plan)
+                    ? createQueryPlan(
+                        query,
+                        effect.createOutput(query, writePlanner),
+                        InputContentIds.createReferenceSettings(settings),
+                        InputContentIds.REFERENCE_SHAPE,
+                        List.of())
+                    : plan,
+                tables,
+                catalog.getViews());
     ExecutablePlan finalPlan =
         switch (statement) {
           case AnalyzedStatement.Explain explain when explain.isAnalyze() ->

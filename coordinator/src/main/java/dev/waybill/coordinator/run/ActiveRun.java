@@ -24,6 +24,7 @@ final class ActiveRun {
   final SharingPlanner sharing;
   final SharedPass pass;
   final CommittedWrites commits = new CommittedWrites();
+  final Version1Queries version1Queries;
   final long sizeBytes;
   final CompletableFuture<Void> submissionDurable = new CompletableFuture<>();
 
@@ -40,9 +41,11 @@ final class ActiveRun {
   ActiveRun(
       LoggedRun logged,
       StatementPlanner planner,
+      Version1Queries version1Queries,
       Function<ActiveRun, SharingPlanner> sharingFactory) {
     this.logged = logged;
     this.planner = planner;
+    this.version1Queries = version1Queries;
     pass = planner.offers.pass;
     sizeBytes = RunRecords.computeSize(logged.getRecord());
     statements =

@@ -11,6 +11,7 @@ import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.state.QueryRecords;
+import dev.waybill.coordinator.write.TableCommitter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +55,9 @@ final class ActiveStatement {
 
   /** The latest committed write of the run key, once {@link CommittedWrites} has loaded it. */
   @Nullable QuerySummary lastCommit;
+
+  /** Whether an external catalog still has the table of {@link #lastCommit}. */
+  TableCommitter.TableMatch tableMatch = TableCommitter.TableMatch.SAME;
 
   /** Whether {@link RepetitionRules} refused the statement under this leader. */
   boolean isRefused;

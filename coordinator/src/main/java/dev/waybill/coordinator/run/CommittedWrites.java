@@ -2,8 +2,10 @@ package dev.waybill.coordinator.run;
 
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.WriteDirectories;
 import dev.waybill.coordinator.state.DurableState;
 import dev.waybill.coordinator.state.QueryRecords;
+import dev.waybill.coordinator.write.TableCommitter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +36,12 @@ final class CommittedWrites {
   /** Removes what no decision needs, because a submission may retain thousands of commits. */
   static QuerySummary trimSummary(QuerySummary summary) {
     QuerySummary.Builder trimmed =
-        summary.toBuilder().clearStages().clearResult().clearWriteDirectories();
+        summary.toBuilder()
+            .clearStages()
+            .clearResult()
+            .setWriteDirectories(
+                WriteDirectories.newBuilder()
+                    .setTableUuid(summary.getWriteDirectories().getTableUuid()));
     if (!summary.getSubmission().getStatementDigest().isEmpty()) {
       trimmed.getSubmissionBuilder().clearSql().clearParameters();
     }
@@ -45,22 +52,44 @@ final class CommittedWrites {
   CompletableFuture<Void> loadCommits(
       RunContext context, QueryRunner queries, ActiveStatement statement) {
     return CompletableFuture.allOf(
-        Stream.concat(
-                statement.record.getReadNamesList().stream(),
-                Stream.of(statement.record.getWrite().getName()))
-            .map(name ->
-                lookupsByName.compute(
-                    name,
-                    (_, lookup) ->
-                        lookup == null || lookup.isCompletedExceptionally()
-                            ? CompletableFuture.allOf(
-                                statement
-                                    .run
-                                    .streamChanges(name)
-                                    .map(writer -> loadCommit(context.state(), queries, writer))
-                                    .toArray(CompletableFuture<?>[]::new))
-                            : lookup))
-            .toArray(CompletableFuture<?>[]::new));
+            Stream.concat(
+                    statement.record.getReadNamesList().stream(),
+                    Stream.of(statement.record.getWrite().getName()))
+                .map(name ->
+                    lookupsByName.compute(
+                        name,
+                        (_, lookup) ->
+                            lookup == null || lookup.isCompletedExceptionally()
+                                ? CompletableFuture.allOf(
+                                    statement
+                                        .run
+                                        .streamChanges(name)
+                                        .map(writer -> loadCommit(context.state(), queries, writer))
+                                        .toArray(CompletableFuture<?>[]::new))
+                                : lookup))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> loadExternalTable(context, statement));
+  }
+
+  /**
+   * Sets {@link ActiveStatement#tableMatch} if its loaded commit wrote an external table, because
+   * this cluster's entry does not show whether another engine has dropped that.
+   */
+  private static CompletableFuture<Void> loadExternalTable(
+      RunContext context, ActiveStatement statement) {
+    QuerySummary commit = statement.lastCommit;
+    if (commit == null
+        || !commit.getCatalogChange().getIsExternal()
+        || !new WriteTarget(statement, context.state().getCatalog()).containsWrite(commit)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.supplyAsync(
+            () -> context.planner().getCommitter().matchExternalTable(statement.submission, commit),
+            context.plannerPool())
+        .whenCompleteAsync((_, _) -> {}, context.eventLoop())
+        .thenAccept(match ->
+            statement.tableMatch =
+                commit.equals(statement.lastCommit) ? match : TableCommitter.TableMatch.SAME);
   }
 
   private static CompletableFuture<Void> loadCommit(

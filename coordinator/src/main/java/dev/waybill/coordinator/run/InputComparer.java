@@ -131,21 +131,19 @@ final class InputComparer {
   /** Fails if planning may succeed later. */
   private CompletableFuture<InputComparison> comparePlan(CompletableFuture<ExecutablePlan> plan) {
     return plan.handleAsync(
-            (planned, failure) -> {
-              if (failure == null) {
-                return addTableIds(planned.record().toBuilder().clearPlan().build(), null);
-              }
-              WaybillException error = WaybillException.from(failure);
-              boolean canExecute = !statement.record.hasWrite() && skipPlanning().isReadable();
-              if (canExecute
-                  ? error.getCode() == ErrorCode.STORE_UNAVAILABLE
-                  : error.getCode().isRetryable()) {
-                throw error;
-              }
-              return addTableIds(null, error);
-            },
+            (_, failure) -> Optional.ofNullable(failure).map(WaybillException::from),
             context.eventLoop())
-        .thenCompose(comparison -> comparison);
+        .thenCompose(failure -> {
+          if (failure.isEmpty()) {
+            return addTableIds(plan.resultNow().record().toBuilder().clearPlan().build(), null);
+          }
+          ErrorCode code = failure.get().getCode();
+          boolean canExecute = !statement.record.hasWrite() && skipPlanning().isReadable();
+          if (canExecute ? code == ErrorCode.STORE_UNAVAILABLE : code.isRetryable()) {
+            throw failure.get();
+          }
+          return addTableIds(null, failure.get());
+        });
   }
 
   private CompletableFuture<InputComparison> addTableIds(
@@ -153,7 +151,8 @@ final class InputComparer {
     List<String> names =
         committedQueries.stream()
             .flatMap(query -> query.getContentIdsByInputMap().keySet().stream())
-            .filter(name -> plan == null || !plan.containsContentIdsByInput(name))
+            .filter(
+                name -> plan == null || !plan.containsContentIdsByInput(name) || lacksTableId(name))
             .filter(name -> !superseded.missingNames().contains(name))
             .distinct()
             .toList();
@@ -168,6 +167,12 @@ final class InputComparer {
         .thenApplyAsync(_ -> computeTableIds(names, catalog, sources), context.plannerPool())
         .whenCompleteAsync((_, _) -> {}, context.eventLoop())
         .thenApply(tableIds -> new InputComparison(versions, superseded, plan, error, tableIds));
+  }
+
+  private boolean lacksTableId(String name) {
+    return statement.record.hasWrite()
+        && committedQueries.getFirst().getSubmission().getRunOwnerId().isEmpty()
+        && committedQueries.getFirst().containsContentIdsByInput(name);
   }
 
   /** Omits the tables that cannot be read. It may block. */

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The current inputs of a statement, for comparison with those of its earlier queries.
  *
  * @param plan null if planning failed or was unnecessary
- * @param tableIds the {@link InputIdentity#tableId} of each earlier input that {@code plan} lacks
+ * @param tableIds the {@link InputIdentity#tableId} of each earlier input that {@code plan} lacks,
+ *     or that a write before format version 4 read
  */
 record InputComparison(
     InputVersions versions,
@@ -69,11 +70,10 @@ record InputComparison(
       return hasOtherContent || PendingVersions.isChanged(version)
           ? Difference.CHANGED
           : Difference.NONE;
-    } else if (plannedId != null && InputIdentity.areEquivalent(earlierId, plannedId)) {
-      return Difference.NONE;
     } else if (plannedId != null) {
-      return earlier.mayBeCopyOf(InputIdentity.parseText(plannedId))
-          ? Difference.UNKNOWN
+      return InputIdentity.areEquivalent(earlierId, plannedId)
+              || earlier.hasTableId(tableIds.getOrDefault(name, ""))
+          ? Difference.NONE
           : Difference.CHANGED;
     } else if (isPlanExact) {
       return Difference.CHANGED;

@@ -7,6 +7,7 @@ import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.run.ActiveStatement.Phase;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryRecords;
+import dev.waybill.coordinator.write.TableCommitter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +48,10 @@ final class OverlappingSubmissions {
       QuerySummary commit = CommittedWrites.trimSummary(summary);
       statementsByKey.getOrDefault(new Key(owner), List.of()).stream()
           .filter(statement -> statement.record.hasWrite())
-          .forEach(statement -> statement.lastCommit = commit);
+          .forEach(statement -> {
+            statement.lastCommit = commit;
+            statement.tableMatch = TableCommitter.TableMatch.SAME;
+          });
     }
   }
 

@@ -115,14 +115,18 @@ final class RepetitionRules {
     if (!change.getName().equals(target.getName())
         || !change.getSourceName().equals(record.getSourceName())
         || change.getIsDrop() != isDrop()) {
-      return isModification ? repeatIfNamed(committed) : repeatWrite(committed);
+      return isModification || !canRepeat(committed)
+          ? repeatIfNamed(committed)
+          : repeatWrite(committed);
     } else if (!record.getSourceName().isEmpty()) {
       return isNamedForRerun() && target.hasRecreatedSource(committed)
           ? repeatWrite(committed)
           : retainWrite(committed);
     } else if (target.isUndone(committed)) {
       return repeatWrite(committed);
-    } else if (target.isCreatedOutsideRun(committed) && !record.getIsWrittenOnce()) {
+    } else if (target.isCreatedOutsideRun(committed)
+        && !record.getIsWrittenOnce()
+        && !(isDrop() && keepsWrites())) {
       boolean isOverridden = keepsWrites() || (isNamedForRerun() && isChanged(committed));
       return isModification && isOverridden
           ? repeatIfNamed(committed)

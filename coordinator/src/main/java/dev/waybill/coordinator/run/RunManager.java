@@ -49,6 +49,7 @@ public final class RunManager {
   private final RunContext context;
   private final QueryRunner queries;
   private final CrashIsolation isolation;
+  private final Version1Queries version1Queries;
   private final RunMetrics metrics = new RunMetrics();
   private final Map<SubmissionId, ActiveRun> runs = new LinkedHashMap<>();
   private final Map<QueryId, List<ActiveStatement>> statementsByQuery = new HashMap<>();
@@ -65,6 +66,7 @@ public final class RunManager {
   public RunManager(RunContext context, QueryRunner queries) {
     this.context = context;
     this.queries = queries;
+    version1Queries = new Version1Queries(context);
     isolation = new CrashIsolation(context);
     for (LoggedRun logged : context.state().getLoggedRuns().getRuns().values()) {
       addRun(logged).submissionDurable.complete(null);
@@ -139,6 +141,11 @@ public final class RunManager {
   public void onQueryFinished(QuerySummary summary, CompletableFuture<?> completion) {
     ActiveStatement owner = getStatement(summary.getSubmission());
     overlaps.recordCommit(owner, summary);
+    if (owner.run.logged.getRecord().getIsCanceled()
+        && summary.getFailure().getErrorCode().equals(ErrorCode.CANCELED.name())) {
+      // They may have attached again while the cancellation waited for an attempted commit.
+      detachLaterStatements(owner, QueryRecords.getQueryId(summary));
+    }
     applyOutcome(owner.run, owner.run.logged.getOutcomes().getLast());
     var _ = completion.thenRun(() -> onOutcomeDurable(owner.run));
     for (ActiveStatement statement :
@@ -283,6 +290,7 @@ public final class RunManager {
         new ActiveRun(
             logged,
             new StatementPlanner(context, queries, isolation, logged),
+            version1Queries,
             created ->
                 new SharingPlanner(
                     context,

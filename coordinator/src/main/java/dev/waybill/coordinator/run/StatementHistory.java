@@ -4,6 +4,8 @@ import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.SavedResult;
+import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.run.QueryRunner.UnfinishedQuery;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.DurableState;
@@ -100,7 +102,7 @@ final class StatementHistory {
       summary.resultNow().filter(this::isCommitted).ifPresent(committedQueries::add);
     }
     return committedQueries.isEmpty()
-        ? collectVersion1Query()
+        ? collectVersion1Query().thenCompose(_ -> collectArchivedVersion1Write())
         : CompletableFuture.completedFuture(null);
   }
 
@@ -130,6 +132,32 @@ final class StatementHistory {
                 .ifPresent(committedQueries::add));
   }
 
+  /** Searches only for a write of that version that would otherwise replace or drop a table. */
+  private CompletableFuture<Void> collectArchivedVersion1Write() {
+    TableWrite write = statement.record.getWrite();
+    if (!committedQueries.isEmpty()
+        || write.getKind() == TableWrite.Kind.MODIFY_IN_PLACE
+        || !state.getCatalog().entries().containsKey(write.getName())
+        || !statement.getPrincipal().equals(Principal.ADMINISTRATOR)
+        || unfinishedQuery != null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return statement
+        .run
+        .version1Queries
+        .findQueryIds(statement.record.getRunKey())
+        .thenCompose(queryIds -> {
+          List<CompletableFuture<Optional<QuerySummary>>> writes =
+              queryIds.stream().map(this::findVersion1Write).toList();
+          return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
+              .thenRun(() ->
+                  writes.stream()
+                      .flatMap(summary -> summary.resultNow().stream())
+                      .findFirst()
+                      .ifPresent(committedQueries::add));
+        });
+  }
+
   private CompletableFuture<Optional<QuerySummary>> findVersion1Write(QueryId queryId) {
     return queries.findSummary(queryId).thenApply(summary -> summary.filter(this::isVersion1Query));
   }
@@ -141,10 +169,24 @@ final class StatementHistory {
         && isCommitted(summary);
   }
 
+  /** A write that a repair restored may lack its run key, which its query id proves. */
   private boolean isCommitted(QuerySummary summary) {
     return statement.record.hasWrite()
         ? QueryRecords.isCommittedWrite(summary)
+            || summary.hasCatalogChange()
+            || isSkippedInVersion1(summary)
         : summary.hasResult();
+  }
+
+  /** Format version 1 does not mark writes. */
+  private boolean isSkippedInVersion1(QuerySummary summary) {
+    return summary.getSubmission().getPrincipal().isEmpty()
+        && summary.getResult().getColumnsList().stream()
+            .map(SavedResult.Column::getName)
+            .toList()
+            .equals(List.of("status"))
+        && (statement.record.getKeepsExisting()
+            || statement.record.getWrite().getKind() == TableWrite.Kind.DROP);
   }
 
   private CompletableFuture<Optional<QuerySummary>> findSummary(int generation) {

@@ -74,7 +74,7 @@ record SupersededInputs(Set<String> missingNames, Set<String> rewrittenNames) {
     }
     QueryId creatorId = Catalog.getCreatorId(write);
     if (creatorId.value().equals(version.getTableQueryId())) {
-      return change.getState().getSequenceNumber() < version.getState().getSequenceNumber();
+      return change.getState().getSequenceNumber() <= version.getState().getSequenceNumber();
     }
     CatalogEntry entry = catalog.entries().get(change.getName());
     return entry != null

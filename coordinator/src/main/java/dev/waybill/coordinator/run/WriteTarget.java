@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.run;
 
+import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.id.RunId;
@@ -41,7 +42,11 @@ final class WriteTarget {
       Function<String, Optional<CatalogEntry>> entryFinder) {
     this.statement = statement;
     this.catalog = catalog;
-    entry = entryFinder.apply(statement.record.getWrite().getName()).orElse(null);
+    entry =
+        entryFinder
+            .apply(statement.record.getWrite().getName())
+            .flatMap(found -> correctExternalEntry(statement, found))
+            .orElse(null);
     source = entryFinder.apply(statement.record.getSourceName()).orElse(null);
   }
 
@@ -117,7 +122,7 @@ final class WriteTarget {
     } else if (entry == null) {
       return catalog
           .findEntryCreatedBy(Catalog.getCreatorId(write))
-          .filter(this::isWrittenOnlyByRun)
+          .filter(table -> !table.getName().equals(getName()) && isWrittenOnlyByRun(table))
           .isPresent();
     }
     return isCreatedByRun(entry)
@@ -191,6 +196,25 @@ final class WriteTarget {
                         QueryRecords.deriveKeyedId(statement.getPrincipal(), runKey, generation))
                     .takeWhile(id -> !versions.contains(id))
                     .anyMatch(id -> id.value().equals(queryId)));
+  }
+
+  /** Replaces {@code entry} if another engine has dropped its table, or created another one. */
+  private static Optional<CatalogEntry> correctExternalEntry(
+      ActiveStatement statement, CatalogEntry entry) {
+    QuerySummary commit = statement.lastCommit;
+    if (commit == null || !Catalog.listVersions(entry).contains(Catalog.getCreatorId(commit))) {
+      return Optional.of(entry);
+    }
+    return switch (statement.tableMatch) {
+      case SAME -> Optional.of(entry);
+      case ABSENT -> Optional.empty();
+      case OTHER ->
+          Optional.of(
+              CatalogEntry.newBuilder()
+                  .setName(entry.getName())
+                  .setQueryId(IdDigests.deriveId(List.of()))
+                  .build());
+    };
   }
 
   private static List<String> listRunKeys(CatalogEntry table) {

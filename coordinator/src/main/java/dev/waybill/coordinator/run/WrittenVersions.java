@@ -13,6 +13,7 @@ import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.write.CommitRequest;
+import dev.waybill.coordinator.write.TableCommitter;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,11 +21,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Relates the committed writes of a run to the versions of their tables. */
 final class WrittenVersions {
+  /** Matches every time travel clause, and possibly other text. */
+  private static final Pattern TIME_TRAVEL = Pattern.compile("(?i)\\bAT\\s*\\(|\\bAS\\s+OF\\b");
+
   private WrittenVersions() {}
 
   /**
@@ -41,6 +46,9 @@ final class WrittenVersions {
       // Unless the table was external, this is the empty version, whatever has the name now.
       return outcome.setWrittenVersion(
           Catalog.findWrittenVersion(summary).orElse(CatalogVersion.getDefaultInstance()));
+    }
+    if (statement.tableMatch != TableCommitter.TableMatch.SAME) {
+      return outcome.setWrittenVersion(CatalogVersion.newBuilder().setIsSuperseded(true));
     }
     return outcome.setWrittenVersion(
         summary.getCatalogChange().getName().equals(write.getName())
@@ -82,7 +90,12 @@ final class WrittenVersions {
             .orElseGet(
                 () -> CatalogVersion.newBuilder().setTableQueryId(creatorId.value()).build());
     // A preceding modification that has run again has a later version, which includes this write.
-    if (!previous.getIsObserved() && SupersededInputs.containsWrite(previous, write, catalog)) {
+    boolean isSameSnapshot =
+        previous.getTableQueryId().equals(creatorId.value())
+            && previous.getState().getSequenceNumber() == written.getState().getSequenceNumber();
+    if (!previous.getIsObserved()
+        && !isSameSnapshot
+        && SupersededInputs.containsWrite(previous, write, catalog)) {
       return previous;
     }
     Optional<CatalogEntry> entry =
@@ -127,6 +140,9 @@ final class WrittenVersions {
                       name.equals(tableName)
                           || (version.hasTableQueryId()
                               && version.getTableQueryId().equals(tableId));
+                  if (isSameTable && mayReadEarlierSnapshot(statement)) {
+                    snapshotIds.add(CommitRequest.ALL_SNAPSHOTS);
+                  }
                   if (!isSameTable
                       || streamWriterDependencies(statement, name)
                           .anyMatch(writer -> writer.outcome == null)) {
@@ -166,5 +182,14 @@ final class WrittenVersions {
           statement.record.getWrite().getName(), InputVersions.findPreviousVersion(statement));
     }
     return versions;
+  }
+
+  /** Only planning resolves the snapshot that a time travel clause names. */
+  private static boolean mayReadEarlierSnapshot(ActiveStatement statement) {
+    return Stream.concat(
+            Stream.of(statement.record.getSql()),
+            InputVersions.of(statement).versionsByName().values().stream()
+                .map(CatalogVersion::getViewText))
+        .anyMatch(TIME_TRAVEL.asPredicate());
   }
 }

@@ -9,16 +9,18 @@ package dev.waybill.coordinator.state;
  * @param portableId covers the selected files without the attributes that differ between the copies
  *     of a table on several hosts
  * @param observerId covers the hosts and devices that reported those attributes
+ * @param filteredId for a write, covers the files that its own filters select, whatever the
+ *     optimizer skips besides
  */
 public record InputIdentity(
-    String selectionId, String tableId, String portableId, String observerId) {
+    String selectionId, String tableId, String portableId, String observerId, String filteredId) {
   public static InputIdentity parseText(String text) {
-    String[] parts = (text + "///").split("/", -1);
-    return new InputIdentity(parts[0], parts[1], parts[2], parts[3]);
+    String[] parts = (text + "////").split("/", -1);
+    return new InputIdentity(parts[0], parts[1], parts[2], parts[3], parts[4]);
   }
 
   public String formatText() {
-    return String.join("/", selectionId, tableId, portableId, observerId);
+    return String.join("/", selectionId, tableId, portableId, observerId, filteredId);
   }
 
   public boolean coversWholeTable() {
@@ -36,16 +38,7 @@ public record InputIdentity(
     InputIdentity right = parseText(rightText);
     return left.selectionId.equals(right.selectionId)
         || left.hasTableId(right.tableId)
-        || (left.mayBeCopyOf(right) && !left.portableId.isEmpty() && !right.portableId.isEmpty());
-  }
-
-  /** Returns whether two hosts listed the inputs, and no difference between them is known. */
-  public boolean mayBeCopyOf(InputIdentity other) {
-    return !observerId.isEmpty()
-        && !other.observerId.isEmpty()
-        && !observerId.equals(other.observerId)
-        && (portableId.equals(other.portableId)
-            || portableId.isEmpty()
-            || other.portableId.isEmpty());
+        || (!left.filteredId.isEmpty() && left.filteredId.equals(right.filteredId))
+        || (!left.observerId.equals(right.observerId) && left.portableId.equals(right.portableId));
   }
 }

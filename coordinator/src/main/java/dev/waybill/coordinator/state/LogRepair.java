@@ -3,8 +3,10 @@ package dev.waybill.coordinator.state;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.IdDigests;
+import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.log.SalvagedLog;
+import dev.waybill.coordinator.record.AuditRecord;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.LogRecord;
@@ -14,21 +16,22 @@ import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.record.StateSnapshot;
 import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.record.TableState;
 import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.protocol.StoreKeys;
-import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the state of a log that has lost entries, and names the consequences.
@@ -47,49 +50,42 @@ public final class LogRepair {
           LogRecord.BodyCase.RUN_TABLE_RESOLVED,
           LogRecord.BodyCase.STATEMENT_FINISHED,
           LogRecord.BodyCase.STATEMENT_SUSPECTED,
-          LogRecord.BodyCase.CANCELED_SUBMISSION_ID);
+          LogRecord.BodyCase.CANCELED_SUBMISSION_ID,
+          LogRecord.BodyCase.ARCHIVED_AUDIT_SEQUENCE);
+
+  /** Bounds the search for the generation of a query id. */
+  private static final int MAX_GENERATION_COUNT = 10_000;
 
   private final SalvagedLog log;
+  private final QueryArchive archive;
+  private final SalvagedTables tables;
   private final DurableState state;
   private final List<String> findings;
-  private final Map<String, Submission> unfinishedQueries = new LinkedHashMap<>();
-  private final Map<String, PlanRecord> plans = new HashMap<>();
+  private final StateSnapshot repairedState;
+  private final Map<String, UnresolvedQueries.Query> unresolvedQueries = new LinkedHashMap<>();
   private final Map<String, RunRecord> unarchivedRuns = new LinkedHashMap<>();
 
-  /** The modifications in place that were unfinished when another write changed their table. */
+  /** The unresolved writes after which another write changed one of their names. */
   private final Set<String> supersededQueryIds = new HashSet<>();
+
+  private final Set<String> restoredRenameIds = new HashSet<>();
+
+  /** The tables that are known to be dropped, whatever the lost entries contain. */
+  private final Set<String> releasedTableIds = new HashSet<>();
+
+  private int segmentIndex;
 
   /** Reads the log of {@code store} without changing it. */
   public LogRepair(ObjectStore store) {
     log = new SalvagedLog(store);
+    archive = new QueryArchive(store);
+    tables = new SalvagedTables(store);
     findings = new ArrayList<>(log.getLosses());
     StateSnapshot intact =
         DurableState.replayLog(log.getSnapshot(), log.getRecordsBeforeLoss()).createSnapshot();
     state =
         DurableState.replayLog(intact.toBuilder().clearRecords().build().toByteArray(), List.of());
-    if (isRequired()) {
-      for (LogRecord record : intact.getRecordsList()) {
-        if (record.hasQueryFinished()) {
-          state.applyRecord(record);
-        } else {
-          salvageRecord(record);
-        }
-      }
-      log.getRecordsAfterLoss()
-          .forEach(bytes -> salvageRecord(DurableState.parseMessage(bytes, LogRecord.parser())));
-      unfinishedQueries.values().forEach(this::failQuery);
-      unarchivedRuns.values().stream()
-          .filter(run -> !run.getIsSingleQuery())
-          .forEach(run ->
-              findings.add(
-                  "Submission %s of run '%s' is removed. Repeating the run reuses its committed statements"
-                      .formatted(run.getSubmissionId(), run.getRunId())));
-      findMissingFiles(store);
-      if (!state.getAccessPolicy().getUsers().isEmpty()) {
-        findings.add(
-            "A lost entry may have revoked a token or a grant. Review 'waybill users list'");
-      }
-    }
+    repairedState = isRequired() ? rebuildState(intact) : intact;
   }
 
   /** Returns whether a log object is missing or corrupt. */
@@ -104,26 +100,57 @@ public final class LogRepair {
 
   /** Stores the rebuilt state. No coordinator may be leading. */
   public void applyRepair() {
-    log.replaceState(state.createSnapshot().toByteArray());
+    log.replaceState(repairedState.toByteArray());
+  }
+
+  private StateSnapshot rebuildState(StateSnapshot intact) {
+    List<List<LogRecord>> segments = new ArrayList<>(List.of(intact.getRecordsList()));
+    for (List<byte[]> records : log.getSegmentsAfterLoss()) {
+      segments.add(
+          records.stream()
+              .map(bytes -> DurableState.parseMessage(bytes, LogRecord.parser()))
+              .toList());
+    }
+    var unresolved = new UnresolvedQueries(segments, archive);
+    unresolvedQueries.putAll(unresolved.getQueries());
+    releasedTableIds.addAll(intact.getDroppedTableQueryIdsList());
+    for (segmentIndex = 0; segmentIndex < segments.size() - 1; segmentIndex++) {
+      segments.get(segmentIndex).forEach(this::salvageRecord);
+    }
+    segments.getLast().forEach(this::salvageRecord);
+    List.copyOf(unresolvedQueries.values()).forEach(this::restoreRewrite);
+    endUnresolvedQueries();
+    unresolved.getSubmissions().forEach(this::fillEarlierGenerations);
+    unarchivedRuns.values().stream()
+        .filter(run -> !run.getIsSingleQuery())
+        .forEach(run ->
+            findings.add(
+                "Submission %s of run '%s' is removed. Repeating the run reuses its committed statements"
+                    .formatted(run.getSubmissionId(), run.getRunId())));
+    StateSnapshot.Builder snapshot = state.createSnapshot().toBuilder();
+    keepDisplacedTables(snapshot);
+    removeArchivedAuditEvents(snapshot);
+    findMissingFiles();
+    if (!state.getAccessPolicy().getUsers().isEmpty()) {
+      findings.add("A lost entry may have revoked a token or a grant. Review 'waybill users list'");
+    }
+    return snapshot.build();
   }
 
   private void salvageRecord(LogRecord record) {
     switch (record.getBodyCase()) {
-      case QUERY_SUBMITTED ->
-          unfinishedQueries.put(
-              record.getQuerySubmitted().getQueryId(), record.getQuerySubmitted());
-      case QUERY_PLANNED ->
-          plans.put(record.getQueryPlanned().getQueryId(), record.getQueryPlanned());
       case RUN_SUBMITTED ->
           unarchivedRuns.put(record.getRunSubmitted().getSubmissionId(), record.getRunSubmitted());
       case RUN_ARCHIVED ->
           unarchivedRuns.remove(record.getRunArchived().getRun().getSubmissionId());
+      case RELEASED_TABLE_QUERY_ID -> releasedTableIds.add(record.getReleasedTableQueryId());
       default -> {}
     }
     try {
-      if (record.hasQueryFinished() && !record.getQueryFinished().getIsDeleted()) {
-        unfinishedQueries.remove(record.getQueryFinished().getSubmission().getQueryId());
-        markSupersededWrites(record.getQueryFinished().getCatalogChange().getName());
+      // The catalog of the first segment already has the changes of its summaries.
+      if (segmentIndex > 0
+          && record.hasQueryFinished()
+          && !record.getQueryFinished().getIsDeleted()) {
         restoreBaseWrite(record.getQueryFinished().getCatalogChange());
         commitSummary(record.getQueryFinished());
       } else if (!PROGRESS_RECORDS.contains(record.getBodyCase())) {
@@ -138,6 +165,15 @@ public final class LogRepair {
 
   /** Commits {@code summary} as a run of its own. */
   private void commitSummary(QuerySummary summary) {
+    CatalogChange change = summary.getCatalogChange();
+    if (!change.getIsDrop()
+        && (change.getBaseQueryId().isEmpty() || !change.getSourceName().isEmpty())) {
+      restoreRenameFrom(change.getName());
+    }
+    streamEarlierQueries()
+        .filter(query ->
+            query.changesName(change.getName()) || query.changesName(change.getSourceName()))
+        .forEach(query -> supersededQueryIds.add(query.submission().getQueryId()));
     state.applyRecord(
         LogRecord.newBuilder()
             .setQuerySubmitted(
@@ -146,126 +182,185 @@ public final class LogRepair {
     state.applyRecord(LogRecord.newBuilder().setQueryFinished(summary).build());
   }
 
-  private void markSupersededWrites(String tableName) {
-    unfinishedQueries.values().stream()
-        .filter(submission ->
-            submission.getWrite().getKind() == TableWrite.Kind.MODIFY_IN_PLACE
-                && submission.getWrite().getName().equals(tableName))
-        .forEach(submission -> supersededQueryIds.add(submission.getQueryId()));
+  /** Returns the unresolved queries that may have ended before the current segment. */
+  private Stream<UnresolvedQueries.Query> streamEarlierQueries() {
+    return unresolvedQueries.values().stream().filter(query -> query.segmentIndex() < segmentIndex);
   }
 
-  /** A write from which a later version of its table was computed must not be repeated. */
-  private void restoreBaseWrite(CatalogChange laterChange) {
-    if (!laterChange.getSourceName().isEmpty()) {
-      // A rename keeps the files of its table, as a modification does.
-      if (laterChange.hasState()) {
-        restoreBaseWrite(
-            laterChange.toBuilder()
-                .setName(laterChange.getSourceName())
-                .clearSourceName()
-                .setIsInPlace(true)
-                .build());
-      }
-      return;
-    } else if (laterChange.getIsInPlace()) {
-      state
-          .getCatalog()
-          .findTableOwnedBy(new QueryId(laterChange.getBaseQueryId()))
-          .filter(name -> !name.equals(laterChange.getName()))
-          .ifPresent(name -> restoreRename(name, laterChange));
-    }
-    Submission submission = unfinishedQueries.remove(laterChange.getBaseQueryId());
-    if (submission == null) {
-      if (!laterChange.getIsInPlace()
-          || laterChange.getIsExternal()
-          || state
-              .getCatalog()
-              .findTableOwnedBy(new QueryId(laterChange.getBaseQueryId()))
-              .isPresent()) {
-        return;
-      }
-      submission =
-          Submission.newBuilder()
-              .setQueryId(laterChange.getBaseQueryId())
-              .setSql("CREATE TABLE " + laterChange.getName())
-              .build();
-    }
-    findings.add(
-        "%s lost its commit record, but table %s contains its write. Repeat its run with --keep-writes"
-            .formatted(describeQuery(submission), laterChange.getName()));
-    PlanRecord plan =
-        plans.getOrDefault(
-            submission.getQueryId(),
-            PlanRecord.newBuilder()
-                .setCatalogChange(
-                    state
-                        .getCatalog()
-                        .bindChange(laterChange.toBuilder().clearIsInPlace().build(), true))
-                .build());
-    restoreBaseWrite(plan.getCatalogChange());
-    QuerySummary.Builder summary =
-        startSummary(submission)
-            .setCatalogChange(plan.getCatalogChange())
-            .putAllContentIdsByInput(plan.getContentIdsByInputMap());
-    if (laterChange.getIsInPlace()) {
-      // The table remains in this query's directory, which a tombstone would release for deletion.
-      summary.getCatalogChangeBuilder().setState(laterChange.getState());
-      commitSummary(summary.setResult(SavedResult.getDefaultInstance()).build());
-    } else {
-      commitSummary(QueryRecords.createTombstone(summary.build()));
+  /** A lost RENAME, rather than a replacement, may be why {@code name} gets another table. */
+  private void restoreRenameFrom(String name) {
+    if (state.getCatalog().entries().containsKey(name)) {
+      streamEarlierQueries()
+          .filter(query ->
+              query.sourceName().equals(name)
+                  && !restoredRenameIds.contains(query.submission().getQueryId()))
+          .findFirst()
+          .ifPresent(rename -> restoreRename(name, rename.submission().getWrite().getName()));
     }
   }
 
-  private void restoreRename(String sourceName, CatalogChange laterChange) {
-    String name = laterChange.getName();
+  private void restoreRename(String sourceName, String targetName) {
+    streamEarlierQueries()
+        .filter(query -> query.sourceName().equals(sourceName))
+        .forEach(query -> restoredRenameIds.add(query.submission().getQueryId()));
     findings.add(
         "The rename of %s to %s lost its commit record, and is restored"
-            .formatted(sourceName, name));
+            .formatted(sourceName, targetName));
+    commitChange(
+        "ALTER TABLE %s RENAME TO %s".formatted(sourceName, targetName),
+        state
+            .getCatalog()
+            .bindChange(
+                CatalogChange.newBuilder().setName(targetName).setSourceName(sourceName).build(),
+                /* readsTarget= */ false));
+  }
+
+  /** Commits {@code change} as a query that belongs to no run. */
+  private void commitChange(String sql, CatalogChange change) {
     Submission submission =
         Submission.newBuilder()
-            .setQueryId(IdDigests.deriveId(List.of("rename", laterChange.toString())))
-            .setSql("ALTER TABLE %s RENAME TO %s".formatted(sourceName, name))
+            .setQueryId(IdDigests.deriveId(List.of(sql, change.toString())))
+            .setSql(sql)
             .build();
     commitSummary(
         startSummary(submission)
-            .setCatalogChange(
-                CatalogChange.newBuilder()
-                    .setName(name)
-                    .setSourceName(sourceName)
-                    .setBaseQueryId(laterChange.getBaseQueryId()))
+            .setCatalogChange(change)
             .setResult(SavedResult.getDefaultInstance())
             .build());
   }
 
-  private void failQuery(Submission submission) {
-    if (state.findCommitAttempt(new QueryId(submission.getQueryId())).isPresent()
-        || plans
-            .getOrDefault(submission.getQueryId(), PlanRecord.getDefaultInstance())
-            .getCatalogChange()
-            .getIsExternal()) {
-      failWithUnknownCommit(submission, "an external catalog");
+  /** Restores the version of the table from which {@code laterChange} was computed. */
+  private void restoreBaseWrite(CatalogChange laterChange) {
+    String baseId = laterChange.getBaseQueryId();
+    if (baseId.isEmpty() || laterChange.getIsExternal()) {
       return;
     }
-    if (supersededQueryIds.contains(submission.getQueryId())) {
-      failWithUnknownCommit(
-          submission,
-          submission.getWrite().getName() + ", whose later versions would contain its rows");
+    boolean isRename = !laterChange.getSourceName().isEmpty();
+    String name = isRename ? laterChange.getSourceName() : laterChange.getName();
+    boolean keepsFiles = laterChange.hasState() && (isRename || laterChange.getIsInPlace());
+    if (state.getCatalog().findEntryCreatedBy(new QueryId(baseId)).isEmpty()
+        && (keepsFiles || unresolvedQueries.containsKey(baseId))) {
+      restoreCreation(baseId, name, keepsFiles ? laterChange.getState() : null);
+    }
+    CatalogEntry base = state.getCatalog().findEntryCreatedBy(new QueryId(baseId)).orElse(null);
+    if (base != null && !base.getName().equals(name)) {
+      restoreRename(base.getName(), name);
+    }
+    // A rename has the version that lost modifications committed.
+    if (base != null && isRename && keepsFiles && !base.getState().equals(laterChange.getState())) {
+      commitChange(
+          "-- The lost modifications of " + name,
+          laterChange.toBuilder().setName(name).clearSourceName().setIsInPlace(true).build());
+    }
+  }
+
+  /** If a CREATE has replaced the table that it read, only its own files have those rows. */
+  private void restoreRewrite(UnresolvedQueries.Query query) {
+    Submission submission = query.submission();
+    CatalogEntry base = state.getCatalog().entries().get(submission.getWrite().getName());
+    if (submission.getWrite().getKind() == TableWrite.Kind.MODIFY
+        && base != null
+        && (releasedTableIds.contains(base.getQueryId()) || tables.countMissingFiles(base) > 0)) {
+      tables
+          .findLatestState(submission.getQueryId())
+          .ifPresent(latest -> restoreCreation(submission.getQueryId(), base.getName(), latest));
+    }
+  }
+
+  /** {@code tableState} is null if the files of the table that {@code queryId} created are gone. */
+  private void restoreCreation(String queryId, String name, @Nullable TableState tableState) {
+    Optional<UnresolvedQueries.Query> query = Optional.ofNullable(unresolvedQueries.get(queryId));
+    Submission submission =
+        query
+            .map(UnresolvedQueries.Query::submission)
+            .orElse(
+                Submission.newBuilder().setQueryId(queryId).setSql("CREATE TABLE " + name).build());
+    PlanRecord plan =
+        query.map(UnresolvedQueries.Query::plan).orElse(PlanRecord.getDefaultInstance());
+    boolean readsTarget =
+        submission.getWrite().getKind() == TableWrite.Kind.MODIFY || !submission.hasWrite();
+    if (tableState == null && !plan.hasCatalogChange() && !readsTarget) {
       return;
     }
+    unresolvedQueries.remove(queryId);
     findings.add(
-        "%s has no readable outcome, and fails. If it had succeeded, its %s is lost"
-            .formatted(describeQuery(submission), submission.getIsWrite() ? "write" : "result"));
-    var error =
-        new WaybillException(
-            ErrorCode.CORRUPT_FILE, "The store lost log entries, and a repair ended the query");
-    commitSummary(startSummary(submission).setFailure(QueryRecords.encodeFailure(error)).build());
+        "%s lost its commit record, but table %s contains its write. Repeat its run with --keep-writes"
+            .formatted(describeQuery(submission), name));
+    restoreBaseWrite(plan.getCatalogChange());
+    // After a lost rename, the original name may belong to a newer table.
+    String originalName = submission.getWrite().getName();
+    boolean usesOriginalName =
+        submission.hasWrite()
+            && (readsTarget || !state.getCatalog().entries().containsKey(originalName));
+    CatalogChange.Builder change =
+        state
+            .getCatalog()
+            .bindChange(
+                plan.getCatalogChange().toBuilder()
+                    .setName(usesOriginalName ? originalName : name)
+                    .build(),
+                readsTarget)
+            .toBuilder();
+    Optional.ofNullable(tableState).ifPresent(change::setState);
+    QuerySummary.Builder summary =
+        startSummary(submission)
+            .setCatalogChange(change)
+            .putAllContentIdsByInput(plan.getContentIdsByInputMap());
+    // A table that remains in this query's directory needs a summary with a result.
+    commitSummary(
+        tableState != null || change.getIsView() || submission.getRunKey().isEmpty()
+            ? summary.setResult(SavedResult.getDefaultInstance()).build()
+            : QueryRecords.createTombstone(summary.build()));
+  }
+
+  private void endUnresolvedQueries() {
+    for (CatalogEntry entry : new TreeMap<>(state.getCatalog().entries()).values()) {
+      for (Submission write : tables.listKeyedWrites(entry)) {
+        if (!hasSummary(write.getQueryId())) {
+          UnresolvedQueries.Query query = unresolvedQueries.remove(write.getQueryId());
+          failWithUnknownCommit(
+              query == null ? write : query.submission(),
+              entry.getName(),
+              /* hasSucceeded= */ true);
+        }
+      }
+    }
+    unresolvedQueries.values().forEach(this::failQuery);
+  }
+
+  private void failQuery(UnresolvedQueries.Query query) {
+    Submission submission = query.submission();
+    String name = submission.getWrite().getName();
+    PlanRecord plan = query.plan();
+    boolean isExternal =
+        plan != null
+            ? plan.getCatalogChange().getIsExternal()
+            : query.segmentIndex() < segmentIndex
+                && !TemporaryNames.isTemporary(name)
+                && name.indexOf('.') != name.lastIndexOf('.');
+    if (isExternal || state.findCommitAttempt(new QueryId(submission.getQueryId())).isPresent()) {
+      failWithUnknownCommit(submission, "an external catalog", query.hasSucceeded());
+    } else if (supersededQueryIds.contains(submission.getQueryId())) {
+      failWithUnknownCommit(
+          submission, name + ", which later writes have changed", query.hasSucceeded());
+    } else if (query.hasStarted()) {
+      findings.add(
+          "%s has no readable outcome, and fails. If it had succeeded, its %s is lost"
+              .formatted(describeQuery(submission), submission.getIsWrite() ? "write" : "result"));
+      commitFailure(submission);
+    }
   }
 
   /** A repeated run does not execute such a write again, unless the user requests it. */
-  private void failWithUnknownCommit(Submission submission, String target) {
+  private void failWithUnknownCommit(Submission submission, String target, boolean hasSucceeded) {
     String finding =
-        "%s may have committed to %s. Inspect its table"
-            .formatted(describeQuery(submission), target);
+        "%s may have committed to %s. %s"
+            .formatted(
+                describeQuery(submission),
+                target,
+                hasSucceeded
+                    ? "Other records show that it succeeded, so repeat its run with --keep-writes"
+                    : "Inspect its table");
     findings.add(finding);
     commitSummary(
         startSummary(submission)
@@ -274,6 +369,39 @@ public final class LogRepair {
                 QueryRecords.encodeFailure(
                     new WaybillException(ErrorCode.COMMIT_STATE_UNKNOWN, finding)))
             .build());
+  }
+
+  private void commitFailure(Submission submission) {
+    var error =
+        new WaybillException(
+            ErrorCode.CORRUPT_FILE, "The store lost log entries, and a repair ended the query");
+    commitSummary(startSummary(submission).setFailure(QueryRecords.encodeFailure(error)).build());
+  }
+
+  /**
+   * A repeated run finds the query of {@code later} only if all earlier generations have a summary.
+   */
+  private void fillEarlierGenerations(Submission later) {
+    if (later.getRunKey().isEmpty() || later.getPrincipal().isEmpty() || later.hasRejection()) {
+      return;
+    }
+    var principal = new Principal(later.getPrincipal());
+    List<String> earlierIds =
+        IntStream.range(0, MAX_GENERATION_COUNT)
+            .mapToObj(generation ->
+                QueryRecords.deriveKeyedId(principal, later.getRunKey(), generation).value())
+            .takeWhile(queryId -> !queryId.equals(later.getQueryId()))
+            .toList();
+    if (earlierIds.size() < MAX_GENERATION_COUNT) {
+      earlierIds.stream()
+          .filter(queryId -> !hasSummary(queryId))
+          .forEach(queryId -> commitFailure(later.toBuilder().setQueryId(queryId).build()));
+    }
+  }
+
+  private boolean hasSummary(String queryId) {
+    var id = new QueryId(queryId);
+    return state.getFinishedQueries().containsKey(id) || archive.readSummary(id).isPresent();
   }
 
   private static QuerySummary.Builder startSummary(Submission submission) {
@@ -291,32 +419,72 @@ public final class LogRepair {
                 : submission.getRunKey());
   }
 
-  private void findMissingFiles(ObjectStore store) {
+  /**
+   * A table whose name a later write took is deleted only if a record states that it was dropped.
+   */
+  private void keepDisplacedTables(StateSnapshot.Builder snapshot) {
+    List<CatalogEntry> droppedTables = List.copyOf(snapshot.getDroppedTablesList());
+    List<String> droppedIds = new ArrayList<>(snapshot.getDroppedTableQueryIdsList());
+    snapshot.clearDroppedTables().clearDroppedTableQueryIds();
+    for (CatalogEntry table : droppedTables) {
+      if (state.getCatalog().findEntryCreatedBy(new QueryId(table.getQueryId())).isPresent()) {
+        droppedIds.remove(table.getQueryId());
+      } else if (releasedTableIds.contains(table.getQueryId())
+          || TemporaryNames.isTemporary(table.getName())
+          || tables.countMissingFiles(table) > 0) {
+        snapshot.addDroppedTables(table);
+      } else {
+        String name = "%s_recovered_%.8s".formatted(table.getName(), table.getQueryId());
+        findings.add(
+            "A lost entry may have renamed an earlier table %s, so it is kept as %s. Rename or drop it"
+                .formatted(table.getName(), name));
+        snapshot.addCatalogEntries(table.toBuilder().setName(name).setSpansRuns(true));
+        droppedIds.remove(table.getQueryId());
+      }
+    }
+    snapshot.addAllDroppedTableQueryIds(droppedIds);
+  }
+
+  /** Lost events shift the sequence numbers, so only its content shows which events a page has. */
+  private void removeArchivedAuditEvents(StateSnapshot.Builder snapshot) {
+    List<AuditRecord> events = new ArrayList<>(snapshot.getAuditEventsList());
+    for (Optional<AuditLog.Range> page = archive.readAuditPage(snapshot.getFirstAuditSequence());
+        page.isPresent();
+        page = archive.readAuditPage(snapshot.getFirstAuditSequence())) {
+      page.get().records().forEach(events::remove);
+      snapshot.setFirstAuditSequence(snapshot.getFirstAuditSequence() + AuditLog.PAGE_SIZE);
+    }
+    snapshot.clearAuditEvents().addAllAuditEvents(events);
+  }
+
+  private void findMissingFiles() {
+    Set<String> tableIds = new HashSet<>(releasedTableIds);
+    state.getDroppedTableQueryIds().forEach(queryId -> tableIds.add(queryId.value()));
     for (CatalogEntry entry : new TreeMap<>(state.getCatalog().entries()).values()) {
-      String directory = StoreKeys.getResultDirectory(entry.getQueryId());
-      Set<String> keys =
-          store.listObjects(directory).stream().map(ObjectInfo::key).collect(Collectors.toSet());
-      long missingCount =
-          Stream.concat(
-                  entry.getTable().getFilesList().stream().map(SavedResult.File::getName),
-                  Stream.of(entry.getState().getMetadataPath()))
-              .filter(name -> !name.isEmpty() && !keys.contains(directory + "/" + name))
-              .count();
+      tableIds.add(entry.getQueryId());
+      int missingCount = tables.countMissingFiles(entry);
       if (missingCount > 0) {
         findings.add(
             "Table %s lacks %d of its files. Drop it and create it again"
                 .formatted(entry.getName(), missingCount));
       }
     }
-    var archive = new QueryArchive(store);
-    archive.listResultQueryIds().stream()
-        .filter(queryId ->
-            !state.getFinishedQueries().containsKey(queryId)
-                && archive.readSummary(queryId).isEmpty())
-        .forEach(queryId ->
-            findings.add(
-                "Query %s lost all its records. Its files remain in %s"
-                    .formatted(
-                        queryId, store.resolveUri(StoreKeys.getResultDirectory(queryId.value())))));
+    for (QueryId queryId : archive.listResultQueryIds()) {
+      String uri = tables.store().resolveUri(StoreKeys.getResultDirectory(queryId.value()));
+      Optional<QuerySummary> summary =
+          Optional.ofNullable(state.getFinishedQueries().get(queryId))
+              .or(() -> archive.readSummary(queryId));
+      if (summary.isEmpty()) {
+        findings.add(
+            "Query %s lost all its records. Its files remain in %s".formatted(queryId, uri));
+      } else if (!tableIds.contains(queryId.value())
+          && summary.get().getCatalogChange().hasState()
+          && !summary.get().getCatalogChange().getIsInPlace()
+          && tables.findLatestState(queryId.value()).isPresent()) {
+        findings.add(
+            "Table %s is missing from the catalog. Its files remain in %s"
+                .formatted(summary.get().getCatalogChange().getName(), uri));
+      }
+    }
   }
 }

@@ -16,6 +16,7 @@ import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RunOverview;
 import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.SavedResult;
+import dev.waybill.coordinator.record.Version1Index;
 import dev.waybill.protocol.StoreKeys;
 import dev.waybill.storage.store.BackgroundThreads;
 import dev.waybill.storage.store.ObjectStore;
@@ -40,6 +41,7 @@ public final class QueryArchive {
   private static final String RUN_ID_PREFIX = "run-ids/";
   private static final int OVERVIEW_READER_COUNT = 16;
   private static final int MAX_PLAIN_TOMBSTONE_BYTES = 64;
+  private static final String VERSION_1_INDEX_KEY = "version-1-queries";
   private static final String SUMMARY_PREFIX = "queries/";
 
   private final ObjectStore store;
@@ -89,6 +91,15 @@ public final class QueryArchive {
   public Optional<AuditLog.Range> readAuditPage(long firstSequence) {
     return readObject(AUDIT_PREFIX + firstSequence, AuditPage.parser())
         .map(page -> new AuditLog.Range(firstSequence, page.getEventsList()));
+  }
+
+  public Optional<Version1Index> readVersion1Index() {
+    return readObject(VERSION_1_INDEX_KEY, Version1Index.parser());
+  }
+
+  /** Every leader derives the same index, because no build adds a query of that version. */
+  public void writeVersion1Index(Version1Index index) {
+    store.putObject(VERSION_1_INDEX_KEY, encodeObject(index.toByteString()));
   }
 
   /** Stores {@code summary}, which must be durable in the log. */

@@ -27,7 +27,6 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.ValidationException;
-import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.util.ContentFileUtil;
 import org.apache.iceberg.util.PartitionSet;
 import org.apache.iceberg.util.SnapshotUtil;
@@ -67,8 +66,7 @@ final class ChangeStager {
                   TableDefinitions.findPartitionIndexes(creation.definition(), staged.current())
                       ::get));
       case TableChange.Append _ -> appendFiles(files.streamDataFiles(staged, index -> index));
-      case TableChange.Overwrite(var values) ->
-          overwriteRows(PartitionFilters.createFilter(values));
+      case TableChange.Overwrite(var values) -> overwriteRows(values);
       case TableChange.ReplacePartitions _ -> replacePartitions();
       case TableChange.ChangeRows rowChange -> {
         var changes = new RowChanges(staged, files, rowChange, obsoletePaths::add);
@@ -151,9 +149,11 @@ final class ChangeStager {
     return writer.toManifestFile();
   }
 
-  private void overwriteRows(Expression filter) {
-    LaterWrites.verifyOverwrite(table, request.submission(), filter);
-    OverwriteFiles overwrite = table.newOverwrite().overwriteByRowFilter(filter);
+  private void overwriteRows(List<TableChange.PartitionValue> values) {
+    LaterWrites.verifyOverwrite(table, request.submission(), values);
+    OverwriteFiles overwrite =
+        table.newOverwrite().overwriteByRowFilter(PartitionFilters.createFilter(values));
+    LaterWrites.recordPartition(overwrite, request.submission(), values);
     files.listDataFiles(staged).forEach(overwrite::addFile);
     try {
       commitSnapshot(overwrite);
@@ -178,8 +178,7 @@ final class ChangeStager {
       replacement.addFile(file);
       partitions.add(file.specId(), file.partition());
     }
-    LaterWrites.verifyReplacedPartitions(
-        table, request.submission(), file -> partitions.contains(file.specId(), file.partition()));
+    LaterWrites.verifyReplacedPartitions(table, request.submission(), partitions);
     commitSnapshot(partitions.isEmpty() ? table.newFastAppend() : replacement);
   }
 

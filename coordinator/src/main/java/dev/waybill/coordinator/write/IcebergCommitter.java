@@ -70,6 +70,16 @@ public final class IcebergCommitter implements TableCommitter {
   }
 
   @Override
+  public TableMatch matchExternalTable(Submission submission, QuerySummary write) {
+    return tables
+        .addCatalogs(submission)
+        .getExternalTable(submission.getWrite().getName())
+        .loadMetadata()
+        .map(table -> LaterWrites.isOtherTable(table, write) ? TableMatch.OTHER : TableMatch.SAME)
+        .orElse(TableMatch.ABSENT);
+  }
+
+  @Override
   public void verifyRepetition(
       Submission submission, PlanRecord plan, @Nullable CatalogEntry entry) {
     LaterWrites.verifyPlan(tables.addCatalogs(submission), submission, plan, entry);
@@ -141,6 +151,9 @@ public final class IcebergCommitter implements TableCommitter {
           .equals(write.getDirectoryUrisList())) {
         return Conflict.INVALID_FILES;
       }
+    }
+    if (current != null && catalogChange.getIsExternal()) {
+      LaterWrites.verifyFirstWrite(new StagedTable(current, "").getTable(), request.submission());
     }
     TargetTable base = current;
     if (change instanceof TableChange.Create creation) {

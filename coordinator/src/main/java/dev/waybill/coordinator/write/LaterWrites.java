@@ -1,22 +1,29 @@
 package dev.waybill.coordinator.write;
 
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.RunId;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.PlanRecord;
+import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RepeatedWrite;
 import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.record.TableState;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.stage.TableChange;
+import dev.waybill.storage.table.TableVersion;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -28,9 +35,11 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotChanges;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Projections;
+import org.apache.iceberg.util.PartitionSet;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a repeated overwrite, CREATE or DROP that would discard a later write. */
@@ -41,6 +50,9 @@ final class LaterWrites {
   /** Distinguishes equal run ids of other users and clusters. */
   private static final String RUN_OWNER_PROPERTY = "waybill.run-owner";
 
+  /** The digests of the column names and values of an overwritten partition. */
+  private static final String PARTITION_PROPERTY = "waybill.partition";
+
   private LaterWrites() {}
 
   /** Names the run of {@code submission} in the summary of the new snapshot. */
@@ -49,6 +61,46 @@ final class LaterWrites {
       update.set(RUN_KEY_PROPERTY, submission.getRunKey());
       update.set(RUN_OWNER_PROPERTY, submission.getRunOwnerId());
     }
+  }
+
+  /** Names the partition of a static overwrite, which its files do not show if it has none. */
+  static void recordPartition(
+      SnapshotUpdate<?> update, Submission submission, List<TableChange.PartitionValue> values) {
+    if (!submission.getRunKey().isEmpty()) {
+      update.set(
+          PARTITION_PROPERTY, Joiner.on(',').withKeyValueSeparator('=').join(digestValues(values)));
+    }
+  }
+
+  /** Throws if the external {@code table} has a write of the statement that the log has lost. */
+  static void verifyFirstWrite(Table table, Submission submission) {
+    if (submission.hasRepeatedWrite() || submission.getRunOwnerId().isEmpty()) {
+      return;
+    }
+    for (Snapshot snapshot : listSnapshotsAfter(table, TableVersion.NO_SNAPSHOT_ID)) {
+      if (submission.getRunOwnerId().equals(getSummary(snapshot).get(RUN_OWNER_PROPERTY))
+          && submission.getRunKey().equals(getSummary(snapshot).get(RUN_KEY_PROPERTY))) {
+        throw new WaybillException(
+            ErrorCode.COMMIT_STATE_UNKNOWN,
+            "Snapshot %d of %s is a write of this statement, but the store has no record of it, as after a restore. Use --keep-writes to accept that write, or another run id"
+                .formatted(snapshot.snapshotId(), submission.getWrite().getName()));
+      }
+    }
+  }
+
+  /** Returns whether {@code table} is known not to be the one that {@code write} wrote. */
+  static boolean isOtherTable(TableMetadata table, QuerySummary write) {
+    String uuid = write.getWriteDirectories().getTableUuid();
+    // The catalog assigns the UUID of a new table after its CREATE is logged.
+    if (write.getCatalogChange().getIsInPlace() && !uuid.isEmpty()) {
+      return !uuid.equals(table.uuid());
+    }
+    TableState written = write.getCatalogChange().getState();
+    return table.formatVersion() > 1
+        && table.snapshot(written.getSnapshotId()) == null
+        && (table.lastSequenceNumber() < written.getSequenceNumber()
+            || table.snapshots().stream()
+                .anyMatch(snapshot -> snapshot.sequenceNumber() == written.getSequenceNumber()));
   }
 
   /** Performs the checks that do not depend on the rows of {@code plan}. */
@@ -61,10 +113,7 @@ final class LaterWrites {
                 .loadTable(plan.getCatalogChange().getName(), entry)
                 .map(table -> new StagedTable(table, "").getTable());
     if (change instanceof TableChange.Overwrite(var values)) {
-      current
-          .get()
-          .ifPresent(
-              table -> verifyOverwrite(table, submission, PartitionFilters.createFilter(values)));
+      current.get().ifPresent(table -> verifyOverwrite(table, submission, values));
     } else if (change instanceof TableChange.Create
         && plan.getCatalogChange().getIsExternal()
         && !plan.getWrite().hasReadSnapshotId()) {
@@ -92,12 +141,14 @@ final class LaterWrites {
   }
 
   /**
-   * Throws if a write since the earlier one has changed a partition that {@code filter} selects.
+   * Throws if a write since the earlier one has changed a partition that has all {@code values}.
    */
-  static void verifyOverwrite(Table table, Submission submission, Expression filter) {
+  static void verifyOverwrite(
+      Table table, Submission submission, List<TableChange.PartitionValue> values) {
     if (!submission.hasRepeatedWrite()) {
       return;
     }
+    Expression filter = PartitionFilters.createFilter(values);
     verifyFiles(
         table,
         submission,
@@ -107,6 +158,7 @@ final class LaterWrites {
               .eval(file.partition());
         },
         submission.getRepeatedWrite().getSnapshotId());
+    verifyLaterOverwrites(table, submission, digestValues(values));
   }
 
   /**
@@ -114,10 +166,12 @@ final class LaterWrites {
    * the history since the first, and must replace every partition of the previous one.
    */
   static void verifyReplacedPartitions(
-      Table table, Submission submission, Predicate<ContentFile<?>> isReplaced) {
+      Table table, Submission submission, PartitionSet partitions) {
     if (!submission.hasRepeatedWrite()) {
       return;
     }
+    Predicate<ContentFile<?>> isReplaced =
+        file -> partitions.contains(file.specId(), file.partition());
     RepeatedWrite repetition = submission.getRepeatedWrite();
     verifyFiles(table, submission, isReplaced, getFirstSnapshotId(repetition));
     if (repetition.getDiscardsOwnWrites() || repetition.getIsTableRecreated()) {
@@ -129,6 +183,57 @@ final class LaterWrites {
     } else if (!streamChangedFiles(table, earlier).allMatch(isReplaced)) {
       throw createError(submission, "it now has no rows for a partition that it wrote", true);
     }
+    PartitionSet earlierPartitions = PartitionSet.create(table.specs());
+    streamChangedFiles(table, earlier)
+        .forEach(file -> earlierPartitions.add(file.specId(), file.partition()));
+    if (partitions.size() > earlierPartitions.size()) {
+      verifyLaterOverwrites(table, submission, Map.of());
+    }
+  }
+
+  /**
+   * A later overwrite or TRUNCATE of the run that changed no file may have removed the new rows,
+   * unless its partition differs in one of {@code valuesByColumn}.
+   */
+  private static void verifyLaterOverwrites(
+      Table table, Submission submission, Map<String, String> valuesByColumn) {
+    RepeatedWrite repetition = submission.getRepeatedWrite();
+    if (repetition.getDiscardsOwnWrites() || repetition.getIsTableRecreated()) {
+      return;
+    }
+    for (Snapshot snapshot : listSnapshotsAfter(table, repetition.getSnapshotId())) {
+      String partition = getSummary(snapshot).get(PARTITION_PROPERTY);
+      if (partition != null
+          && isOwn(snapshot, submission)
+          && streamChangedFiles(table, snapshot).findAny().isEmpty()
+          && Splitter.on(',')
+              .omitEmptyStrings()
+              .withKeyValueSeparator('=')
+              .split(partition)
+              .entrySet()
+              .stream()
+              .allMatch(value ->
+                  valuesByColumn
+                      .getOrDefault(value.getKey(), value.getValue())
+                      .equals(value.getValue()))) {
+        throw createError(
+            submission, "a later statement of this run may replace its new rows", true);
+      }
+    }
+  }
+
+  private static Map<String, String> digestValues(List<TableChange.PartitionValue> values) {
+    Map<String, String> digests = new TreeMap<>();
+    for (TableChange.PartitionValue value : values) {
+      digests.put(
+          IdDigests.deriveId(List.of(value.columnName())),
+          IdDigests.deriveId(List.of(PartitionFilters.createFilter(List.of(value)).toString())));
+    }
+    return digests;
+  }
+
+  private static Map<String, String> getSummary(Snapshot snapshot) {
+    return Objects.requireNonNullElse(snapshot.summary(), Map.of());
   }
 
   private static void verifyFiles(
@@ -137,7 +242,7 @@ final class LaterWrites {
     boolean exemptsOwnWrites =
         repetition.getDiscardsOwnWrites() || repetition.getIsTableRecreated();
     for (Snapshot snapshot : listSnapshotsAfter(table, getFirstSnapshotId(repetition))) {
-      exemptsOwnWrites |= snapshot.snapshotId() == repetition.getSnapshotId();
+      exemptsOwnWrites |= (snapshot.snapshotId() == repetition.getSnapshotId());
       boolean isOwn = isOwn(snapshot, submission);
       if (!isCompaction(snapshot)
           && !(isOwn && exemptsOwnWrites)
@@ -213,7 +318,7 @@ final class LaterWrites {
 
   /** Snapshots and submissions before log format 4 have only a run key. */
   private static boolean isOwn(Snapshot snapshot, Submission submission) {
-    Map<String, String> summary = Objects.requireNonNullElse(snapshot.summary(), Map.of());
+    Map<String, String> summary = getSummary(snapshot);
     String ownerId = summary.getOrDefault(RUN_OWNER_PROPERTY, "");
     return ownerId.isEmpty() || submission.getRunOwnerId().isEmpty()
         ? RunId.isSameRun(submission.getRunKey(), summary.getOrDefault(RUN_KEY_PROPERTY, ""))

@@ -60,6 +60,13 @@ public interface TableCommitter {
   /** Makes every copy of the request of the DROP {@code attempt} fail, unless one is applied. */
   void fenceDrop(Submission submission, CommitAttempt attempt);
 
+  /** What a name of an external catalog refers to, relative to an earlier write. */
+  enum TableMatch {
+    SAME,
+    ABSENT,
+    OTHER
+  }
+
   /** Writes the metadata that adds the files of {@code request} to the table's current version. */
   Preparation prepareCommit(CommitRequest request);
 
@@ -67,6 +74,12 @@ public interface TableCommitter {
    * Throws if the commit of {@code plan} would be refused as a repetition, whatever its rows are.
    */
   void verifyRepetition(Submission submission, PlanRecord plan, @Nullable CatalogEntry entry);
+
+  /**
+   * Compares the external table that {@code submission} names with the one that {@code write}
+   * wrote.
+   */
+  TableMatch matchExternalTable(Submission submission, QuerySummary write);
 
   /**
    * Sends {@code attempt} unless its outcome is decided. After a retryable error the caller repeats

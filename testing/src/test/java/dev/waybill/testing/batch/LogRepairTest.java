@@ -2,7 +2,9 @@ package dev.waybill.testing.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.log.FencedLog;
+import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.StatementInfo;
 import dev.waybill.coordinator.state.DurableState;
@@ -138,6 +140,87 @@ class LogRepairTest extends RunFixture {
     addWorker();
 
     assertThat(cluster.queryRows("FROM parcels ORDER BY v", Map.of())).hasToString("[[1], [2]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TABLE fresh AS SELECT 1 AS v; DROP TABLE history; ALTER TABLE fresh RENAME TO history | 1 | false | [[1], [100]]
+          SELECT 1; INSERT INTO history VALUES (1); INSERT INTO history VALUES (2) | 1 | true | [[0], [1], [2], [100]]
+          CREATE OR REPLACE TABLE history AS SELECT 1 AS v | 0 | true | [[1], [100]]
+          """)
+  void repeatsNoWriteThatLaterCommitsFollow(
+      String script, int lostIndex, boolean losesAllRecords, String expectedRows)
+      throws IOException {
+    RunInfo run = runForDay("monday", 1, "load: " + script);
+    runForDay("tuesday", 1, "append: SELECT 1; INSERT INTO history VALUES (100)");
+
+    loseEntriesAndRepair(run.statements().get(lostIndex).queryId(), losesAllRecords);
+
+    assertThat(runKeepingWrites("monday", "load: " + script).state())
+        .isEqualTo(QueryState.SUCCEEDED);
+    assertThat(cluster.queryRows("FROM history ORDER BY v", Map.of())).hasToString(expectedRows);
+  }
+
+  @Test
+  void findsTheCommitAfterALostFailure() throws IOException {
+    String append = "append: INSERT INTO history FROM late";
+    QueryId failedId = runForDay("monday", 1, append).statements().getFirst().queryId();
+    writeValue("late/a", 1);
+    runForDay("monday", 1, append);
+
+    loseEntriesAndRepair(failedId, /* losesAllRecords= */ true);
+
+    assertThat(TestRuns.describeOutcomes(runForDay("monday", 1, append)))
+        .containsExactly("append reused");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, rotated", "true, history_recovered_"})
+  void keepsARotatedTableAfterALostRename(boolean losesAllRecords, String expectedPrefix)
+      throws IOException {
+    QueryId renameId =
+        cluster.runQuery("ALTER TABLE history RENAME TO rotated", Map.of()).queryId();
+    cluster.runQuery("CREATE TABLE history AS SELECT 1 AS v", Map.of());
+
+    loseEntriesAndRepair(renameId, losesAllRecords);
+
+    assertThat(service.listTables())
+        .filteredOn(table -> table.name().startsWith(expectedPrefix))
+        .map(table -> cluster.queryRows("FROM " + table.name(), Map.of()).toString())
+        .containsExactly("[[0]]");
+  }
+
+  @Test
+  void keepsALostInsertionThatARenameFollows() throws IOException {
+    QueryId insertionId = cluster.runQuery("INSERT INTO history VALUES (1)", Map.of()).queryId();
+    cluster.runQuery("ALTER TABLE history RENAME TO rotated", Map.of());
+
+    loseEntriesAndRepair(insertionId, /* losesAllRecords= */ false);
+
+    assertThat(cluster.queryRows("FROM rotated ORDER BY v", Map.of())).hasToString("[[0], [1]]");
+  }
+
+  /** Loses the last entry that names {@code queryId}, or all of them. */
+  private void loseEntriesAndRepair(QueryId queryId, boolean losesAllRecords) throws IOException {
+    cluster.close();
+    List<Path> entries = new ArrayList<>();
+    for (Path entry : listEntries()) {
+      String content = Files.readString(entry, StandardCharsets.ISO_8859_1);
+      if ((content.contains(queryId.value())
+              || (losesAllRecords && content.contains("RENAME TO rotated")))
+          && !content.contains("tuesday")) {
+        entries.add(entry);
+      }
+    }
+    for (Path entry : losesAllRecords ? entries : List.of(entries.getLast())) {
+      Files.delete(entry);
+    }
+    new LogRepair(ObjectStores.open(directory.resolve("store").toString())).applyRepair();
+    startCoordinator();
+    addWorker();
   }
 
   private void stopAndLoseCommits(List<StatementInfo> statements) throws IOException {

@@ -2,12 +2,19 @@ package dev.waybill.testing.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.type.Field;
+import dev.waybill.common.type.Type;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
+import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.state.QueryArchive;
+import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.testing.Polling;
 import dev.waybill.testing.ResultFiles;
 import dev.waybill.testing.TestRuns;
@@ -16,6 +23,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Request ids, run ids and table names that several objects have had. */
 class RequestIdentityTest extends RunFixture {
@@ -69,6 +78,29 @@ class RequestIdentityTest extends RunFixture {
     service.cancelQuery(findQueryId(run));
 
     assertThat(readValue(TestRuns.awaitRun(service, run), "reader")).hasToString("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reusesAnArchivedDropOfFormatVersion1(boolean wasSkipped) {
+    String sql = "DROP TABLE IF EXISTS history";
+    QuerySummary.Builder drop =
+        QuerySummary.newBuilder()
+            .setSubmission(
+                Submission.newBuilder()
+                    .setQueryId(IdDigests.deriveId(List.of(sql)))
+                    .setRunKey("setup/drop")
+                    .setSql(sql))
+            .setResult(
+                QueryRecords.encodeResult(List.of(new Field("status", Type.VARCHAR)), List.of()));
+    if (!wasSkipped) {
+      drop.getCatalogChangeBuilder().setName("history").setIsDrop(true);
+    }
+    new QueryArchive(service.getStore()).writeSummary(drop.build());
+
+    assertThat(TestRuns.describeOutcomes(runKeepingWrites("setup", "drop: " + sql)))
+        .containsExactly("drop reused");
+    assertThat(countHistoryRows()).isEqualTo(1L);
   }
 
   private QueryId executeQuery(String requestId, String sql, String runKey) {

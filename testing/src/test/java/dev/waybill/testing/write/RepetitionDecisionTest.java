@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repetitions whose statements cannot be decided one by one. */
 class RepetitionDecisionTest extends WriteFixture {
@@ -235,6 +237,48 @@ class RepetitionDecisionTest extends WriteFixture {
     writeFeed(1, 3);
     assertThat(runNight(1, night))
         .doesNotContain("renamed reused", "replaced#1 reused", "earlier reused");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void ignoresFilesThatOnlyTheBoundsOfTheTargetHadSkipped(int initialRowCount) {
+    runSql(
+        "CREATE TABLE t AS SELECT i::INTEGER AS v FROM range(%d) r(i)".formatted(initialRowCount));
+    String script =
+        "a: DELETE FROM t WHERE v IN (SELECT v FROM feed WHERE day = 1); INSERT INTO t SELECT v FROM feed WHERE day = 1";
+    writeFeed(1, 1);
+    writeFeed(1, 50);
+    runNight(1, script);
+    writeFeed(2, 7);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a#1"), script)))
+        .containsExactly("a#1 reused", "a reused");
+  }
+
+  @Test
+  void refusesAnOverwriteBeforeATruncationThatHadRemovedNothing() {
+    runSql(PARTITIONED);
+    String script =
+        "a: INSERT OVERWRITE t PARTITION (p = :day) SELECT v FROM feed WHERE v > 1; TRUNCATE t PARTITION (p = 1)";
+    writeFeed(1, 1);
+    runNight(1, script);
+    runNight(2, script);
+    writeFeed(1, 2);
+
+    assertThat(runNight(1, script)).startsWith("a#1 WRITE_ALREADY_COMMITTED");
+    assertThat(runNight(2, script)).containsExactly("a#1 executed", "a reused");
+  }
+
+  @Test
+  void keepsTheSnapshotThatAWaitingStatementNames() {
+    runSql("CREATE TABLE t (v INTEGER)");
+    String snapshotId = runSql("INSERT INTO t VALUES (1)").replaceAll(".* |]", "");
+    runSql("INSERT OVERWRITE t VALUES (2)");
+
+    assertThat(
+            readLastResult(
+                List.of(), "a: VACUUM t RETAIN 0 HOURS; FROM t AT (VERSION => " + snapshotId + ")"))
+        .isEqualTo("[[1]]");
   }
 
   private String readLastResult(List<String> options, String... statements) {
