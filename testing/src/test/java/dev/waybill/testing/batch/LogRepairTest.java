@@ -3,16 +3,20 @@ package dev.waybill.testing.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.id.QueryId;
+import dev.waybill.coordinator.access.AuditEvent;
 import dev.waybill.coordinator.log.FencedLog;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.StatementInfo;
+import dev.waybill.coordinator.state.AuditLog;
 import dev.waybill.coordinator.state.DurableState;
 import dev.waybill.coordinator.state.LogRepair;
 import dev.waybill.coordinator.state.QueryArchive;
+import dev.waybill.storage.store.BackgroundThreads;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.CommandProcess;
+import dev.waybill.testing.Polling;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -201,6 +206,31 @@ class LogRepairTest extends RunFixture {
     loseEntriesAndRepair(insertionId, /* losesAllRecords= */ false);
 
     assertThat(cluster.queryRows("FROM rotated ORDER BY v", Map.of())).hasToString("[[0], [1]]");
+  }
+
+  @Test
+  void keepsEveryReadableAuditEventAfterAnArchivedPage() throws IOException {
+    QueryId lostId = cluster.runQuery("SELECT 1", Map.of()).queryId();
+    List<String> userNames =
+        IntStream.range(0, AuditLog.PAGE_SIZE).mapToObj(index -> "user" + index).toList();
+    // Concurrent changes share log entries, so that no snapshot replaces the lost ones.
+    BackgroundThreads.mapConcurrently(
+        userNames,
+        32,
+        name -> {
+          service.getAccess().getUsers().putUser(name, List.of());
+          return name;
+        });
+    Polling.waitUntil("a page is archived", () -> Files.exists(directory.resolve("store/audit/0")));
+    cluster.runQuery("SELECT 2", Map.of());
+
+    loseEntriesAndRepair(lostId, /* losesAllRecords= */ true);
+
+    assertThat(
+            Stream.of((long) AuditLog.PAGE_SIZE, Long.MAX_VALUE)
+                .flatMap(sequence -> service.getAccess().listAuditEvents(sequence).stream()))
+        .map(AuditEvent::target)
+        .containsAll(userNames);
   }
 
   /** Loses the last entry that names {@code queryId}, or all of them. */

@@ -51,10 +51,10 @@ class RepeatedRunTest extends RunFixture {
   @Test
   void appendsOnceAfterItsQueryWasDeleted() {
     QueryId queryId = runForDay("monday", 1, APPEND).statements().getFirst().queryId();
-    List<Path> files = cluster.getResultFiles(service.getQuery(queryId));
+    Path dataDirectory = directory.resolve("store/results/" + queryId + "/data");
+    assertThat(dataDirectory).exists();
     runForDay("tuesday", 1, APPEND);
-    Polling.waitUntil(
-        "the replaced version is deleted", () -> files.stream().noneMatch(Files::exists));
+    Polling.waitUntil("the replaced version is deleted", () -> Files.notExists(dataDirectory));
     service.deleteQuery(queryId);
 
     assertThat(describeOutcomes(runForDay("monday", 1, APPEND))).containsExactly("append reused");
