@@ -82,6 +82,18 @@ class SparkGoldenTest {
     assertThat(report.streamOutcomes(Verdict.DIFFERENT).map(outcome -> outcome.testCase().getId()))
         .as("the statements in target/spark-golden/different.txt")
         .isEmpty();
+    Set<String> acceptedIds =
+        readWords("golden-accepted.txt").stream()
+            .flatMap(words -> words.stream().skip(1).map(number -> words.getFirst() + ":" + number))
+            .collect(Collectors.toSet());
+    assertThat(
+            report
+                .streamOutcomes(Verdict.ACCEPTED)
+                .map(outcome -> outcome.testCase().getId())
+                .filter(id -> !acceptedIds.contains(id)))
+        .as(
+            "the statements in target/spark-golden/accepted.txt that golden-accepted.txt does not list")
+        .isEmpty();
   }
 
   /** {@code record_results.py} has written the results of these files with Spark 4.1.2. */

@@ -232,7 +232,8 @@ final class GroupByBinder {
         && binder.getState().getQueryRules().rejectsAmbiguity()) {
       throw createInvalid(key, "A position in GROUP BY is ambiguous beside * in the select list");
     }
-    return item.orElseGet(() -> binder.bindExpression(key));
+    return item.or(() -> selectList.findFirstOfRepeatedAlias(key))
+        .orElseGet(() -> binder.bindExpression(key));
   }
 
   private static List<List<Expression>> multiplySets(

@@ -113,6 +113,23 @@ final class SelectList {
         .or(() -> matches.size() == 1 ? Optional.of(matches.getFirst()) : Optional.empty());
   }
 
+  /**
+   * Returns the first item with the alias {@code syntax}, if several have it and no input column
+   * does.
+   */
+  Optional<Expression> findFirstOfRepeatedAlias(ParserRuleContext syntax) {
+    String name = Syntax.getIdentifier(syntax);
+    if (!(Syntax.unwrapExpression(syntax) instanceof ColumnReferenceContext)
+        || !scope.isAmbiguousAlias(name)
+        || scope.findInputColumn(List.of(name)).isPresent()) {
+      return Optional.empty();
+    }
+    return items.stream()
+        .filter(item -> item.name().equalsIgnoreCase(name))
+        .findFirst()
+        .map(NamedColumn::getValue);
+  }
+
   /** A generator, or UNNEST of a struct, can yield several columns. */
   private List<NamedColumn> bindColumns(ExpressionItemContext syntax) {
     Optional<List<NamedColumn>> generated =
@@ -123,7 +140,15 @@ final class SelectList {
     if (generated.isEmpty() && syntax.columnNames() != null) {
       throw createInvalid(syntax.columnNames(), "A list of aliases requires a generator");
     }
-    generated.ifPresent(columns -> columns.forEach(this::addAlias));
+    // In Spark, an earlier alias takes precedence unless the generator has a single alias.
+    boolean yieldsToAliases =
+        generated.isPresent()
+            && syntax.label() == null
+            && syntax.identifier() == null
+            && !scope.getDeferredValues(DeferredValue.GeneratorValue.class).isEmpty();
+    generated.orElse(List.of()).stream()
+        .filter(column -> !yieldsToAliases || scope.findAlias(column.name()).isEmpty())
+        .forEach(this::addAlias);
     return generated.orElseGet(() -> List.of(bindItem(syntax)));
   }
 

@@ -25,6 +25,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.SetOperatorContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -131,16 +132,26 @@ final class SetOperationBinder {
   }
 
   /** A column that is the keyword NULL in every operand stays untyped. */
-  private static Relation createResult(PlanNode plan, List<Relation> operands) {
+  private Relation createResult(PlanNode plan, List<Relation> operands) {
     List<Column> outputs = plan.outputs();
     List<NamedColumn> columns = new ArrayList<>();
+    Map<List<Object>, Column> outputsByNameAndValues = new HashMap<>();
     for (String name : operands.getFirst().getNames()) {
       int index = columns.size();
       boolean isUntyped =
           operands.stream()
               .allMatch(operand ->
                   operand.columns().get(index).getValue().equals(TypeCoercion.UNTYPED_NULL));
-      columns.add(NamedColumn.of(name, isUntyped ? TypeCoercion.UNTYPED_NULL : outputs.get(index)));
+      // A column that every operand repeats does not make its name ambiguous.
+      Column output =
+          state.getQueryRules().rejectsAmbiguity()
+              ? outputsByNameAndValues.computeIfAbsent(
+                  List.of(
+                      Syntax.foldCase(name),
+                      Lists.map(operands, operand -> operand.columns().get(index).getValue())),
+                  _ -> outputs.get(index))
+              : outputs.get(index);
+      columns.add(NamedColumn.of(name, isUntyped ? TypeCoercion.UNTYPED_NULL : output));
     }
     return new Relation(plan, columns, List.of());
   }
