@@ -10,6 +10,7 @@ import dev.waybill.coordinator.log.FencedLog;
 import dev.waybill.coordinator.planning.SqlPlanner;
 import dev.waybill.protocol.StoreKeys;
 import dev.waybill.protocol.transport.ControlServer;
+import dev.waybill.sql.frontend.parser.PlanningMemory;
 import dev.waybill.storage.iceberg.IcebergCatalogs;
 import dev.waybill.storage.store.BackgroundReads;
 import dev.waybill.storage.store.MountGuard;
@@ -69,9 +70,16 @@ public final class CoordinatorServer implements AutoCloseable {
     // This overlaps recovery and the start of the workers.
     files.warmUpStores();
     plannerPool.execute(planner::warmUpPlanner);
+    var planningMemory = new PlanningMemory(Runtime.getRuntime().maxMemory());
     var resources =
         new LeaderTerm.Resources(
-            config, store, clusterId, planner, plannerPool, storePool, lookupPool);
+            config,
+            store,
+            clusterId,
+            planner,
+            task -> plannerPool.execute(() -> planningMemory.runTask(task)),
+            storePool,
+            lookupPool);
     leadership = new Leadership(resources);
     queryService = new LocalQueryService(leadership, planner, resources, Principal.ADMINISTRATOR);
     controlServer = new ControlServer(config.controlAddress(), config.security(), leadership);

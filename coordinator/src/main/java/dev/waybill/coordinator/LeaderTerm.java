@@ -2,6 +2,7 @@ package dev.waybill.coordinator;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.thread.ThreadPools;
 import dev.waybill.coordinator.log.FencedLog;
 import dev.waybill.coordinator.planning.Planner;
 import dev.waybill.coordinator.planning.RestoredPlans;
@@ -94,7 +95,11 @@ final class LeaderTerm implements ConnectionListener {
   static LeaderTerm start(Resources resources, BooleanSupplier hasStandby, Exit previousExit) {
     var term = new LeaderTerm();
     term.unrecordedExit = previousExit;
-    Thread.ofPlatform().name("scheduler").daemon().start(() -> term.runTerm(resources, hasStandby));
+    Thread.ofPlatform()
+        .name("scheduler")
+        .stackSize(ThreadPools.PLAN_STACK_BYTES)
+        .daemon()
+        .start(() -> term.runTerm(resources, hasStandby));
     return term;
   }
 
@@ -294,6 +299,7 @@ final class LeaderTerm implements ConnectionListener {
         resources.planner(),
         resources.config().buildId(),
         Thread.ofPlatform()
+                .stackSize(ThreadPools.PLAN_STACK_BYTES)
                 .name("plan-restorer")
                 .stackSize(CoordinatorServer.PLANNER_STACK_BYTES)
                 .daemon()

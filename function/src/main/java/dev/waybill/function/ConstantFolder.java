@@ -1,6 +1,7 @@
 package dev.waybill.function;
 
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.function.json.JsonCalls;
 import dev.waybill.function.kernel.EvaluationBudget;
@@ -39,6 +40,7 @@ public final class ConstantFolder {
         expression instanceof Call call
             ? JsonCalls.mergeCalls(new Call(foldBody(call.function()), arguments, call.type()))
             : new SpecialForm(((SpecialForm) expression).form(), arguments, expression.type());
+    Cancellation.checkCurrent();
     if (!isConstant(rewritten)) {
       return rewritten;
     }

@@ -7,6 +7,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
@@ -133,7 +134,9 @@ final class TaskAttempt implements TaskContext {
               System.nanoTime(),
               THREADS.getCurrentThreadCpuTime());
       start = taskStart;
-      long outputBytes = produceOutput(stage.getContext().stage());
+      long outputBytes =
+          Cancellation.runCancelable(
+              () -> isCanceled, () -> produceOutput(stage.getContext().stage()));
       return collectCounters(
           taskStart,
           outputBytes,

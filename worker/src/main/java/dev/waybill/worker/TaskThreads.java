@@ -1,6 +1,7 @@
 package dev.waybill.worker;
 
 import dev.waybill.common.thread.BlockingListener;
+import dev.waybill.common.thread.ThreadPools;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * permits.
  */
 final class TaskThreads {
-  /** Plans and expressions are evaluated recursively. Only the used part of a stack is resident. */
-  private static final long STACK_BYTES = 16L * 1024 * 1024;
 
   private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long CHECK_INTERVAL_MILLIS = 50;
@@ -56,7 +55,11 @@ final class TaskThreads {
   private final BooleanSupplier hasSpareMemory;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(
-          Thread.ofPlatform().name("task-", 0).daemon().stackSize(STACK_BYTES).factory());
+          Thread.ofPlatform()
+              .name("task-", 0)
+              .daemon()
+              .stackSize(ThreadPools.PLAN_STACK_BYTES)
+              .factory());
 
   /** The non-empty queues, in the order of their turns. */
   private final Map<String, Deque<Task>> queuesByQueryId = new LinkedHashMap<>();

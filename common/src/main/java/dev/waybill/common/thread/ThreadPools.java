@@ -8,6 +8,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Creates thread pools that need no shutdown, because their idle threads end. */
 public final class ThreadPools {
+  /** The stack of a thread that recurses over plans. Only its used part is resident. */
+  public static final long PLAN_STACK_BYTES = 16 << 20;
+
   private ThreadPools() {}
 
   /** Returns a pool that queues tasks while {@code maxThreadCount} threads are busy. */

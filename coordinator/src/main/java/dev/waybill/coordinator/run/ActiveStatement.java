@@ -47,6 +47,10 @@ final class ActiveStatement {
   Phase phase = Phase.WAITING;
 
   int unfinishedDependencyCount;
+
+  /** Set when the statement ends, and read by the planner's threads. */
+  volatile boolean isPlanningCanceled;
+
   @Nullable QueryId queryId;
   @Nullable StatementOutcome outcome;
 

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -98,7 +99,7 @@ final class DependencyGraph {
       nodes.addAll(scriptNodes);
     }
     nodes.forEach(this::addName);
-    nodes.forEach(this::orderAroundNameChange);
+    IntStream.range(0, nodes.size()).forEach(this::orderAroundNameChange);
     nodes.stream().filter(node -> node.statement.hasWrite()).forEach(this::addWriter);
     writersByTable.values().forEach(DependencyGraph::orderWriters);
     nodes.forEach(this::addCommentDependencies);
@@ -206,30 +207,45 @@ final class DependencyGraph {
    * A RENAME or DROP SCHEMA keeps its given position among the statements that use its names. A
    * CREATE SCHEMA needs no order, because a table declares its schema implicitly.
    */
-  private void orderAroundNameChange(Node change) {
+  private void orderAroundNameChange(int changeIndex) {
+    Node change = nodes.get(changeIndex);
     String targetName = change.statement.getWrite().getName();
     String sourceName = change.statement.getSourceName();
     if (sourceName.isEmpty() && !(change.isDrop() && Catalog.isSchema(targetName))) {
       return;
     }
+    change.statement.setIsWrittenOnce(true);
+    for (String name :
+        sourceName.isEmpty() ? List.of(targetName) : List.of(sourceName, targetName)) {
+      visitUsers(name, nodes.subList(0, changeIndex).reversed(), change::addDependency);
+      visitUsers(
+          name, nodes.subList(changeIndex + 1, nodes.size()), user -> user.addDependency(change));
+    }
+  }
+
+  /**
+   * Visits those of {@code candidates} that use {@code changedName}, up to its next change, which
+   * orders the remaining ones.
+   */
+  private static void visitUsers(
+      String changedName, List<Node> candidates, Consumer<Node> visitor) {
+    boolean isSchema = Catalog.isSchema(changedName);
     Predicate<String> isAffected =
-        name ->
-            sourceName.isEmpty()
-                ? Catalog.isInSchema(name, targetName)
-                : name.equals(sourceName) || name.equals(targetName);
-    boolean isEarlier = true;
-    for (Node node : nodes) {
+        name -> isSchema ? Catalog.isInSchema(name, changedName) : name.equals(changedName);
+    for (Node node : candidates) {
       RunStatement.Builder statement = node.statement;
-      boolean isWriter =
-          isAffected.test(statement.getWrite().getName())
-              || isAffected.test(statement.getSourceName());
-      if (isWriter || node.equals(change)) {
+      String targetName = statement.getWrite().getName();
+      boolean dropsSchema = isSchema && node.isDrop() && targetName.equals(changedName);
+      if (dropsSchema
+          || isAffected.test(targetName)
+          || isAffected.test(statement.getSourceName())) {
         statement.setIsWrittenOnce(true);
-      }
-      if (node.equals(change)) {
-        isEarlier = false;
-      } else if (isWriter || statement.getReadNamesList().stream().anyMatch(isAffected)) {
-        (isEarlier ? change : node).addDependency(isEarlier ? node : change);
+        visitor.accept(node);
+        if (isSchema ? dropsSchema : !statement.getSourceName().isEmpty()) {
+          return;
+        }
+      } else if (statement.getReadNamesList().stream().anyMatch(isAffected)) {
+        visitor.accept(node);
       }
     }
   }
@@ -309,7 +325,8 @@ final class DependencyGraph {
       writers.reversed().stream()
           .takeWhile(Node::isDrop)
           .filter(isEarlierDrop.negate())
-          .forEach(drop -> drop.addDependency(reader));
+          .reduce((_, earlierDrop) -> earlierDrop)
+          .ifPresent(drop -> drop.addDependency(reader));
     }
   }
 

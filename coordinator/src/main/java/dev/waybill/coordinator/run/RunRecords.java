@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.run;
 
+import com.google.common.collect.Maps;
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
@@ -19,7 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 
 /** Encodes requests as run records, and derives the submissions of their queries. */
 public final class RunRecords {
@@ -117,13 +118,18 @@ public final class RunRecords {
         .setIsSingleQuery(isSingleQuery);
   }
 
-  /** Returns the size of {@code run} or, if that is more, of the submissions of all its queries. */
+  /**
+   * Returns the size of {@code run} or, if that is more, of the submissions of all its queries. A
+   * result above {@link RunRequest#MAX_SIZE_BYTES} is a lower bound.
+   */
   static long computeSize(RunRecord run) {
-    return Math.max(
-        run.getSerializedSize(),
-        IntStream.range(0, run.getStatementsCount())
-            .mapToLong(index -> createSubmission(run, index).getSerializedSize())
-            .sum());
+    long sizeBytes = 0;
+    for (int index = 0;
+        index < run.getStatementsCount() && sizeBytes <= RunRequest.MAX_SIZE_BYTES;
+        index++) {
+      sizeBytes += createSubmission(run, index).getSerializedSize();
+    }
+    return Math.max(run.getSerializedSize(), sizeBytes);
   }
 
   /** Returns whether {@code earlier} has the text and the used parameters of {@code statement}. */
@@ -141,9 +147,9 @@ public final class RunRecords {
   private static Map<String, ParameterValue> selectParameters(
       Map<String, String> texts, Map<String, String> typeNames, RunStatement statement) {
     Set<String> usedNames = Set.copyOf(statement.getParameterNamesList());
-    Map<String, ParameterValue> parameters = ParameterValue.combineMaps(texts, typeNames);
-    parameters.keySet().removeIf(name -> !usedNames.contains(name.toLowerCase(Locale.ROOT)));
-    return parameters;
+    Predicate<String> isUsed = name -> usedNames.contains(name.toLowerCase(Locale.ROOT));
+    return ParameterValue.combineMaps(
+        Maps.filterKeys(texts, isUsed::test), Maps.filterKeys(typeNames, isUsed::test));
   }
 
   /** Returns the settings that change the meaning of the text, or nothing for the defaults. */

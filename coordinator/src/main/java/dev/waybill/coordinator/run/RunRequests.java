@@ -199,7 +199,7 @@ public final class RunRequests {
     if (sizeBytes > RunRequest.MAX_SIZE_BYTES) {
       throw new WaybillException(
           ErrorCode.LIMIT_EXCEEDED,
-          "The statements of the run, each with its parameters and settings, have %d bytes; the limit is %d"
+          "The statements of the run, each with its parameters and settings, have at least %d bytes; the limit is %d"
               .formatted(sizeBytes, RunRequest.MAX_SIZE_BYTES));
     }
     new QueueLimits(runs, queries, maxQueuedCount).checkRun(run, sizeBytes);

@@ -3,6 +3,7 @@ package dev.waybill.coordinator.run;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.record.RunTable;
 import dev.waybill.coordinator.state.Catalog;
@@ -106,6 +107,9 @@ final class StatementPlanner {
   void discardPlan(ActiveStatement statement) {
     preparedPlans.remove(statement);
     plannedTables.remove(statement);
+    if (statement.phase == ActiveStatement.Phase.FINISHED) {
+      statement.isPlanningCanceled = true;
+    }
   }
 
   private long estimatePreparedBytes() {
@@ -158,14 +162,17 @@ final class StatementPlanner {
         resolveTables(statement)
             .thenApplyAsync(
                 _ ->
-                    context
-                        .planner()
-                        .planQuery(
-                            statement.submission,
-                            sources.snapshotSet,
-                            catalog,
-                            shape,
-                            bucketOffers),
+                    Cancellation.runCancelable(
+                        () -> statement.isPlanningCanceled,
+                        () ->
+                            context
+                                .planner()
+                                .planQuery(
+                                    statement.submission,
+                                    sources.snapshotSet,
+                                    catalog,
+                                    shape,
+                                    bucketOffers)),
                 context.plannerPool());
     context.addCallbacks(
         plan, _ -> isolation.onPlanningEnded(statement), _ -> isolation.onPlanningEnded(statement));

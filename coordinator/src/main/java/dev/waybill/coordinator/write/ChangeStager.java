@@ -11,21 +11,21 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.ReplacePartitions;
 import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.RollingManifestWriter;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.util.ContentFileUtil;
 import org.apache.iceberg.util.PartitionSet;
@@ -33,7 +33,6 @@ import org.apache.iceberg.util.SnapshotUtil;
 
 /** Applies a {@link TableChange} and its files to a {@link StagedTable}. */
 final class ChangeStager {
-  private static final int FILES_PER_MANIFEST = 4096;
 
   private final StagedTable staged;
   private final Table table;
@@ -126,27 +125,30 @@ final class ChangeStager {
     if (files.fitsInHeap()) {
       dataFiles.forEach(append::appendFile);
     } else {
-      dataFiles
-          .gather(Gatherers.windowFixed(FILES_PER_MANIFEST))
-          .map(this::writeManifest)
-          .forEach(append::appendManifest);
+      writeManifests(dataFiles).forEach(append::appendManifest);
     }
     commitSnapshot(append);
   }
 
-  private ManifestFile writeManifest(List<DataFile> dataFiles) {
-    ManifestWriter<DataFile> writer =
-        ManifestFiles.write(
-            staged.current().formatVersion(),
-            table.spec(),
-            staged.io().newOutputFile(staged.metadataFileLocation(UUID.randomUUID() + ".avro")),
-            null);
+  /** Retains none of {@code dataFiles}, whose size grows with the number of columns. */
+  private List<ManifestFile> writeManifests(Stream<DataFile> dataFiles) {
+    var writer =
+        new RollingManifestWriter<DataFile>(
+            () ->
+                ManifestFiles.write(
+                    staged.current().formatVersion(),
+                    table.spec(),
+                    staged
+                        .io()
+                        .newOutputFile(staged.metadataFileLocation(UUID.randomUUID() + ".avro")),
+                    null),
+            TableProperties.MANIFEST_TARGET_SIZE_BYTES_DEFAULT);
     try (writer) {
-      writer.addAll(dataFiles);
+      dataFiles.forEach(writer::add);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return writer.toManifestFile();
+    return writer.toManifestFiles();
   }
 
   private void overwriteRows(List<TableChange.PartitionValue> values) {

@@ -1,5 +1,6 @@
 package dev.waybill.function.evaluation;
 
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.function.kernel.EvaluationBudget;
 import dev.waybill.function.kernel.PredicateKernel;
@@ -20,6 +21,7 @@ interface Selector {
     @Override
     public int selectRows(int[] rows, int count, int[] output) {
       Vector[] vectors = ValueNode.getVectors(arguments);
+      Cancellation.checkCurrent();
       EvaluationBudget.chargeArguments(vectors, rows, count);
       int outputCount = predicate.selectRows(vectors, expected, rows, count, output);
       for (Vector vector : vectors) {

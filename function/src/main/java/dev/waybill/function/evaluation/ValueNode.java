@@ -1,5 +1,6 @@
 package dev.waybill.function.evaluation;
 
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.ViewSelector;
@@ -119,6 +120,7 @@ abstract class ValueNode {
     @Override
     Vector computeVector(int rowCount) {
       Vector[] vectors = getVectors(arguments);
+      Cancellation.checkCurrent();
       EvaluationBudget.chargeArguments(vectors, null, rowCount);
       Vector vector = kernel.apply(vectors, rowCount);
       EvaluationBudget.chargeResult(vector, rowCount);

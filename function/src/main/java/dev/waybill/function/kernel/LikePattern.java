@@ -2,6 +2,7 @@ package dev.waybill.function.kernel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waybill.common.thread.Cancellation;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class LikePattern {
   private static final int ANY_STRING = 256;
   private static final int ANY_CHARACTER = 257;
+
+  /** Backtracking over more tokens checks for cancellation. */
+  private static final int MAX_UNCHECKED_TOKEN_COUNT = 64;
 
   /** Each element is a byte value, {@link #ANY_STRING} or {@link #ANY_CHARACTER}. */
   private final int[] tokens;
@@ -62,6 +66,9 @@ public final class LikePattern {
         retryTokenIndex = tokenIndex;
         retryOffset = offset;
       } else if (retryTokenIndex >= 0) {
+        if (tokenIndex - retryTokenIndex > MAX_UNCHECKED_TOKEN_COUNT) {
+          Cancellation.checkCurrent();
+        }
         retryOffset = Utf8.skipCodePoints(data, retryOffset, end, 1);
         offset = retryOffset;
         tokenIndex = retryTokenIndex;

@@ -1,5 +1,6 @@
 package dev.waybill.function.kernel;
 
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorBuilder;
 import dev.waybill.plan.expression.Call;
@@ -29,12 +30,14 @@ public final class RowKernel implements Kernel {
     result.reset();
     result.reserveRows(rowCount);
     row.setArguments(arguments);
+    Cancellation cancellation = Cancellation.getCurrent();
     int rowIndex = 0;
     try {
       for (; rowIndex < rowCount; rowIndex++) {
         if (nulls != null && nulls[rowIndex]) {
           result.appendNull();
         } else {
+          cancellation.checkCanceled();
           row.setRowIndex(rowIndex);
           function.computeRow(row);
         }

@@ -1,5 +1,6 @@
 package dev.waybill.function.kernel;
 
+import dev.waybill.common.thread.Cancellation;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -7,6 +8,9 @@ import java.util.Arrays;
 
 /** Searches the UTF-8 text {@code data[start, end)}, eight bytes at a time where possible. */
 public final class Utf8 {
+  /** The search for a longer part can take quadratic time, so it checks for cancellation. */
+  private static final int MAX_UNCHECKED_PART_BYTES = 256;
+
   static final long LOW_BITS = 0x0101_0101_0101_0101L;
   static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
@@ -73,6 +77,9 @@ public final class Utf8 {
       }
       if (offset < limit && matchesAt(data, offset, part)) {
         return offset;
+      }
+      if (part.length > MAX_UNCHECKED_PART_BYTES) {
+        Cancellation.checkCurrent();
       }
       offset++;
     }

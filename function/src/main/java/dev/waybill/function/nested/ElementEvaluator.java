@@ -1,5 +1,6 @@
 package dev.waybill.function.nested;
 
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.ListReader;
 import dev.waybill.common.vector.LongVector;
@@ -71,6 +72,7 @@ final class ElementEvaluator {
   }
 
   Vector evaluateChunk(int count) {
+    Cancellation.checkCurrent();
     inputs[0] = reader.getElements();
     for (int index = 0; index < fieldReaders.size(); index++) {
       inputs[FIRST_CAPTURE_INDEX + index] = fieldReaders.get(index).apply(inputs, count);

@@ -1,5 +1,6 @@
 package dev.waybill.function.nested;
 
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.ElementCodec;
 import dev.waybill.common.vector.LongVector;
@@ -58,6 +59,7 @@ final class ReduceKernel implements Kernel {
     finalStates.reset();
     Vector states = arguments[1];
     for (int step = 1, activeCount = rowCount; activeCount > 0; step++) {
+      Cancellation.checkCurrent();
       int remainingCount = 0;
       for (int index = 0; index < activeCount; index++) {
         int row = activeRows[index];

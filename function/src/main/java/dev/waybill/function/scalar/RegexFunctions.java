@@ -17,6 +17,7 @@ import dev.waybill.function.FunctionSet;
 import dev.waybill.function.ScalarFunction;
 import dev.waybill.function.Signature;
 import dev.waybill.function.kernel.Elements;
+import dev.waybill.function.kernel.EvaluationBudget;
 import dev.waybill.function.kernel.Row;
 import dev.waybill.plan.expression.Literal;
 import java.util.List;
@@ -24,6 +25,8 @@ import java.util.function.BiConsumer;
 
 /** Regular expressions in RE2 syntax, which match in time linear in the input. */
 final class RegexFunctions {
+  private static final long UNITS_PER_REPEATED_CHARACTER = 16;
+
   private RegexFunctions() {}
 
   static void defineFunctions(FunctionSet functions) {
@@ -169,7 +172,11 @@ final class RegexFunctions {
       }
     }
     String expression = options.contains("l") ? Pattern.quote(pattern) : pattern;
-    RegexLimits.checkPattern(expression);
+    long expandedSize = RegexLimits.checkPattern(expression);
+    if (EvaluationBudget.isActive()) {
+      EvaluationBudget.chargeUnits(
+          UNITS_PER_REPEATED_CHARACTER * Math.max(0, expandedSize - expression.length()));
+    }
     try {
       return Pattern.compile(expression, flags);
     } catch (PatternSyntaxException e) {

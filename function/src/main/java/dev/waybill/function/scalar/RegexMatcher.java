@@ -2,6 +2,7 @@ package dev.waybill.function.scalar;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
+import dev.waybill.common.thread.Cancellation;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RegexMatcher {
   private static final int MAX_READS_PER_CHARACTER = 32;
+
+  /** RE2/J searches a String faster, but then cannot be canceled. */
+  private static final int MAX_UNCHECKED_LENGTH = 1024;
 
   private final Matcher linearMatcher;
   private final java.util.regex.@Nullable Matcher backtrackingMatcher;
@@ -45,6 +49,7 @@ final class RegexMatcher {
         useLinearMatcher();
       }
     }
+    Cancellation.checkCurrent();
     return linearMatcher.find(startIndex);
   }
 
@@ -89,7 +94,34 @@ final class RegexMatcher {
 
   private void useLinearMatcher() {
     activeMatcher = null;
-    linearMatcher.reset(guardedText.text);
+    String text = guardedText.text;
+    linearMatcher.reset(
+        text.length() > MAX_UNCHECKED_LENGTH
+            ? new CancelableText(text, Cancellation.getCurrent())
+            : text);
+  }
+
+  private record CancelableText(String text, Cancellation cancellation) implements CharSequence {
+    @Override
+    public char charAt(int index) {
+      cancellation.checkCanceled();
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
   }
 
   private static final class SearchAbortedException extends RuntimeException {

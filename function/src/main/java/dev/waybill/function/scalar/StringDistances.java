@@ -1,5 +1,6 @@
 package dev.waybill.function.scalar;
 
+import dev.waybill.common.thread.Cancellation;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -14,7 +15,9 @@ final class StringDistances {
 
   static int computeEditDistance(byte[] left, byte[] right) {
     int[] distances = IntStream.rangeClosed(0, right.length).toArray();
+    Cancellation cancellation = Cancellation.getCurrent();
     for (byte leftByte : left) {
+      cancellation.checkCanceled();
       int diagonal = distances[0]++;
       for (int index = 0; index < right.length; index++) {
         int substitution = diagonal + (leftByte == right[index] ? 0 : 1);
@@ -37,7 +40,9 @@ final class StringDistances {
     var rightMatches = new BitSet(right.length);
     byte[] leftMatches = new byte[left.length];
     int matchCount = 0;
+    Cancellation cancellation = Cancellation.getCurrent();
     for (int leftIndex = 0; leftIndex < left.length; leftIndex++) {
+      cancellation.checkCanceled();
       int end = Math.min(right.length, leftIndex + window + 1);
       for (int rightIndex = Math.max(0, leftIndex - window); rightIndex < end; rightIndex++) {
         if (left[leftIndex] == right[rightIndex] && !rightMatches.get(rightIndex)) {

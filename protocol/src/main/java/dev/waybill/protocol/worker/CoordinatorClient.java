@@ -1,11 +1,11 @@
 package dev.waybill.protocol.worker;
 
+import dev.waybill.common.thread.ThreadPools;
 import dev.waybill.protocol.transport.ControlConnector;
 import dev.waybill.protocol.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +15,13 @@ import java.util.concurrent.TimeUnit;
 public final class CoordinatorClient implements AutoCloseable {
   private final EventLoop eventLoop =
       new MultiThreadIoEventLoopGroup(
-              1, new DefaultThreadFactory("control-client", true), NioIoHandler.newFactory())
+              1,
+              Thread.ofPlatform()
+                  .name("control-client-", 0)
+                  .daemon()
+                  .stackSize(ThreadPools.PLAN_STACK_BYTES)
+                  .factory(),
+              NioIoHandler.newFactory())
           .next();
   private final WorkerSession session;
   private final List<ControlConnector> connectors;

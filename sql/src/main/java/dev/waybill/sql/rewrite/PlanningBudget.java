@@ -2,6 +2,7 @@ package dev.waybill.sql.rewrite;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.thread.Cancellation;
 import java.util.function.Supplier;
 
 /**
@@ -32,6 +33,7 @@ public final class PlanningBudget {
    * Charges the work of rewriting {@code nodeCount} nodes to the current budget, if there is one.
    */
   public static void chargeSteps(int nodeCount) {
+    Cancellation.checkCurrent();
     if (!CURRENT.isBound()) {
       return;
     }

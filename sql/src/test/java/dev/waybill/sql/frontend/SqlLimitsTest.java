@@ -47,6 +47,11 @@ class SqlLimitsTest {
             "WITH c0 AS (FROM orders), "
                 + repeatTemplate("c@ AS (FROM c# UNION ALL FROM c#)", ",", 60)
                 + " FROM c60"),
+        named(
+            "type expansion",
+            "WITH c0 AS (SELECT id AS x FROM orders), "
+                + repeatTemplate("c@ AS (SELECT {'a': x, 'b': x} AS x FROM c#)", ",", 20)
+                + " SELECT 1 FROM c20"),
         named("series", "FROM range(1000000000000000)"));
   }
 

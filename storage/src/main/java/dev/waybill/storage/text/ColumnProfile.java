@@ -2,7 +2,9 @@ package dev.waybill.storage.text;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +25,9 @@ final class ColumnProfile {
   /** Up to this length, each integer has every numeric format. */
   private static final int MAX_SHORT_INTEGER_LENGTH = 15;
 
+  /** The members and elements of all columns of a table, at all levels. */
+  static final int MAX_NESTED_NODE_COUNT = 50_000;
+
   private static final int NO_VALUES = -1;
   private static final ValueFormat[] FORMATS = ValueFormat.values();
   private static final int UNPARSED_FORMATS =
@@ -36,15 +41,21 @@ final class ColumnProfile {
   record Example(String text, String uri, long lineNumber) {}
 
   private int formatMask = NO_VALUES;
-  private final Map<String, ColumnProfile> children = new LinkedHashMap<>();
+
+  /** Null without children, because most profiles are leaves. */
+  private @Nullable LinkedHashMap<String, ColumnProfile> children;
+
   private @Nullable Example example;
 
   ColumnProfile getChild(String name) {
+    if (children == null) {
+      children = new LinkedHashMap<>();
+    }
     return children.computeIfAbsent(name, _ -> new ColumnProfile());
   }
 
   Map<String, ColumnProfile> getChildren() {
-    return children;
+    return children == null ? Map.of() : children;
   }
 
   /** Returns a value whose meaning the other values do not decide. */
@@ -71,8 +82,10 @@ final class ColumnProfile {
   /** Adds a value that has exactly the formats of {@code mask}. */
   void retainFormats(int mask) {
     formatMask &= mask;
-    if (formatMask == ValueFormat.JSON.getMask()) {
-      children.clear();
+    if (formatMask == ValueFormat.JSON.getMask() && children != null) {
+      // A reader may still be inside one of the children, and must add nothing to it.
+      children.values().forEach(child -> child.retainFormats(formatMask));
+      children = null;
     }
   }
 
@@ -103,7 +116,7 @@ final class ColumnProfile {
    * Adds the values of {@code other}, which follow {@code lineCount} lines of the file {@code uri}.
    */
   void addProfile(ColumnProfile other, String uri, long lineCount) {
-    other.children.forEach((name, child) -> getChild(name).addProfile(child, uri, lineCount));
+    other.getChildren().forEach((name, child) -> getChild(name).addProfile(child, uri, lineCount));
     retainFormats(other.formatMask);
     if (example == null && other.example != null) {
       example = new Example(other.example.text(), uri, lineCount + other.example.lineNumber());
@@ -113,17 +126,35 @@ final class ColumnProfile {
 
   /** Objects with very many member names are maps, which stay JSON. */
   void limitMembers() {
-    if (formatMask != NO_VALUES && children.size() > TextColumn.MAX_STRUCT_FIELD_COUNT) {
+    if (formatMask != NO_VALUES && getChildren().size() > TextColumn.MAX_STRUCT_FIELD_COUNT) {
       retainFormats(ValueFormat.JSON.getMask());
-    } else if (children.size() > TextColumn.MAX_COLUMN_COUNT) {
+    } else if (getChildren().size() > TextColumn.MAX_COLUMN_COUNT) {
       throw new WaybillException(
           ErrorCode.LIMIT_EXCEEDED,
           "A text table has more than " + TextColumn.MAX_COLUMN_COUNT + " columns");
     }
   }
 
+  /** Makes the largest columns of these rows JSON, until the others are within the limit. */
+  void limitNestedNodes() {
+    int excessCount = countNodes() - 1 - getChildren().size() - MAX_NESTED_NODE_COUNT;
+    if (excessCount <= 0) {
+      return;
+    }
+    Iterator<Map.Entry<ColumnProfile, Integer>> columns =
+        getChildren().values().stream()
+            .map(column -> Map.entry(column, column.countNodes() - 1))
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .iterator();
+    while (excessCount > 0) {
+      Map.Entry<ColumnProfile, Integer> largest = columns.next();
+      largest.getKey().retainFormats(ValueFormat.JSON.getMask());
+      excessCount -= largest.getValue();
+    }
+  }
+
   int countNodes() {
-    return 1 + children.values().stream().mapToInt(ColumnProfile::countNodes).sum();
+    return 1 + getChildren().values().stream().mapToInt(ColumnProfile::countNodes).sum();
   }
 
   /** Returns another format that fits all values, and can give one of them another meaning. */

@@ -1,8 +1,9 @@
 package dev.waybill.storage.text;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -36,31 +37,35 @@ record FileProfile(FileLayout layout, ColumnProfile rows) {
                         Math.min(start + blockBytes, file.size()),
                         start == 0))
                 .toList();
-    Iterator<BlockRequest.Result> results =
-        requests.stream().gather(Gatherers.mapConcurrent(threadCount, executor)).iterator();
+
     var rows = new ColumnProfile();
     syntax.columnNames().stream().filter(name -> !name.isEmpty()).forEach(rows::getChild);
     List<Long> offsets = new ArrayList<>(List.of((long) syntax.markLength()));
     List<Long> rowIndexes = new ArrayList<>(List.of(0L));
-    long lineCount = 0;
-    for (BlockRequest request : requests) {
-      BlockRequest.Result block = results.next();
-      if (offsets.getLast() >= request.endOffset()) {
-        continue;
-      } else if (block.startOffset() != offsets.getLast()) {
-        block =
-            executor.apply(
-                new BlockRequest(file, syntax, offsets.getLast(), request.endOffset(), true));
-      }
-      if (block.error() != null) {
-        throw new RecordException(block.lineCount(), block.error())
-            .addFileContext(file.uri(), lineCount);
-      }
-      rows.addProfile(block.rows(), file.uri(), lineCount);
-      lineCount += block.lineCount();
-      offsets.add(block.endOffset());
-      rowIndexes.add(rowIndexes.getLast() + block.rowCount());
-    }
+    var lineCount = new AtomicLong();
+    // An iterator would retain the results of all concurrent requests until the last has ended.
+    requests.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                threadCount, request -> Map.entry(request.endOffset(), executor.apply(request))))
+        .forEachOrdered(result -> {
+          long endOffset = result.getKey();
+          BlockRequest.Result block = result.getValue();
+          if (offsets.getLast() >= endOffset) {
+            return;
+          } else if (block.startOffset() != offsets.getLast()) {
+            block =
+                executor.apply(new BlockRequest(file, syntax, offsets.getLast(), endOffset, true));
+          }
+          if (block.error() != null) {
+            throw new RecordException(block.lineCount(), block.error())
+                .addFileContext(file.uri(), lineCount.get());
+          }
+          rows.addProfile(block.rows(), file.uri(), lineCount.getAndAdd(block.lineCount()));
+          rows.limitNestedNodes();
+          offsets.add(block.endOffset());
+          rowIndexes.add(rowIndexes.getLast() + block.rowCount());
+        });
     return new FileProfile(new FileLayout(syntax, offsets, rowIndexes, 0), rows);
   }
 }

@@ -36,6 +36,8 @@ final class JsonRecordReader implements RecordReader {
   /** Deeper values stay JSON. */
   private static final int MAX_TYPED_DEPTH = 16;
 
+  private static final int MEMBERS_PER_LIMIT_CHECK = 1024;
+
   private static final int NUMBER_FORMATS =
       ValueFormat.createMask(
           ValueFormat.INTEGER, ValueFormat.LARGE_INTEGER, ValueFormat.NUMBER, ValueFormat.JSON);
@@ -58,6 +60,7 @@ final class JsonRecordReader implements RecordReader {
       new IdentityHashMap<>();
 
   private long lineNumber;
+  private long addedMemberCount;
 
   JsonRecordReader(InputStream input, List<ScannedField> fields) throws IOException {
     parser = FACTORY.createParser(input);
@@ -77,7 +80,7 @@ final class JsonRecordReader implements RecordReader {
       lineNumber = parser.currentTokenLocation().getLineNr();
       boolean isObject = parser.isExpectedStartObjectToken();
       if (isObject) {
-        profileMembers(rows, 0);
+        profileMembers(rows, rows, 0);
       }
       if (!isObject || parser.currentTokenLocation().getLineNr() != lineNumber) {
         throw new RecordException(lineNumber, "expected one complete JSON object on each line");
@@ -104,19 +107,27 @@ final class JsonRecordReader implements RecordReader {
     return true;
   }
 
-  private void profileMembers(ColumnProfile object, int depth) throws IOException {
+  private void profileMembers(ColumnProfile rows, ColumnProfile object, int depth)
+      throws IOException {
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
       if (object.allowsFormat(ValueFormat.OBJECT)) {
-        profileValue(object.getChild(name), depth + 1);
-        object.limitMembers();
+        int memberCount = object.getChildren().size();
+        profileValue(rows, object.getChild(name), depth + 1);
+        if (object.getChildren().size() > memberCount) {
+          object.limitMembers();
+          if (++addedMemberCount % MEMBERS_PER_LIMIT_CHECK == 0) {
+            rows.limitNestedNodes();
+          }
+        }
       } else {
         parser.skipChildren();
       }
     }
   }
 
-  private void profileValue(ColumnProfile profile, int depth) throws IOException {
+  private void profileValue(ColumnProfile rows, ColumnProfile profile, int depth)
+      throws IOException {
     JsonToken token = parser.currentToken();
     if (token.isNumeric() || token == JsonToken.VALUE_STRING) {
       profile.addText(
@@ -131,11 +142,11 @@ final class JsonRecordReader implements RecordReader {
       if (!profile.allowsFormat(format)) {
         parser.skipChildren();
       } else if (format == ValueFormat.OBJECT) {
-        profileMembers(profile, depth);
+        profileMembers(rows, profile, depth);
       } else {
         ColumnProfile element = profile.getChild(ColumnProfile.ELEMENT);
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          profileValue(element, depth + 1);
+          profileValue(rows, element, depth + 1);
         }
       }
     }

@@ -88,6 +88,7 @@ final class TextSnapshotBuilder {
           rows.getChild(firstName).addProfile(column, file.uri(), 0);
         });
     rows.limitMembers();
+    rows.limitNestedNodes();
     FileLayout layout = profile.layout();
     return new FileMetadata(
         new DataFile(

@@ -21,12 +21,15 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -315,6 +318,26 @@ class TextFormatTest {
 
     assertThatThrownBy(() -> ScanFixture.loadTable(directory))
         .hasMessageContaining(name + " is either a data file or");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40})
+  void readsTheLargestColumnAsJsonBeyondTheLimitOfNestedMembers(int fileCount) throws IOException {
+    String bins =
+        IntStream.range(0, 40).mapToObj("\"b%d\": 1"::formatted).collect(Collectors.joining(","));
+    for (int row = 0; row < 1600; row++) {
+      Files.writeString(
+          directory.resolve(row % fileCount + ".jsonl"),
+          "{\"item\": {\"id\": 1}, \"stock\": {\"w%d\": {\"a%d\": {%s}}}}\n"
+              .formatted(row % 40, row / 40, bins),
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
+    }
+    TableSnapshot table = ScanFixture.loadTable(directory);
+    assertThat(table.getFields())
+        .extracting(field -> field.type().isNested())
+        .containsExactly(true, false);
+    assertThat(ScanFixture.readRows(table)).hasSize(1600);
   }
 
   private TableSnapshot loadTable(String name, String content) throws IOException {

@@ -19,7 +19,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No statement keeps a cluster down. The coordinator is a process with a heap of 320 MiB. */
 @Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class CoordinatorSurvivalTest {
   @TempDir static Path directory;
   private static ProcessCluster cluster;
@@ -129,6 +133,64 @@ class CoordinatorSurvivalTest {
     assertThat(runQuery(template.formatted(0)).error()).as("a replacement").isNull();
     IntStream.range(0, 5).forEach(index -> runQuery("DROP VIEW v" + index).requireResult());
     assertThat(runQuery(template.formatted(5)).error()).isNull();
+  }
+
+  @Test
+  void refusesAPatternWithALongRepeatedGroup() {
+    String sql = "FROM t WHERE regexp_matches(s, '(%s){1000}')";
+    assertThat(runQuery(sql.formatted("ab".repeat(15_000))).error().message())
+        .contains("repetitions expanded");
+    assertThat(runQuery(sql.formatted("ab".repeat(100))).error()).isNull();
+  }
+
+  @Test
+  void refusesExpandedConstantsBeforeCopyingThem() {
+    String levels =
+        IntStream.range(0, 11)
+            .mapToObj(level -> "c%d AS (FROM c%d UNION ALL FROM c%<d)".formatted(level + 1, level))
+            .collect(Collectors.joining(", "));
+    String sql =
+        "WITH c0 AS (FROM t WHERE s <> '%s'), %s FROM c11".formatted("x".repeat(1_000_000), levels);
+    assertThat(runQuery(sql).error().code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void stopsPlanningAfterTheTimeout() {
+    String sum = " + id".repeat(300);
+    String levels =
+        IntStream.range(0, 90)
+            .mapToObj(
+                level -> "c%d AS (SELECT id, x%s AS x FROM c%d)".formatted(level + 1, sum, level))
+            .collect(Collectors.joining(", "));
+    String sql = "WITH c0 AS (SELECT id, id AS x FROM t), " + levels + " SELECT sum(x) FROM c90";
+    var settings = new QuerySettings(Map.of("query.timeout", "300ms"));
+    for (int index = 0; index < 9; index++) {
+      assertThat(client.runQuery(QueryRequest.of(sql, settings), _ -> {}).error().code())
+          .isEqualTo(ErrorCode.QUERY_TIMEOUT);
+    }
+    assertThat(runQuery("SELECT 1").error()).isNull();
+  }
+
+  @Test
+  @Order(0) // Interpreted methods have larger stack frames than compiled ones.
+  void computesALongSumOnANewWorker() {
+    assertThat(runQuery("SELECT sum(id" + " + id".repeat(699) + ") FROM t").error()).isNull();
+  }
+
+  @Test
+  void createsAWideTableWithManyPartitions() {
+    String columns =
+        IntStream.range(0, 450)
+            .mapToObj("id + %1$d AS c%1$d"::formatted)
+            .collect(Collectors.joining(", "));
+    assertThat(
+            runQuery(
+                    "CREATE TABLE wide PARTITIONED BY (id) AS SELECT id, "
+                        + columns
+                        + " FROM t WHERE id < 1700")
+                .error())
+        .isNull();
+    runQuery("DROP TABLE wide").requireResult();
   }
 
   private static String repeatTerm(String template, String delimiter) {

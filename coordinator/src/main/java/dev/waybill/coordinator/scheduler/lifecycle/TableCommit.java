@@ -3,6 +3,7 @@ package dev.waybill.coordinator.scheduler.lifecycle;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
+import dev.waybill.common.thread.ThreadPools;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CommitAttempt;
 import dev.waybill.coordinator.record.LogRecord;
@@ -415,7 +416,12 @@ final class TableCommit {
   private <T> CompletableFuture<T> startStep(Function<TableCommitter, T> step) {
     return CompletableFuture.supplyAsync(
         () -> step.apply(context.environment.planner().getCommitter()),
-        task -> Thread.ofPlatform().name("table-commit").daemon().start(task));
+        task ->
+            Thread.ofPlatform()
+                .name("table-commit")
+                .stackSize(ThreadPools.PLAN_STACK_BYTES)
+                .daemon()
+                .start(task));
   }
 
   private <T> void addCallback(CompletableFuture<T> step, Consumer<T> onSuccess) {

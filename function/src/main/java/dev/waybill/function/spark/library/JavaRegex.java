@@ -2,8 +2,9 @@ package dev.waybill.function.spark.library;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.function.kernel.EvaluationBudget;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -19,6 +20,10 @@ final class JavaRegex implements CharSequence {
   private static final int MAX_READ_COUNT = 1 << 28;
   private static final int MAX_PATTERN_LENGTH = 1 << 15;
   private static final int NODE_VISITS_PER_UNIT = 256;
+  private static final int UNITS_PER_CANCELLATION_CHECK = 1 << 14;
+
+  /** A match that may take more units without a read uses {@link RegexProbes}. */
+  private static final int MAX_UNOBSERVED_UNIT_COUNT = 1 << 22;
 
   /**
    * The group {@code branch} is a quantifier or alternative that may proceed without a read. The
@@ -36,6 +41,9 @@ final class JavaRegex implements CharSequence {
 
   private final Matcher matcher;
   private final long unitsPerRead;
+  private @Nullable Matcher probingMatcher;
+  private boolean isProbing;
+  private long uncheckedUnitCount;
   private boolean hasBudget;
   private String text = "";
   private int readCount;
@@ -69,17 +77,19 @@ final class JavaRegex implements CharSequence {
     return (int) (1 + pathCount * pattern.length() / NODE_VISITS_PER_UNIT);
   }
 
-  /** Applies {@code operation} to a matcher of {@code input}. */
+  /** Applies {@code operation} to a matcher of {@code input}, whose region it must not change. */
   <T extends @Nullable Object> T matchText(String input, Function<Matcher, T> operation) {
     text = input;
     readCount = 0;
     hasBudget = EvaluationBudget.isActive();
+    // An attempt can fail at every start index without a read.
+    long unobservedUnitCount = unitsPerRead * (input.length() + 1L);
     if (hasBudget) {
-      // An attempt can fail at every start index without a read.
-      EvaluationBudget.chargeUnits(unitsPerRead * (input.length() + 1L));
+      EvaluationBudget.chargeUnits(unobservedUnitCount);
     }
+    isProbing = unobservedUnitCount > MAX_UNOBSERVED_UNIT_COUNT;
     try {
-      return operation.apply(matcher.reset(this));
+      return operation.apply((isProbing ? getProbingMatcher() : matcher).reset(this));
     } catch (StackOverflowError _) {
       throw createLimitError("overflows the stack");
     }
@@ -88,7 +98,30 @@ final class JavaRegex implements CharSequence {
   /** Splits {@code input} into at most {@code limit} parts, if that is positive. */
   List<String> splitText(String input, int limit) {
     return matchText(
-        input, _ -> Arrays.asList(matcher.pattern().split(this, limit > 0 ? limit : -1)));
+        input,
+        separator -> {
+          List<String> parts = new ArrayList<>();
+          int start = 0;
+          while (parts.size() + 1 != limit && separator.find()) {
+            // An empty match at the start of the input separates nothing.
+            if (separator.end() > 0) {
+              parts.add(input.substring(start, separator.start()));
+              start = separator.end();
+            }
+          }
+          parts.add(input.substring(start));
+          return parts;
+        });
+  }
+
+  private Matcher getProbingMatcher() {
+    if (probingMatcher == null) {
+      probingMatcher =
+          Pattern.compile(RegexProbes.insertProbes(matcher.pattern().pattern()))
+              .matcher("")
+              .useAnchoringBounds(false);
+    }
+    return probingMatcher;
   }
 
   @Override
@@ -99,11 +132,19 @@ final class JavaRegex implements CharSequence {
     if (hasBudget) {
       EvaluationBudget.chargeUnits(unitsPerRead);
     }
+    uncheckedUnitCount += unitsPerRead;
+    if (uncheckedUnitCount > UNITS_PER_CANCELLATION_CHECK) {
+      uncheckedUnitCount = 0;
+      Cancellation.checkCurrent();
+    }
     return text.charAt(index);
   }
 
   @Override
   public int length() {
+    if (isProbing) {
+      Cancellation.checkCurrent();
+    }
     return text.length();
   }
 

@@ -73,10 +73,11 @@ final class PatternFunctions {
               return groups;
             })
         .failOnlyIf(PatternFunctions::canLackGroup);
-    setMatchKernel(
-            functions.define("regexp_replace", "STRING STRING STRING [INT]"),
-            VARCHAR,
-            PatternFunctions::replaceMatches)
+    functions
+        .define("regexp_replace", "STRING STRING STRING [INT]")
+        .setResultType(VARCHAR)
+        .setParsedRows(
+            row -> new JavaRegex(row.getString(1)), PatternFunctions::replaceFromPosition, 1)
         .failOnlyIf(call ->
             countGroups(call) < 0
                 || !(call.arguments().get(2) instanceof Literal replacement
@@ -158,14 +159,20 @@ final class PatternFunctions {
     return Objects.requireNonNullElse(matcher.group(index), "");
   }
 
-  private static String replaceMatches(Row row, Matcher matcher) {
+  private static void replaceFromPosition(Row row, JavaRegex regex) {
+    String text = row.getString(0);
     int start = (int) row.getLong(3) - 1;
-    if (start > 0 && start >= matcher.regionEnd()) {
-      return row.getString(0);
-    }
+    row.setValue(
+        start > 0 && start >= text.length()
+            ? text
+            : regex.matchText(
+                text.substring(start),
+                matcher -> replaceMatches(row, text.substring(0, start), matcher)));
+  }
+
+  private static String replaceMatches(Row row, String prefix, Matcher matcher) {
     String replacement = row.getString(2);
-    var result = new StringBuilder();
-    matcher.region(start, matcher.regionEnd());
+    var result = new StringBuilder(prefix);
     try {
       while (matcher.find()) {
         matcher.appendReplacement(result, replacement);

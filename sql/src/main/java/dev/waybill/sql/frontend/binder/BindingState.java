@@ -40,6 +40,7 @@ final class BindingState {
   private final Map<String, TableSnapshot> scannedTables = new LinkedHashMap<>();
   private final Map<String, Optional<TableSnapshot>> tablesByName = new HashMap<>();
   private final StatementParameters parameters;
+  private final ExpansionLimiter expansionLimiter = new ExpansionLimiter();
   private final IdentityHashMap<PlanNode, Integer> depthByNode = new IdentityHashMap<>();
   private @Nullable ValueSampler sampler;
   private DialectRules rules;
@@ -75,6 +76,10 @@ final class BindingState {
 
   SeriesPlanner getSeriesPlanner() {
     return seriesPlanner;
+  }
+
+  ExpansionLimiter getExpansionLimiter() {
+    return expansionLimiter;
   }
 
   ColumnFactory getColumnFactory() {

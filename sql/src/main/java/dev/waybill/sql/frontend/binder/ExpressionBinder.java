@@ -129,7 +129,9 @@ final class ExpressionBinder {
           Expression expression =
               grouped.isPresent()
                   ? grouped.get()
-                  : getState().getExpressionRules().bindNode(this, node);
+                  : getState()
+                      .getExpansionLimiter()
+                      .addNode(node, getState().getExpressionRules().bindNode(this, node));
           SqlLimits.checkExpression(expression);
           TypeNames.checkDepth(expression.type());
           // A cast to the same type, which the optimizer removes, marks a key that the statement

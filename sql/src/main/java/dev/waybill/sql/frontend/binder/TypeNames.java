@@ -137,16 +137,21 @@ final class TypeNames {
     }
   }
 
+  /** Also limits the size of {@code type}, which can be exponential in its depth. */
   static Type checkDepth(Type type) {
-    SqlLimits.checkLimit(
-        "nesting depth of a type", computeDepth(type), TypeCodec.MAX_NESTING_DEPTH);
+    var _ = countComponents(type, 0);
     return type;
   }
 
-  private static int computeDepth(Type type) {
-    return type.isNested()
-        ? 1 + type.getChildTypes().stream().mapToInt(TypeNames::computeDepth).max().orElse(0)
-        : 0;
+  private static int countComponents(Type type, int depth) {
+    SqlLimits.checkLimit("nesting depth of a type", depth, TypeCodec.MAX_NESTING_DEPTH);
+    int componentCount = 0;
+    for (Type child : type.getChildTypes()) {
+      componentCount += 1 + countComponents(child, depth + 1);
+      SqlLimits.checkLimit(
+          "number of nested fields of a type", componentCount, SqlLimits.MAX_TYPE_SIZE);
+    }
+    return componentCount;
   }
 
   private static Type resolveScalarType(ScalarTypeContext syntax) {

@@ -22,6 +22,15 @@ public final class SqlLimits {
   /** The nodes of one expression, after aliases are expanded. */
   public static final int MAX_EXPRESSION_SIZE = 500_000;
 
+  /** The nodes of all expressions, after views and common table expressions are expanded. */
+  public static final int MAX_TOTAL_EXPRESSION_SIZE = 4_000_000;
+
+  /** The characters of their constants. The plan has a lower limit, but lacks the unused ones. */
+  public static final int MAX_TOTAL_CONSTANT_LENGTH = 256_000_000;
+
+  /** The fields, elements, keys and values of one type, at all levels. */
+  public static final int MAX_TYPE_SIZE = 200_000;
+
   /** The columns of all operators, after views and common table expressions are expanded. */
   public static final int MAX_PLAN_COLUMN_COUNT = 200_000;
 

@@ -22,6 +22,8 @@ import org.antlr.v4.runtime.misc.ParseCancellationException;
 /** Runs the generated parser within {@link SqlLimits}. Thread-safe. */
 public final class StatementParser {
   private static final int MAX_CACHED_STATE_COUNT = 5000;
+  private static final long HEAP_BYTES_PER_TOKEN = 400;
+  private static final long HEAP_BYTES_PER_CHARACTER = 8;
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{[\\w:.-]+}");
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
@@ -32,6 +34,7 @@ public final class StatementParser {
   /** Returns the parse tree of the one statement in {@code sql}. */
   public static StatementContext parseStatement(String sql, DialectOptions dialect) {
     SqlLimits.checkLimit("length of the SQL text", sql.length(), SqlLimits.MAX_TEXT_LENGTH);
+    PlanningMemory.reserveBytes(HEAP_BYTES_PER_CHARACTER * sql.length());
     String text = sql.startsWith(BYTE_ORDER_MARK) ? sql.substring(1) : sql;
     // A string literal that spans lines must not depend on the line endings of its file.
     List<Token> tokens = readTokens(text.replace("\r\n", "\n"), dialect);
@@ -56,6 +59,7 @@ public final class StatementParser {
     Token token;
     do {
       token = reader.readToken();
+      PlanningMemory.reserveBytes(HEAP_BYTES_PER_TOKEN);
       SqlLimits.checkLimit(
           "number of tokens", reader.getTokens().size(), SqlLimits.MAX_TOKEN_COUNT);
       if (reader.getBracketDepth() > SqlLimits.MAX_PARENTHESIS_DEPTH) {
