@@ -165,8 +165,8 @@ final class NestedKeyRewriter {
           // The result would be a normalized value, in which 30 days are 1 month.
           throw new WaybillException(
               ErrorCode.UNSUPPORTED_FEATURE,
-              "%s of %s is not supported, because the value contains an INTERVAL"
-                  .formatted(function.displayName(), column.type()));
+              "The mode or a quantile of %s is not supported, because it contains an INTERVAL"
+                  .formatted(column.type()));
         } else if (index > 0
             || isDistinct
             || function.hasTrait(AggregateHandle.Trait.REQUIRES_VALUE_ORDER)) {

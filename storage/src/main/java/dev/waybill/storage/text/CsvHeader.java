@@ -28,9 +28,6 @@ final class CsvHeader {
   /** Excel reads and writes this line before the header. */
   private static final Pattern SEPARATOR_LINE = Pattern.compile("\"?sep=([^\"\\r\\n])\"?\\R");
 
-  private static final Predicate<String> IS_PLAIN_VALUE =
-      text -> TextValues.parseNumber(text) != null || TextValues.parseTimestamp(text) != null;
-
   private static final Predicate<String> IS_FORMATTED_VALUE =
       Pattern.compile("\\d+")
           .asMatchPredicate()
@@ -146,12 +143,16 @@ final class CsvHeader {
 
   /** Refuses a first line that has a number or a time wherever the second line has one. */
   private static void verifyNamesDifferFromValues(CsvFields fields, TextSyntax syntax) {
-    BitSet plainNames = findTypedFields(fields, IS_PLAIN_VALUE);
+    BitSet plainNames = findTypedFields(fields, CsvHeader::isPlainValue);
     BitSet formattedNames = findTypedFields(fields, IS_FORMATTED_VALUE);
     if (!formattedNames.isEmpty() && fields.nextRecord()) {
-      verifyUntypedName(plainNames, findTypedFields(fields, IS_PLAIN_VALUE), syntax);
+      verifyUntypedName(plainNames, findTypedFields(fields, CsvHeader::isPlainValue), syntax);
       verifyUntypedName(formattedNames, findTypedFields(fields, IS_FORMATTED_VALUE), syntax);
     }
+  }
+
+  private static boolean isPlainValue(String text) {
+    return TextValues.parseNumber(text) != null || TextValues.parseTimestamp(text) != null;
   }
 
   private static void verifyUntypedName(BitSet typedNames, BitSet typedValues, TextSyntax syntax) {
