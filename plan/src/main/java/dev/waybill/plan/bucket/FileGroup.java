@@ -8,8 +8,9 @@ import java.util.Collection;
  *
  * @param id a digest of the versions of the files, which does not depend on their indexes
  * @param endFileIndex exclusive
+ * @param source lets a worker find out whether the files still exist
  */
-public record FileGroup(String id, int startFileIndex, int endFileIndex, long rowCount) {
+public record FileGroup(String id, int startFileIndex, int endFileIndex, long rowCount, String source) {
   public static long sumRowCounts(Collection<FileGroup> groups) {
     return groups.stream().mapToLong(FileGroup::rowCount).sum();
   }

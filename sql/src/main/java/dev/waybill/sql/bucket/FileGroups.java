@@ -1,5 +1,6 @@
 package dev.waybill.sql.bucket;
 
+import dev.waybill.storage.listing.GroupSources;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.waybill.common.math.Hashes;
@@ -76,7 +77,7 @@ public final class FileGroups {
       var fileIndexes = new BitSet();
       fileIndexes.set(startIndex, endIndex);
       FileSelection group = files.retainFileIndexes(fileIndexes);
-      groups.add(new FileGroup(group.computeDigest(), startIndex, endIndex, group.getRowCount()));
+      groups.add(new FileGroup(group.computeDigest(), startIndex, endIndex, group.getRowCount(), GroupSources.describeFiles(group)));
       startIndex = endIndex;
     }
     return List.copyOf(groups);

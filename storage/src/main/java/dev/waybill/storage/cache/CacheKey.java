@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A 128-bit digest of everything that a cached value depends on.
  *
- * @param sourceUri the file or table whose deletion also deletes the value, or empty. Equality
+ * @param sourceUri describes the files whose deletion or change also deletes the value, or is empty. Equality
  *     ignores it
  */
 public record CacheKey(long high, long low, String sourceUri) {

@@ -54,7 +54,7 @@ public final class EntryReader implements AutoCloseable {
             - FIXED_TRAILER_BYTES
             - (long) FRAME_RECORD_BYTES * checksums.length
             - offset;
-    if (length < 0 || length > Character.MAX_VALUE) {
+    if (length < 0 || length > 16 << 20) {
       throw new IOException("The source URI has the invalid length " + length);
     }
     byte[] bytes = new byte[(int) length];

@@ -16,6 +16,7 @@ import dev.waybill.storage.store.ReadAhead;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import dev.waybill.storage.store.CacheSources;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -213,6 +214,6 @@ final class OpenSplit {
             stored.column().leafIndex() + "@" + range.offset() + "/" + batchRowCount,
             stored.tableType().toString(),
             Boolean.toString(options.truncatesNanoseconds()))
-        .withSourceUri(uri);
+        .withSourceUri(CacheSources.describeFile(uri, file.getInitialContentId().get()));
   }
 }

@@ -121,7 +121,7 @@ final class PrefetchingReader implements ObjectReader {
           cache == null || contentId.isEmpty() || range.bypassesCache()
               ? null
               : CacheKey.of("range", contentId.get(), start + "+" + length)
-                  .withSourceUri(source.getUri());
+                  .withSourceUri(CacheSources.describeFile(source.getUri(), contentId.get()));
       var segment = new Segment(source, start, length, key);
       segment.rangeFraction = (double) offset / (double) range.length();
       segment.predecessorInRange = segments.isEmpty() ? null : segments.getLast();

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -166,11 +167,11 @@ class ContentCacheTest {
     writer.putBytes(createKey(2).withSourceUri("/present"), new byte[9], 0, 9);
     ContentCache cache = openCache("build");
 
-    CacheSweeper.sweepEntries(cache, "/deleted"::equals, Instant.now());
+    CacheSweeper.sweepEntries(cache, _ -> Set.of("/deleted"), Instant.now());
     assertThat(getPath(1)).doesNotExist();
     assertThat(getPath(2)).exists();
 
-    CacheSweeper.sweepEntries(cache, _ -> false, Instant.now().plus(Duration.ofDays(15)));
+    CacheSweeper.sweepEntries(cache, _ -> Set.of(), Instant.now().plus(Duration.ofDays(15)));
     assertThat(getPath(2)).doesNotExist();
   }
 

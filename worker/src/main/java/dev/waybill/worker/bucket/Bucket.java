@@ -14,7 +14,7 @@ import dev.waybill.storage.cache.CacheKey;
 public record Bucket(BucketLayout layout, int index) {
   CacheKey computeKey(FileGroup group) {
     return CacheKey.of("bucket", layout.id(), group.id(), Integer.toString(index))
-        .withSourceUri(layout.tableUri());
+        .withSourceUri(group.source());
   }
 
   int getFramesPerPart() {

@@ -8,6 +8,9 @@ import dev.waybill.common.type.Field;
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.BytesVectorBuilder;
+import dev.waybill.common.vector.DictionaryVector;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorSelector;
@@ -112,7 +115,29 @@ final class PartWriter {
       rowCount += batch.rowCount();
       column.appendRows(batch.getColumn(0), batch.rowCount(), rowCount);
     }
-    return column.build();
+    Vector values = column.build();
+    return values instanceof DictionaryVector encoded ? clearUnusedEntries(encoded, rowCount) : values;
+  }
+
+  /** A part must not hold the values of another group, whose files may be deleted first. */
+  private static DictionaryVector clearUnusedEntries(DictionaryVector column, int rowCount) {
+    boolean[] isUsed = new boolean[column.entryCount()];
+    int unusedCount = isUsed.length;
+    for (int row = 0; row < rowCount && unusedCount > 0; row++) {
+      if (!isUsed[column.ids()[row]] && !column.isNull(row)) {
+        isUsed[column.ids()[row]] = true;
+        unusedCount--;
+      }
+    }
+    if (unusedCount == 0) {
+      return column;
+    }
+    BytesVector entries = column.dictionary();
+    var builder = new BytesVectorBuilder();
+    for (int id = 0; id < isUsed.length; id++) {
+      builder.appendBytes(entries.data(), entries.getStart(id), isUsed[id] ? entries.getLength(id) : 0);
+    }
+    return new DictionaryVector(builder.build(), isUsed.length, column.ids(), column.nulls());
   }
 
   private void writeColumn(Vector column, VectorSelector selector, EntryWriter entry) {

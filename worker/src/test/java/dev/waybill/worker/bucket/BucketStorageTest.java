@@ -39,9 +39,9 @@ class BucketStorageTest {
   private static final List<Type> TYPES = COLUMNS.stream().map(Field::type).toList();
   private static final List<FileGroup> GROUPS =
       List.of(
-          new FileGroup("a", 0, 2, 0),
-          new FileGroup("b", 2, 3, 0),
-          new FileGroup("empty", 3, 4, 0));
+          new FileGroup("a", 0, 2, 0, ""),
+          new FileGroup("b", 2, 3, 0, ""),
+          new FileGroup("empty", 3, 4, 0, ""));
   private static final int ROW_COUNT = 40_000;
   private static final int BATCH_ROW_COUNT = 1000;
   private static final int KEY_COUNT = 2003;
