@@ -33,12 +33,13 @@ import org.apache.arrow.vector.complex.StructVector;
 /** Copies batches into the reused Arrow vectors of {@code root}, which has {@code fields}. */
 record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
   /** Keeps a message below the default limits of gRPC clients, unless one row is larger. */
-  private static final int MAX_MESSAGE_BYTES = 2 << 20;
+  static final int MAX_MESSAGE_BYTES = 2 << 20;
 
   private static final int MAX_FIXED_VALUE_BYTES = 16;
 
   ArrowBatchWriter {
-    root.getFieldVectors().forEach(vector -> vector.setInitialCapacity(Batch.MAX_ROW_COUNT));
+    // The vectors grow to the size of a message, which has few rows if the result is wide.
+    root.getFieldVectors().forEach(vector -> vector.setInitialCapacity(1));
     root.allocateNew();
   }
 

@@ -20,7 +20,7 @@ import org.apache.arrow.memory.RootAllocator;
 public final class FlightSqlServer implements AutoCloseable {
   private static final int MAX_REQUEST_BYTES = 16 << 20;
   private static final int SEND_BUFFER_BYTES = 2 << 20;
-  private static final long MAX_ARROW_BYTES = 256 << 20;
+  static final long MAX_ARROW_BYTES = 256 << 20;
 
   private final FlightServer server;
 

@@ -3,6 +3,7 @@ package dev.waybill.server.flight;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
+import dev.waybill.common.type.Field;
 import dev.waybill.coordinator.StatementService;
 import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.coordinator.query.QueryInfo;
@@ -10,9 +11,11 @@ import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.QueryResult;
 import dev.waybill.coordinator.query.ResultFile;
 import dev.waybill.server.SavedResults;
+import dev.waybill.storage.scan.ParquetFiles;
 import dev.waybill.storage.store.ObjectStore;
 import io.grpc.Context;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.arrow.flight.FlightProducer.ServerStreamListener;
@@ -74,21 +77,29 @@ final class StatementExecutor {
 
     SavedResults.checkFilesExist(store, query, result.files());
     try (var root = VectorSchemaRoot.create(ArrowTypes.createSchema(result.fields()), allocator)) {
-      var writer = new ArrowBatchWriter(result.fields(), root);
       listener.start(root);
       for (ResultFile file : result.files()) {
-        memoryLimiter.readBatches(
-            store,
-            file.key(),
-            batch -> {
-              for (int startRow = 0; startRow < batch.rowCount(); startRow += root.getRowCount()) {
-                writer.writeRows(batch, startRow);
-                waitUntilWritable(listener);
-                listener.putNext();
-              }
-            });
+        memoryLimiter.runWithMemory(store, file.key(), () -> streamFile(file, result.fields(), root, listener));
       }
       listener.completed();
+    }
+  }
+
+  /** {@code root} holds memory only during this call. */
+  private void streamFile(ResultFile file, List<Field> fields, VectorSchemaRoot root, ServerStreamListener listener) {
+    try {
+      var writer = new ArrowBatchWriter(fields, root);
+      ParquetFiles.readBatches(
+          List.of(store.resolveUri(file.key())),
+          batch -> {
+            for (int startRow = 0; startRow < batch.rowCount(); startRow += root.getRowCount()) {
+              writer.writeRows(batch, startRow);
+              waitUntilWritable(listener);
+              listener.putNext();
+            }
+          });
+    } finally {
+      root.clear();
     }
   }
 

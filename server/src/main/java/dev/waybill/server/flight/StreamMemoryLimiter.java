@@ -1,22 +1,29 @@
 package dev.waybill.server.flight;
 
 import dev.waybill.common.vector.Batch;
-import dev.waybill.common.vector.BatchSink;
 import dev.waybill.storage.parquet.ParquetFile;
-import dev.waybill.storage.scan.ParquetFiles;
 import dev.waybill.storage.store.ObjectStore;
-import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.apache.parquet.format.RowGroup;
 
-/** Delays result streams so that their decoded pages and batches fit in the coordinator's heap. */
+/** Delays result streams so that their decoded pages and batches fit in the coordinator's heap, and their vectors in the Arrow allocator. */
 final class StreamMemoryLimiter {
   private static final int BYTES_PER_PERMIT = 64 << 10;
   private static final long TYPICAL_PAGE_BYTES = 1 << 20;
 
+  /** A decoded column has this size however well its pages are encoded. */
+  private static final long MIN_VECTOR_BYTES = (long) Long.BYTES * Batch.MAX_ROW_COUNT;
+
   /** A value is held in a stored page, a decompressed page and a batch. */
   private static final int COPY_COUNT = 3;
 
+  /** The rest of the allocator serves requests and metadata. */
+  private static final int ARROW_PERMIT_COUNT = (int) (FlightSqlServer.MAX_ARROW_BYTES * 4 / 5 / BYTES_PER_PERMIT);
+
+  /** A vector grows by doubling, and each allocation is rounded up to a power of two. */
+  private static final int ARROW_GROWTH_FACTOR = 4;
+
+  private final Semaphore arrowPermits = new Semaphore(ARROW_PERMIT_COUNT);
   private final int maxPermitCount;
 
   /** Unfair, so that a small result does not wait behind a large one. */
@@ -27,24 +34,37 @@ final class StreamMemoryLimiter {
     permits = new Semaphore(maxPermitCount);
   }
 
-  /** Reads a file as soon as there is memory for it. One file takes at most 7/8 of the limit. */
-  void readBatches(ObjectStore store, String key, BatchSink sink) {
-    long batchBytes;
+  /** Runs {@code reader} as soon as there is memory for the file {@code key}. One file takes at most 7/8 of a limit. */
+  void runWithMemory(ObjectStore store, String key, Runnable reader) {
+    long batchBytes = 0;
+    long messageBytes = 0;
     try (ParquetFile file = ParquetFile.open(store, key)) {
-      batchBytes =
-          file.getFooter().getRowGroups().stream()
-              .mapToLong(StreamMemoryLimiter::estimateBatchBytes)
-              .max()
-              .orElse(0);
+      for (RowGroup rowGroup : file.getFooter().getRowGroups()) {
+        batchBytes = Math.max(batchBytes, estimateBatchBytes(rowGroup));
+        messageBytes = Math.max(messageBytes, estimateMessageBytes(rowGroup));
+      }
     }
     int permitCount =
         Math.clamp(COPY_COUNT * batchBytes / BYTES_PER_PERMIT, 1, maxPermitCount * 7 / 8);
+    int arrowPermitCount =
+        Math.clamp(ARROW_GROWTH_FACTOR * messageBytes / BYTES_PER_PERMIT, 1, ARROW_PERMIT_COUNT * 7 / 8);
     permits.acquireUninterruptibly(permitCount);
+    arrowPermits.acquireUninterruptibly(arrowPermitCount);
     try {
-      ParquetFiles.readBatches(List.of(store.resolveUri(key)), sink);
+      reader.run();
     } finally {
+      arrowPermits.release(arrowPermitCount);
       permits.release(permitCount);
     }
+  }
+
+  /** With a dictionary, each row can be as large as the row group. A message has at least one row. */
+  private static long estimateMessageBytes(RowGroup rowGroup) {
+    long rowCount = Math.max(1, rowGroup.getNum_rows());
+    long byteCount =
+        rowGroup.getColumns().stream().mapToLong(chunk -> chunk.getMeta_data().getTotal_uncompressed_size()).sum();
+    return Math.min(ArrowBatchWriter.MAX_MESSAGE_BYTES, byteCount * Math.min(rowCount, Batch.MAX_ROW_COUNT))
+        + byteCount / rowCount;
   }
 
   private static long estimateBatchBytes(RowGroup rowGroup) {
@@ -52,6 +72,7 @@ final class StreamMemoryLimiter {
     return rowGroup.getColumns().stream()
         .mapToLong(chunk -> chunk.getMeta_data().getTotal_uncompressed_size())
         .map(chunkBytes -> Math.clamp(TYPICAL_PAGE_BYTES, chunkBytes / batchCount, chunkBytes))
+        .map(pageBytes -> Math.max(pageBytes, MIN_VECTOR_BYTES))
         .sum();
   }
 }

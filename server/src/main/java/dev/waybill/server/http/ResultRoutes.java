@@ -18,18 +18,17 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.Semaphore;
 
 /** The endpoints that download saved results. */
 final class ResultRoutes {
   private static final String RESULT_PATH = QueryRoutes.QUERY_PATH + "/result";
   private static final String PARQUET_TYPE = "application/vnd.apache.parquet";
-  private static final int MAX_CONCURRENT_DOWNLOADS = 32;
+  
   private static final long LARGE_FILE_BYTES = 256 << 10;
   private static final int COPY_BUFFER_BYTES = 128 << 10;
 
   private final ObjectStore store;
-  private final Semaphore downloadPermits = new Semaphore(MAX_CONCURRENT_DOWNLOADS, true);
+  private final DownloadLimiter limiter = new DownloadLimiter();
 
   ResultRoutes(ObjectStore store) {
     this.store = store;
@@ -37,17 +36,23 @@ final class ResultRoutes {
 
   List<Route> listRoutes() {
     return List.of(
-        Route.of("GET", RESULT_PATH, limitConcurrency(this::sendResult)),
+        Route.of("GET", RESULT_PATH, this::sendResult),
         Route.of(
             "GET",
             RESULT_PATH + "/description",
             call ->
                 call.sendJson(
                     200, call.service().getQueryForDownload(QueryRoutes.getQueryId(call)))),
-        Route.of("GET", RESULT_PATH + "/parts", limitConcurrency(this::sendParts)));
+        Route.of("GET", RESULT_PATH + "/parts", this::sendParts));
   }
 
   private void sendParts(HttpCall call) throws IOException {
+    try (DownloadLimiter.Download download = startDownload(call, /* rewritesRows= */ false)) {
+      writeParts(call, download);
+    }
+  }
+
+  private void writeParts(HttpCall call, DownloadLimiter.Download download) throws IOException {
     QueryInfo query = call.service().getQueryForDownload(QueryRoutes.getQueryId(call));
     List<ObjectInfo> files =
         SavedResults.checkFilesExist(store, query, query.requireResult().getParts());
@@ -60,7 +65,7 @@ final class ResultRoutes {
     }
     try (var parts = new ParquetPartStream(store, files, offset)) {
       OutputStream body =
-          call.startBody("application/octet-stream", OptionalLong.of(sizeBytes - offset));
+          download.monitorBody(call.startBody("application/octet-stream", OptionalLong.of(sizeBytes - offset)));
       byte[] buffer = new byte[(int) Math.min(COPY_BUFFER_BYTES, sizeBytes)];
       for (int length = parts.read(buffer); length > 0; length = parts.read(buffer)) {
         body.write(buffer, 0, length);
@@ -69,6 +74,15 @@ final class ResultRoutes {
   }
 
   private void sendResult(HttpCall call) throws IOException {
+    boolean hasIntervals =
+        call.service().getQuery(QueryRoutes.getQueryId(call)).requireResult().fields().stream()
+            .anyMatch(field -> field.type().isInterval());
+    try (DownloadLimiter.Download download = startDownload(call, hasIntervals)) {
+      writeResult(call, download);
+    }
+  }
+
+  private void writeResult(HttpCall call, DownloadLimiter.Download download) throws IOException {
     QueryInfo query = call.service().getQueryForDownload(QueryRoutes.getQueryId(call));
     QueryResult result = query.requireResult();
     List<ResultFile> selectedFiles =
@@ -80,10 +94,10 @@ final class ResultRoutes {
     List<String> uris = files.stream().map(file -> store.resolveUri(file.key())).toList();
     if (ParquetConcatenator.hasStandardIntervals(result.fields(), uris)) {
       ParquetConcatenator.rewriteIntervals(
-          result.fields(), uris, call.startBody(PARQUET_TYPE, OptionalLong.empty()));
+          result.fields(), uris, download.monitorBody(call.startBody(PARQUET_TYPE, OptionalLong.empty())));
       return;
     }
-    OutputStream body = call.startBody(PARQUET_TYPE, computeSize(result.fields(), files));
+    OutputStream body = download.monitorBody(call.startBody(PARQUET_TYPE, computeSize(result.fields(), files)));
     try (var parts = new ParquetPartStream(store, files, 0);
         var concatenator = new ParquetConcatenator(result.fields(), body)) {
       for (ObjectInfo file : files) {
@@ -111,14 +125,7 @@ final class ResultRoutes {
     }
   }
 
-  private Route.Handler limitConcurrency(Route.Handler handler) {
-    return call -> {
-      downloadPermits.acquireUninterruptibly();
-      try {
-        handler.handleCall(call);
-      } finally {
-        downloadPermits.release();
-      }
-    };
+  private DownloadLimiter.Download startDownload(HttpCall call, boolean rewritesRows) throws IOException {
+    return limiter.startDownload(call.service().getPrincipal(), rewritesRows);
   }
 }

@@ -1,0 +1,165 @@
+package dev.waybill.testing.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.cli.client.WaybillClient;
+import dev.waybill.cli.cluster.LocalClusterStatus;
+import dev.waybill.cli.support.LocalFiles;
+import dev.waybill.common.id.QueryId;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.query.QueryInfo;
+import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.testing.ProcessCluster;
+import dev.waybill.testing.ResultFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.FlightDescriptor;
+import org.apache.arrow.flight.FlightStream;
+import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.Ticket;
+import org.apache.arrow.flight.auth2.BearerCredentialWriter;
+import org.apache.arrow.flight.grpc.CredentialCallOption;
+import org.apache.arrow.memory.RootAllocator;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Many downloads at once, from a coordinator with little memory. */
+class ConcurrentDownloadTest {
+  private static final int DOWNLOAD_COUNT = 40;
+
+  @TempDir static Path directory;
+  private static ProcessCluster cluster;
+  private static WaybillClient client;
+  private static LocalClusterStatus.Coordinator coordinator;
+  private static String secret;
+
+  private final List<AutoCloseable> connections = new ArrayList<>();
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    Files.writeString(directory.resolve("coordinator.properties"), "memory=700m");
+    cluster = new ProcessCluster(directory, Files.createDirectory(directory.resolve("data")), 1);
+    client = cluster.createClient();
+    coordinator = cluster.getStatus().coordinators().getFirst();
+    secret = LocalFiles.readSecret(directory.resolve("client.secret"));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @AfterEach
+  void closeConnections() throws Exception {
+    for (AutoCloseable connection : connections.reversed()) {
+      connection.close();
+    }
+  }
+
+  @Test
+  void servesADownloadBesideStalledOnes() throws IOException {
+    QueryId largeId = runQuery("SELECT md5(i::VARCHAR) FROM range(600000) t(i)");
+    for (int index = 0; index < DOWNLOAD_COUNT; index++) {
+      startDownload(largeId);
+    }
+    Path file = directory.resolve("small.parquet");
+
+    client.downloadResult(runQuery("SELECT 1"), file);
+
+    assertThat(ResultFiles.readRows(List.of(file))).containsExactly(List.of(1L));
+  }
+
+  @Test
+  void rewritesIntervalsWithinTheHeap() throws IOException {
+    QueryId queryId =
+        runQuery("SELECT INTERVAL (i % 30) DAY, " + listColumns("i * %d", 60) + " FROM range(30000) t(i)");
+    List<CompletableFuture<Long>> sizes = new ArrayList<>();
+
+    for (int index = 0; index < DOWNLOAD_COUNT; index++) {
+      InputStream response = startDownload(queryId);
+      sizes.add(callAsync(() -> response.transferTo(OutputStream.nullOutputStream())));
+    }
+
+    assertThat(sizes.stream().map(CompletableFuture::join).distinct()).hasSize(1).allMatch(size -> size > 1 << 20);
+  }
+
+  @Test
+  void streamsAWideResultToManyFlightClients() {
+    var allocator = new RootAllocator();
+    var option = new CredentialCallOption(new BearerCredentialWriter(secret));
+    String sql = "SELECT " + listColumns("(i + %d) %% 2", 500) + " FROM range(8000) t(i)";
+    Ticket ticket = null;
+    List<FlightStream> streams = new ArrayList<>();
+    for (int index = 0; index < DOWNLOAD_COUNT; index++) {
+      FlightClient flightClient =
+          FlightClient.builder(allocator, Location.forGrpcInsecure("127.0.0.1", coordinator.flightPort())).build();
+      connections.add(flightClient);
+      if (ticket == null) {
+        ticket =
+            flightClient.getInfo(FlightDescriptor.command(sql.getBytes(UTF_8)), option).getEndpoints().getFirst().getTicket();
+      }
+      streams.add(flightClient.getStream(ticket, option));
+      connections.add(streams.getLast());
+    }
+
+    List<CompletableFuture<Long>> rowCounts = streams.stream().map(stream -> callAsync(() -> countRows(stream))).toList();
+
+    assertThat(rowCounts).map(CompletableFuture::join).containsOnly(8000L);
+  }
+
+  private static long countRows(FlightStream stream) {
+    long rowCount = 0;
+    while (stream.next()) {
+      rowCount += stream.getRoot().getRowCount();
+    }
+    return rowCount;
+  }
+
+  private InputStream startDownload(QueryId queryId) throws IOException {
+    var socket = new Socket(InetAddress.getLoopbackAddress(), URI.create(coordinator.url()).getPort());
+    connections.add(socket);
+    socket
+        .getOutputStream()
+        .write("GET /v1/queries/%s/result HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n".formatted(queryId, secret).getBytes(UTF_8));
+    return socket.getInputStream();
+  }
+
+  private static CompletableFuture<Long> callAsync(Callable<Long> work) {
+    var result = new CompletableFuture<Long>();
+    Thread.ofPlatform().daemon().start(() -> {
+      try {
+        result.complete(work.call());
+      } catch (Exception e) {
+        result.completeExceptionally(e);
+      }
+    });
+    return result;
+  }
+
+  private static String listColumns(String format, int count) {
+    return IntStream.rangeClosed(1, count).mapToObj(format::formatted).collect(Collectors.joining(", "));
+  }
+
+  private static QueryId runQuery(String sql) {
+    QueryInfo query = client.runQuery(QueryRequest.of(sql, QuerySettings.DEFAULTS), _ -> {});
+    assertThat(query.error()).isNull();
+    return query.queryId();
+  }
+}
