@@ -4,7 +4,13 @@
 const REQUEST_TIMEOUT_MILLIS = 30_000;
 
 /** An error response of the coordinator, as opposed to a connection failure. */
-export class ApiError extends Error {}
+export class ApiError extends Error {
+  /** @param {{code: string, message: string}} body */
+  constructor({ code, message }) {
+    super(message);
+    this.code = code;
+  }
+}
 
 /** @type {() => void} */
 export const openSignInPage = () => location.replace(`signin.html${location.hash}`);
@@ -22,7 +28,7 @@ export const fetchJson = async (path, method = "GET") => {
   }
   const body = await response.json();
   if (!response.ok) {
-    throw new ApiError(body.message);
+    throw new ApiError(body);
   }
   return body;
 };

@@ -5,7 +5,7 @@ import { renderAuditLog, renderEvents, renderMetrics, renderSummary, renderWorke
 import { createHtml } from "./elements.js";
 import { patchChildren } from "./patch.js";
 import { renderQueries, renderQuery, renderQueryHistory } from "./queries.js";
-import { getPath, setParameter } from "./route.js";
+import { decodeText, getPath, setParameter } from "./route.js";
 import { loadRunPage, renderRuns } from "./runs.js";
 import { loadStatementPage } from "./statement.js";
 
@@ -33,6 +33,13 @@ const createCoordinatorLink = (url) => createHtml("a", { href: url + location.ha
 /** @type {() => Child[]} */
 const suggestCoordinators = () =>
   otherCoordinatorUrls.flatMap((url, index) => [index === 0 ? " Try " : " Or ", createCoordinatorLink(url), "."]);
+
+/** @type {(leaderUrl?: string) => Child[]} */
+const describeStandby = (leaderUrl) => [
+  "This coordinator is a standby. The leader is ",
+  leaderUrl ? createCoordinatorLink(leaderUrl) : "not elected yet",
+  ".",
+];
 
 /** @type {(...cause: Child[]) => void} */
 const markStale = (...cause) => {
@@ -71,7 +78,7 @@ const loadPage = async (path, status, metrics) => {
     default:
       // A run id may contain slashes.
       return id
-        ? loadRunPage(decodeURIComponent(path.slice(path.indexOf("/") + 1)))
+        ? loadRunPage(decodeText(path.slice(path.indexOf("/") + 1)), currentPage?.path === path)
         : renderRuns.bind(null, await fetchJson("runs"));
   }
 };
@@ -81,8 +88,7 @@ const loadUpdate = async (path) => {
   const [{ status }, metrics] = await Promise.all([fetchJson("cluster"), fetchJson("metrics")]);
   otherCoordinatorUrls = status.other_coordinator_urls;
   if (!status.is_leader) {
-    const leader = status.leader_url && createCoordinatorLink(status.leader_url);
-    return () => markStale("This coordinator is a standby. The leader is ", leader || "not elected yet", ".");
+    return () => markStale(...describeStandby(status.leader_url));
   }
   const render = await loadPage(path, status, metrics);
   return () => {
@@ -91,7 +97,7 @@ const loadUpdate = async (path) => {
     if (!isNavigation && document.querySelector("main:active")) {
       return;
     }
-    currentPage = { path, loadTime: new Date(), render };
+    currentPage = currentPage?.render === render ? currentPage : { path, loadTime: new Date(), render };
     document.body.classList.remove("stale");
     updateElement("notice", []);
     updateElement("summary", [renderSummary(metrics)]);
@@ -103,10 +109,13 @@ const loadUpdate = async (path) => {
 };
 
 /** @type {(error: Error) => Child[]} */
-const describeError = (error) =>
-  error instanceof ApiError
-    ? [`${error.message}.`]
-    : ["The coordinator is unreachable. Retrying; a standby may have become the leader.", ...suggestCoordinators()];
+const describeError = (error) => {
+  if (!(error instanceof ApiError)) {
+    return ["The coordinator is unreachable. Retrying; a standby may have become the leader.", ...suggestCoordinators()];
+  }
+  // A standby cannot check a token, so only its error names the leader.
+  return error.code === "NOT_LEADER" ? describeStandby(error.message.match(/https?:\/\/\S+/)?.[0]) : [`${error.message}.`];
+};
 
 /** @type {() => Promise<void>} Supersedes any refresh in progress, and schedules the next. */
 const refreshPage = async () => {
@@ -116,10 +125,15 @@ const refreshPage = async () => {
     () => markStale("The coordinator is not responding. It may be paused or overloaded.", ...suggestCoordinators()),
     STALE_TIMEOUT_MILLIS,
   );
-  const applyUpdate = await loadUpdate(getPath()).catch((error) => () => markStale(...describeError(error)));
+  let isRefused = false;
+  const applyUpdate = await loadUpdate(getPath()).catch((error) => {
+    isRefused = error.code === "PERMISSION_DENIED";
+    return () => markStale(...describeError(error));
+  });
   if (refreshId === latestRefreshId) {
     clearTimeout(refreshTimer);
-    refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MILLIS);
+    // Each refusal is a permanent audit event.
+    refreshTimer = isRefused ? 0 : setTimeout(refreshPage, REFRESH_INTERVAL_MILLIS);
     applyUpdate();
   }
 };
@@ -145,7 +159,9 @@ document.addEventListener("click", ({ target }) => {
     // Removing the token ends this browser's access even if the coordinator is unreachable.
     const deletion = fetchJson("session", "DELETE");
     localStorage.removeItem("csrf_token");
-    deletion.then(openSignInPage, openSignInPage);
+    deletion
+      .catch((error) => sessionStorage.setItem("sign_out_error", error.message))
+      .then(openSignInPage);
   } else if (cancelPath && confirm(confirmation)) {
     fetchJson(cancelPath, "POST").then(refreshPage, (error) =>
       alert(`The cancellation was not confirmed: ${error.message}`),

@@ -4,6 +4,9 @@
 /** @type {() => string} */
 export const getPath = () => location.hash.slice(1).split("?")[0] || "runs";
 
+/** @type {(text: string) => string} A browser leaves a typed percent sign unencoded. */
+export const decodeText = (text) => new URLSearchParams(`=${text.replace(/[+&]/g, encodeURIComponent)}`).get("") ?? "";
+
 /** @type {() => URLSearchParams} */
 const parseParameters = () => new URLSearchParams(location.hash.split("?")[1]);
 

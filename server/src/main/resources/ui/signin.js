@@ -22,3 +22,11 @@ document.addEventListener("submit", (event) => {
     document.querySelector("output")?.replaceChildren(`Cannot sign in: ${error.message}`),
   );
 });
+
+const signOutError = sessionStorage.getItem("sign_out_error");
+sessionStorage.removeItem("sign_out_error");
+if (signOutError) {
+  document
+    .querySelector("output")
+    ?.replaceChildren(`Your sessions on other coordinators may continue; sign out there too. ${signOutError}`);
+}

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** The runs of a {@link DurableState}: those that are not archived, and recent overviews. */
 public final class LoggedRuns {
@@ -122,7 +123,15 @@ public final class LoggedRuns {
       archivedRuns.addLast(overview);
     }
     if (archivedRuns.size() > MAX_OVERVIEW_COUNT) {
-      archivedRuns.removeFirst();
+      // The user with the most runs loses the oldest, so that no user displaces another's.
+      Map<String, Long> runCounts =
+          archivedRuns.stream()
+              .collect(Collectors.groupingBy(run -> run.getRun().getPrincipal(), Collectors.counting()));
+      Long maxRunCount = Collections.max(runCounts.values());
+      archivedRuns.stream()
+          .filter(run -> maxRunCount.equals(runCounts.get(run.getRun().getPrincipal())))
+          .findFirst()
+          .ifPresent(archivedRuns::remove);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsExchange;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.server.Authenticator;
 import dev.waybill.server.http.BrowserSessions.Session;
 import dev.waybill.server.http.Route.Access;
@@ -41,7 +42,7 @@ final class HttpAuthenticator {
             "GET",
             "/v1/session",
             call -> call.sendJson(200, call.service().getAccess().getRights())),
-        Route.of("DELETE", "/v1/session", this::deleteSession));
+        Route.of("DELETE", "/v1/session", this::deleteSession).withAccess(Access.SIGN_OUT));
   }
 
   /**
@@ -64,9 +65,9 @@ final class HttpAuthenticator {
                 findSession(exchange)
                     .filter(session ->
                         access == Access.UI_FILE
-                            || (access == Access.CLIENT && hasCsrfToken(exchange, session)))
+                            || (access != Access.BEARER && hasCsrfToken(exchange, session)))
                     .map(Session::caller)
-                    .filter(authenticator::isValid));
+                    .filter(sessionCaller -> isValid(sessionCaller, access)));
     if (caller.isEmpty()) {
       // A Basic challenge would open the browser's password dialog over the sign-in page.
       String scheme = acceptsBasic && access == Access.CLIENT ? "Basic" : "Bearer";
@@ -74,6 +75,18 @@ final class HttpAuthenticator {
       throw Authenticator.createError();
     }
     return caller.get();
+  }
+
+  /** A standby cannot check a token, but it lets its session load the UI's files and sign out. */
+  private boolean isValid(Authenticator.Caller caller, Access access) {
+    try {
+      return authenticator.isValid(caller);
+    } catch (WaybillException e) {
+      if (access == Access.CLIENT || !e.getCode().isRetryable()) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   private void createSession(HttpCall call) throws IOException {

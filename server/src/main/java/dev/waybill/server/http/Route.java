@@ -13,6 +13,8 @@ record Route(String method, Pattern path, Access access, Handler handler) {
     UI_FILE,
     /** A session cookie with its CSRF token or, for GET, the client secret as a Basic password. */
     CLIENT,
+    /** Those of {@link #CLIENT}, also on a standby, which cannot check the token of a session. */
+    SIGN_OUT,
     /** Only the bearer token. */
     BEARER
   }
