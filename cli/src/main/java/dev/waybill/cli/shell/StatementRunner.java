@@ -9,6 +9,7 @@ import dev.waybill.cli.support.Terminals;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
+import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryResult;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Runs statements one at a time and prints their results to standard output. */
@@ -57,17 +59,38 @@ final class StatementRunner {
   /** Runs the statements of {@code script}, and throws the error of the first one that fails. */
   void runScript(String script) {
     isCanceled = false;
-    List<String> statements = SqlFrontend.splitStatements(script, options.getDialect());
-    for (int index = 0; index < statements.size(); index++) {
+    String text = script;
+    List<String> statements = SqlFrontend.splitStatements(text, options.getDialect());
+    boolean isSingleStatement = statements.size() == 1;
+    int index = 0;
+    for (int number = 1; index < statements.size(); number++) {
+      DialectOptions dialect = options.getDialect();
       try {
-        runStatement(statements.get(index));
+        runStatement(statements.get(index++));
       } catch (WaybillException e) {
         // Positions in a message are relative to the statement.
-        String location = statements.size() == 1 ? "" : " in statement " + (index + 1);
+        String location = isSingleStatement ? "" : " in statement " + number;
         throw new WaybillException(
             e.getCode(), e.getCode() + location + ": " + e.getMessage(), e.getCause());
       }
+      if (options.getDialect().language() != dialect.language()) {
+        // The dialects end a string at different quotes.
+        text = removeLeadingStatements(text, statements.subList(0, index), dialect);
+        statements = SqlFrontend.splitStatements(text, options.getDialect());
+        index = 0;
+      }
     }
+  }
+
+  /** The last of {@code statements} may also occur earlier in {@code text}, as in a comment. */
+  private static String removeLeadingStatements(String text, List<String> statements, DialectOptions dialect) {
+    return Pattern.compile(statements.getLast(), Pattern.LITERAL)
+        .matcher(text)
+        .results()
+        .filter(match -> SqlFrontend.splitStatements(text.substring(0, match.end()), dialect).equals(statements))
+        .map(match -> text.substring(match.end()))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Cancels the running query, or stops printing its result. Any thread may call this. */

@@ -345,4 +345,18 @@ class RunCommandTest extends RunCommandFixture {
           .isInstanceOf(UnsupportedOperationException.class);
     }
   }
+
+  @Test
+  void splitsTheRestOfAScriptInItsNewDialect() {
+    String script =
+        """
+        SELECT 'a\\' AS v; -- SET sql.dialect = 'spark'
+        SET sql.dialect = 'spark'; SELECT 'O\\'Brien;' AS v; SET sql.dialect = default; SELECT 'b\\' AS v; SELECT 2 AS v
+        """;
+
+    CommandProcess.Result result =
+        CommandProcess.run("sql", "--cluster", clusterDirectory, "--format=csv", "-c", script);
+
+    assertThat(result.assertSuccess().output()).isEqualTo("v\na\\\nv\nO'Brien;\nv\nb\\\nv\n2\n");
+  }
 }
