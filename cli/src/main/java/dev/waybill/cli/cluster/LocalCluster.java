@@ -53,7 +53,7 @@ public final class LocalCluster {
   /** Holds the pipes whose closing ends the processes of a temporary cluster. */
   private final Map<ManagedProcess, Process> startedProcesses = new ConcurrentHashMap<>();
 
-  /** When the coordinator of a temporary cluster first reported another leader. */
+  /** When a coordinator first reported another leader. */
   private @Nullable Long standbyStartNanos;
 
   private volatile boolean startsWorkers = true;
@@ -167,9 +167,7 @@ public final class LocalCluster {
             // Coordinators wait for an unavailable store indefinitely. This reports its error.
             var _ = ObjectStores.open(config.storeUri()).listChildren("");
           }
-          if (isTemporary) {
-            checkStoreIsUnused();
-          }
+          checkStoreIsUnused();
           // A process that was killed just before the start may have appeared to be running.
           startMissingProcesses();
           LocalClusterStatus status = getStatus();
@@ -254,19 +252,29 @@ public final class LocalCluster {
     return new LocalClusterStatus(coordinators, workers, getClientSecretFile().toString());
   }
 
-  /** A temporary cluster must not become the standby of another one. */
+  /** A cluster must not become the standby of another one, which may have other data roots. */
   private void checkStoreIsUnused() {
-    CoordinatorPorts ports = config.coordinatorPorts().getFirst();
-    String leaderUrl = requestStatus(ports).map(ClusterStatus::leaderUrl).orElse(null);
-    if (leaderUrl == null || leaderUrl.equals(getUrl(ports).toString())) {
+    List<ClusterStatus> views =
+        config.coordinatorPorts().stream().flatMap(ports -> requestStatus(ports).stream()).toList();
+    List<Integer> ownPorts = config.coordinatorPorts().stream().map(CoordinatorPorts::httpPort).toList();
+    String leaderUrl =
+        views.stream()
+            .flatMap(view -> Stream.ofNullable(view.leaderUrl()))
+            .filter(url -> !ownPorts.contains(URI.create(url).getPort()))
+            .findAny()
+            .orElse(null);
+    if (leaderUrl == null || views.stream().anyMatch(ClusterStatus::isLeader)) {
       return;
     }
     standbyStartNanos = Objects.requireNonNullElse(standbyStartNanos, System.nanoTime());
     if (System.nanoTime() - standbyStartNanos > 3 * LeaderLease.DEFAULT_TIMEOUT.toNanos()) {
+      stopProcesses();
       throw new UsageException(
           "The store %s is in use by the cluster at %s".formatted(config.storeUri(), leaderUrl));
     }
   }
+
+  
 
   private Optional<ClusterStatus> requestStatus(CoordinatorPorts ports) {
     try {

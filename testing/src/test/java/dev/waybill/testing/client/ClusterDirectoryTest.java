@@ -66,6 +66,17 @@ class ClusterDirectoryTest {
     assertThat(LocalCluster.open(link).getConfig()).isEqualTo(originalConfig);
   }
 
+  @Test
+  void refusesAStoreThatAnotherClusterLeads() {
+    Path second = directory.resolve("second");
+    try (var first = new ProcessCluster(directory.resolve("first"), directory.resolve("data"), 1)) {
+      assertThatThrownBy(() ->
+              new ProcessCluster(second, directory.resolve("data"), 1, "--store=" + first.getDirectory() + "/store").close())
+          .hasMessageContaining("is in use by the cluster");
+      assertThat(LocalCluster.open(second).getStatus().coordinators().getFirst().pid()).isNull();
+    }
+  }
+
   private static Path copyOriginal(String name, int formatVersion) throws IOException {
     Path copy = original.resolveSibling(name + formatVersion);
     try (var command =
