@@ -238,7 +238,7 @@ class AdapterTest(unittest.TestCase):
         self.assertEqual(set(self.run_dbt(night=2)), {"rounded", "located", "granted", "filled"})
 
         self.assertEqual(self.read_table("values_seed", "*"), [(Decimal(9400111899223197428490), "/track/${id}")])
-        self.assertEqual(self.read_table("merged", "id"), [(1,), (2,), (3,)])
+        self.assertEqual(self.read_table("merged", "*"), [(1, None), (2, None), (3, None)])
         self.assertEqual(self.read_table("utilities", "*"), [(5, [1], "d,b,c")])
         with self.assertRaisesRegex(Exception, "TABLE_NOT_FOUND"):
             self.read_table("granted")

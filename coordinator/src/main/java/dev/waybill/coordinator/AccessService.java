@@ -9,10 +9,12 @@ import dev.waybill.coordinator.access.Rights;
 import dev.waybill.coordinator.record.AuditRecord;
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.PoolRecord;
+import dev.waybill.coordinator.scheduler.lifecycle.AuditRecorder;
 import dev.waybill.coordinator.state.AccessPolicy;
 import dev.waybill.coordinator.state.AuditLog;
 import dev.waybill.coordinator.state.QueryArchive;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -31,10 +33,35 @@ public final class AccessService {
   private final QueryArchive archive;
   private final Principal principal;
 
+  private final @Nullable String requiredVersion;
+
   AccessService(LeaderCalls leader, QueryArchive archive, Principal principal) {
+    this(leader, archive, principal, null);
+  }
+
+  private AccessService(
+      LeaderCalls leader,
+      QueryArchive archive,
+      Principal principal,
+      @Nullable String requiredVersion) {
     this.leader = leader;
     this.archive = archive;
     this.principal = principal;
+    this.requiredVersion = requiredVersion;
+  }
+
+  /** Returns a text that differs after any change of the users and pools. */
+  public String getVersion() {
+    return leader.awaitCall(scheduler ->
+        CompletableFuture.completedFuture(scheduler.getAuditRecorder().getPolicyVersion()));
+  }
+
+  /**
+   * Returns a service whose changes fail with INPUT_CHANGED unless {@link #getVersion} is {@code
+   * version}, so that a delayed request cannot undo a later one.
+   */
+  public AccessService requireVersion(String version) {
+    return new AccessService(leader, archive, principal, version);
   }
 
   /** Works on a standby only for the holder of the client secret. */
@@ -174,10 +201,25 @@ public final class AccessService {
       return operation.get();
     } catch (WaybillException e) {
       if (e.getCode() == ErrorCode.PERMISSION_DENIED) {
-        recordEvent(createEvent(action, target, e.getMessage()).setErrorCode(e.getCode().name()));
+        recordDenials(action, target, List.of(e.getMessage()));
       }
       throw e;
     }
+  }
+
+  void recordDenials(String action, String target, List<String> messages) {
+    if (messages.isEmpty()) {
+      return;
+    }
+    var _ =
+        leader.awaitCall(scheduler ->
+            CompletableFuture.allOf(
+                messages.stream()
+                    .map(message ->
+                        createEvent(action, target, message)
+                            .setErrorCode(ErrorCode.PERMISSION_DENIED.name()))
+                    .map(scheduler.getAuditRecorder()::recordEvent)
+                    .toArray(CompletableFuture<?>[]::new)));
   }
 
   void recordAction(String action, String target) {
@@ -196,8 +238,16 @@ public final class AccessService {
       Function<AccessPolicy, LogRecord.Builder> change) {
     authorizeAction(action, target, check);
     var _ =
-        leader.awaitCall(scheduler ->
-            scheduler.getAuditRecorder().recordChange(createEvent(action, target, detail), change));
+        leader.awaitCall(scheduler -> {
+          AuditRecorder recorder = scheduler.getAuditRecorder();
+          if (requiredVersion != null && !requiredVersion.equals(recorder.getPolicyVersion())) {
+            throw new WaybillException(
+                ErrorCode.INPUT_CHANGED,
+                "The users, the pools or the leader have changed since the version "
+                    + requiredVersion);
+          }
+          return recorder.recordChange(createEvent(action, target, detail), change);
+        });
   }
 
   AccessPolicy getPolicy() {
@@ -226,7 +276,7 @@ public final class AccessService {
     var _ = leader.awaitCall(scheduler -> scheduler.getAuditRecorder().recordEvent(event));
   }
 
-  private AuditRecord.Builder createEvent(String action, String target, String detail) {
+  AuditRecord.Builder createEvent(String action, String target, String detail) {
     return AuditRecord.newBuilder()
         .setPrincipal(principal.name())
         .setAction(action)

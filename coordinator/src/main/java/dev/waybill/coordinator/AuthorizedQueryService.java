@@ -1,5 +1,6 @@
 package dev.waybill.coordinator;
 
+import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.id.RunId;
@@ -12,6 +13,7 @@ import dev.waybill.coordinator.access.Rights;
 import dev.waybill.coordinator.cluster.ClusterEvent;
 import dev.waybill.coordinator.cluster.ClusterStatus;
 import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryPage;
 import dev.waybill.coordinator.query.QueryRequest;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -52,10 +55,12 @@ record AuthorizedQueryService(QueryService delegate) implements QueryService {
         .authorizeAction(
             "DOWNLOAD",
             queryId.value(),
-            rights ->
-                query.readNames().stream()
-                    .filter(name -> !Catalog.isInformationTable(name))
-                    .forEach(name -> rights.checkPrivilege(Privilege.READ, name)));
+            rights -> {
+              query.readNames().stream()
+                  .filter(name -> !Catalog.isInformationTable(name))
+                  .forEach(name -> rights.checkPrivilege(Privilege.READ, name));
+              query.readLocations().forEach(rights::checkLocation);
+            });
     if (!query.principal().equals(getAccess().getRights().principal())) {
       getAccess().recordAction("DOWNLOAD", queryId.value());
     }
@@ -91,7 +96,6 @@ record AuthorizedQueryService(QueryService delegate) implements QueryService {
   @Override
   public void deleteQuery(QueryId queryId) {
     delegate.deleteQuery(getQuery(queryId).queryId());
-    getAccess().recordAction("DELETE_QUERY", queryId.value());
   }
 
   @Override
@@ -176,7 +180,18 @@ record AuthorizedQueryService(QueryService delegate) implements QueryService {
 
   @Override
   public List<StatementCheck> checkRun(RunRequest request) {
-    return delegate.checkRun(request);
+    List<StatementCheck> checks = delegate.checkRun(request);
+    getAccess()
+        .recordDenials(
+            "CHECK",
+            "",
+            checks.stream()
+                .flatMap(check -> Stream.ofNullable(check.error()))
+                .filter(error -> error.code() == ErrorCode.PERMISSION_DENIED)
+                .map(QueryError::message)
+                .distinct()
+                .toList());
+    return checks;
   }
 
   @Override

@@ -18,6 +18,7 @@ import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementCheck;
 import dev.waybill.coordinator.query.TableInfo;
+import dev.waybill.coordinator.record.AuditRecord;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.Submission;
@@ -128,7 +129,16 @@ final class LocalQueryService implements QueryService {
 
   @Override
   public void deleteQuery(QueryId queryId) {
-    var _ = callLeader(requests -> requests.deleteQuery(queryId));
+    AuditRecord.Builder event = getAccess().createEvent("DELETE_QUERY", queryId.value(), "");
+    var _ =
+        leader.awaitCall(scheduler ->
+            scheduler
+                .getClientRequests()
+                .deleteQuery(
+                    queryId,
+                    () -> {
+                      var _ = scheduler.getAuditRecorder().recordEvent(event);
+                    }));
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.AccessService;
 import dev.waybill.coordinator.access.Rights;
 import dev.waybill.storage.iceberg.IcebergCatalogs;
+import dev.waybill.storage.store.Locations;
 import dev.waybill.storage.table.ExternalCatalogs;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +28,10 @@ public record TableAccessPolicy(List<String> allowedRoots) {
       rights.checkAdministrator();
       checkCatalog(
           name.substring(0, name.length() - ExternalCatalogs.CATALOG_SUFFIX.length()), uri);
-    } else if (!rights.isAdministrator()
-        && rights.listLocations().stream()
-            .noneMatch(location -> Locations.contains(location, uri))) {
-      throw rights.createDenial("has no grant on the location " + uri);
-    } else if (allowedRoots.stream()
+      return;
+    }
+    rights.checkLocation(uri);
+    if (allowedRoots.stream()
         .noneMatch(root -> root.equals(ANY_LOCATION) || Locations.contains(root, uri))) {
       throw new WaybillException(
           ErrorCode.PERMISSION_DENIED,

@@ -1,8 +1,8 @@
 package dev.waybill.worker;
 
-import dev.waybill.storage.listing.GroupSources;
 import dev.waybill.storage.cache.CacheSweeper;
 import dev.waybill.storage.cache.ContentCache;
+import dev.waybill.storage.listing.GroupSources;
 import java.time.Instant;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -42,7 +42,8 @@ final class WorkerCache implements AutoCloseable {
     refreshCapacity();
     var _ =
         timer.scheduleWithFixedDelay(
-            () -> CacheSweeper.sweepEntries(cache, GroupSources::findOutdatedSources, Instant.now()),
+            () ->
+                CacheSweeper.sweepEntries(cache, GroupSources::findOutdatedSources, Instant.now()),
             0,
             SWEEP_INTERVAL_HOURS,
             TimeUnit.HOURS);

@@ -5,7 +5,6 @@ import dev.waybill.cli.support.Converters;
 import dev.waybill.cli.support.ListPrinter;
 import dev.waybill.coordinator.access.AuditEvent;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,8 +61,6 @@ public final class AuditCommand implements Runnable {
 
   private boolean isSelected(AuditEvent event) {
     return (userName == null || userName.equals(event.principal().name()))
-        && (tableName == null
-            || Stream.concat(Stream.of(event.target()), event.readNames().stream())
-                .anyMatch(tableName::equalsIgnoreCase));
+        && (tableName == null || event.mayConcernTable(tableName));
   }
 }

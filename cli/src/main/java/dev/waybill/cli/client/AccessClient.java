@@ -1,5 +1,7 @@
 package dev.waybill.cli.client;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.access.AuditEvent;
 import dev.waybill.coordinator.access.PoolInfo;
 import dev.waybill.coordinator.access.Privilege;
@@ -35,7 +37,7 @@ public record AccessClient(WaybillClient client) {
   }
 
   public UserInfo.Token createToken(String name, @Nullable Duration lifetime) {
-    return client.exchangeJson(
+    return sendChange(
         "POST",
         getUserPath(name) + "/tokens",
         new AccessRequests.Token(lifetime),
@@ -76,7 +78,27 @@ public record AccessClient(WaybillClient client) {
   }
 
   private void sendChange(String method, String path, @Nullable Object body) {
-    client.exchangeJson(method, path, body, Object.class);
+    var _ = sendChange(method, path, body, Object.class);
+  }
+
+  /**
+   * A request is repeated after a timeout. Its condition keeps the first copy from applying later.
+   */
+  private <T> T sendChange(
+      String method, String path, @Nullable Object body, Class<T> responseClass) {
+    while (true) {
+      String version =
+          client
+              .exchangeJson("GET", "/v1/access-version", null, AccessRequests.Version.class)
+              .version();
+      try {
+        return client.exchangeJson(method, path + "?if_version=" + version, body, responseClass);
+      } catch (WaybillException e) {
+        if (e.getCode() != ErrorCode.INPUT_CHANGED) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static String getUserPath(String name) {

@@ -3,7 +3,7 @@ package dev.waybill.cli.cluster;
 import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.cli.support.UsageException;
 import dev.waybill.protocol.StoreKeys;
-import dev.waybill.server.Locations;
+import dev.waybill.storage.store.Locations;
 import dev.waybill.storage.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -256,7 +256,8 @@ public final class LocalCluster {
   private void checkStoreIsUnused() {
     List<ClusterStatus> views =
         config.coordinatorPorts().stream().flatMap(ports -> requestStatus(ports).stream()).toList();
-    List<Integer> ownPorts = config.coordinatorPorts().stream().map(CoordinatorPorts::httpPort).toList();
+    List<Integer> ownPorts =
+        config.coordinatorPorts().stream().map(CoordinatorPorts::httpPort).toList();
     String leaderUrl =
         views.stream()
             .flatMap(view -> Stream.ofNullable(view.leaderUrl()))
@@ -273,8 +274,6 @@ public final class LocalCluster {
           "The store %s is in use by the cluster at %s".formatted(config.storeUri(), leaderUrl));
     }
   }
-
-  
 
   private Optional<ClusterStatus> requestStatus(CoordinatorPorts ports) {
     try {

@@ -8,7 +8,7 @@ import dev.waybill.cli.cluster.WorkerShapeOptions;
 import dev.waybill.cli.support.CatalogOptions;
 import dev.waybill.cli.support.Converters;
 import dev.waybill.cli.support.UsageException;
-import dev.waybill.server.Locations;
+import dev.waybill.storage.store.Locations;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,7 +8,7 @@ import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.ParameterValue;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.RunRequest;
-import dev.waybill.server.Locations;
+import dev.waybill.storage.store.Locations;
 import dev.waybill.storage.table.ExternalCatalogs;
 import java.util.Collection;
 import java.util.HashMap;

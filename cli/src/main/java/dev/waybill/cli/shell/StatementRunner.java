@@ -83,11 +83,13 @@ final class StatementRunner {
   }
 
   /** The last of {@code statements} may also occur earlier in {@code text}, as in a comment. */
-  private static String removeLeadingStatements(String text, List<String> statements, DialectOptions dialect) {
+  private static String removeLeadingStatements(
+      String text, List<String> statements, DialectOptions dialect) {
     return Pattern.compile(statements.getLast(), Pattern.LITERAL)
         .matcher(text)
         .results()
-        .filter(match -> SqlFrontend.splitStatements(text.substring(0, match.end()), dialect).equals(statements))
+        .filter(match ->
+            SqlFrontend.splitStatements(text.substring(0, match.end()), dialect).equals(statements))
         .map(match -> text.substring(match.end()))
         .findFirst()
         .orElseThrow();

@@ -2,7 +2,7 @@ package dev.waybill.cli.support;
 
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.SettingParsers;
-import dev.waybill.server.Locations;
+import dev.waybill.storage.store.Locations;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;

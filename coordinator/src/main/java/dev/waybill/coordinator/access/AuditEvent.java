@@ -1,14 +1,18 @@
 package dev.waybill.coordinator.access;
 
 import dev.waybill.common.id.Principal;
+import dev.waybill.sql.frontend.parser.TableReferences;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * An entry of the audit log.
  *
  * @param sequence counts the events from 0, without gaps
  * @param target the table, user, pool, query or run that the action changes or concerns
+ * @param readNames the tables and views that a query names, including the source of a rename
  * @param outcome SUCCEEDED or an error code
  * @param detail the start of the SQL text, or the arguments of the action
  */
@@ -22,4 +26,16 @@ public record AuditEvent(
     String outcome,
     String queryId,
     String runKey,
-    String detail) {}
+    String detail) {
+  /** Ends {@code readNames} if a statement names more tables than an event holds. */
+  public static final String OMITTED_NAMES = "*";
+
+  /** Returns whether the action may have read or changed the table or view {@code name}. */
+  public boolean mayConcernTable(String name) {
+    String storedName = TableReferences.resolveName(name.toLowerCase(Locale.ROOT), _ -> false);
+    return (action.equals("DROP") && new Grant(Privilege.WRITE, target).coversName(storedName))
+        || readNames.contains(OMITTED_NAMES)
+        || Stream.concat(Stream.of(target), readNames.stream())
+            .anyMatch(other -> other.equalsIgnoreCase(name) || other.equalsIgnoreCase(storedName));
+  }
+}

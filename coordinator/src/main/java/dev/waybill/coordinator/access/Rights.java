@@ -3,6 +3,7 @@ package dev.waybill.coordinator.access;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.Principal;
+import dev.waybill.storage.store.Locations;
 import java.util.List;
 import java.util.Locale;
 
@@ -53,6 +54,14 @@ public record Rights(Principal principal, List<Grant> grants, List<String> poolN
   /** Returns the locations below which the principal may add tables. */
   public List<String> listLocations() {
     return grants.stream().map(Grant::target).filter(Grant::isLocation).toList();
+  }
+
+  /** Checks the right to read the files at {@code uri} as an added table. */
+  public void checkLocation(String uri) {
+    if (!isAdministrator()
+        && listLocations().stream().noneMatch(location -> Locations.contains(location, uri))) {
+      throw createDenial("has no grant on the location " + uri);
+    }
   }
 
   public WaybillException createDenial(String reason) {

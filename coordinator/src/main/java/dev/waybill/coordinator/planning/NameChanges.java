@@ -6,6 +6,7 @@ import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.TemporaryNames;
 import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.frontend.parser.TableReferences;
 import java.util.List;
 import java.util.Set;
 
@@ -21,6 +22,16 @@ final class NameChanges {
   }
 
   static void checkSupport(CatalogChange change, QueryCatalog tables) {
+    String hiddenName = TableReferences.resolveName(change.getName(), _ -> false);
+    if (!hiddenName.equals(change.getName())
+        && !change.getIsDrop()
+        && !change.getIsInPlace()
+        && !isBuiltInSchema(change.getName())) {
+      throw new WaybillException(
+          ErrorCode.INVALID_QUERY,
+          "Cannot create an object with the name %s, which would hide %s"
+              .formatted(change.getName(), hiddenName));
+    }
     refuseIf(
         !change.getIsDrop() && Catalog.isInSchema(change.getName(), "information_schema.*"),
         "Writing to information_schema");

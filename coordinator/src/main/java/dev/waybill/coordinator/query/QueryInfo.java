@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param result present if the query succeeded
  * @param submissionId the run of the query; null for a single query
  * @param readNames the tables and views that the query reads, except temporary and added ones
+ * @param readLocations the locations of the added tables that it reads
  */
 public record QueryInfo(
     QueryId queryId,
@@ -33,7 +34,8 @@ public record QueryInfo(
     @Nullable SubmissionId submissionId,
     @Nullable RunId runId,
     String pool,
-    List<String> readNames) {
+    List<String> readNames,
+    List<String> readLocations) {
   public QueryInfo withoutStages() {
     return new QueryInfo(
         queryId,
@@ -49,7 +51,8 @@ public record QueryInfo(
         submissionId,
         runId,
         pool,
-        readNames);
+        readNames,
+        readLocations);
   }
 
   public QueryResult requireResult() {

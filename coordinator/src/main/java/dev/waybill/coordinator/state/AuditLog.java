@@ -20,7 +20,14 @@ public final class AuditLog {
   public static final int PAGE_SIZE = 256;
 
   private static final int MAX_TEXT_LENGTH = 1000;
-  private static final int MAX_NAME_COUNT = 100;
+
+  /**
+   * Bounds the memory of an event's names, each of which also occupies {@link
+   * #NAME_OVERHEAD_BYTES}.
+   */
+  private static final int MAX_NAME_BYTES = 128 << 10;
+
+  private static final int NAME_OVERHEAD_BYTES = 48;
 
   /** Consecutive events. */
   public record Range(long firstSequence, List<AuditRecord> records) {
@@ -73,11 +80,7 @@ public final class AuditLog {
             .setPrincipal(submission.getPrincipal())
             .setAction(action)
             .setTarget(truncateText(submission.getWrite().getName()))
-            .addAllReadNames(
-                submission.getReadNamesList().stream()
-                    .limit(MAX_NAME_COUNT)
-                    .map(AuditLog::truncateText)
-                    .toList())
+            .addAllReadNames(listReadNames(summary))
             .setErrorCode(summary.getFailure().getErrorCode())
             .setQueryId(submission.getQueryId())
             .setRunKey(truncateText(submission.getRunKey()))
@@ -88,6 +91,23 @@ public final class AuditLog {
   void removeEventsBefore(long sequence) {
     records.subList(0, Math.clamp(sequence - firstSequence, 0, records.size())).clear();
     firstSequence = Math.max(firstSequence, sequence);
+  }
+
+  private static List<String> listReadNames(QuerySummary summary) {
+    List<String> names = new ArrayList<>();
+    if (!summary.getCatalogChange().getSourceName().isEmpty()) {
+      names.add(truncateText(summary.getCatalogChange().getSourceName()));
+    }
+    int byteCount = 0;
+    for (String name : summary.getSubmission().getReadNamesList()) {
+      byteCount += NAME_OVERHEAD_BYTES + name.length();
+      if (byteCount > MAX_NAME_BYTES) {
+        names.add(AuditEvent.OMITTED_NAMES);
+        break;
+      }
+      names.add(name);
+    }
+    return names;
   }
 
   private static AuditEvent describeEvent(long sequence, AuditRecord record) {

@@ -126,7 +126,8 @@ public final class LoggedRuns {
       // The user with the most runs loses the oldest, so that no user displaces another's.
       Map<String, Long> runCounts =
           archivedRuns.stream()
-              .collect(Collectors.groupingBy(run -> run.getRun().getPrincipal(), Collectors.counting()));
+              .collect(
+                  Collectors.groupingBy(run -> run.getRun().getPrincipal(), Collectors.counting()));
       Long maxRunCount = Collections.max(runCounts.values());
       archivedRuns.stream()
           .filter(run -> maxRunCount.equals(runCounts.get(run.getRun().getPrincipal())))

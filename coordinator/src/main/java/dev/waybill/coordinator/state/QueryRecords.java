@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -165,7 +166,18 @@ public final class QueryRecords {
         getPoolName(submission),
         submission.getReadNamesList().stream()
             .filter(name -> !TemporaryNames.isTemporary(name) && !isAddedTable(submission, name))
-            .toList());
+            .toList(),
+        listAddedLocations(submission));
+  }
+
+  /** Returns the locations of the added tables that the query reads. */
+  private static List<String> listAddedLocations(Submission submission) {
+    return submission.getExtraTablesMap().entrySet().stream()
+        .filter(table ->
+            submission.getReadNamesList().contains(table.getKey().toLowerCase(Locale.ROOT)))
+        .map(Map.Entry::getValue)
+        .sorted()
+        .toList();
   }
 
   public static String getPoolName(Submission submission) {

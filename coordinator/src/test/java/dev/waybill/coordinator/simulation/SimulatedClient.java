@@ -75,7 +75,8 @@ final class SimulatedClient {
 
   void deleteQuery() {
     isDeleteRequested = true;
-    callCoordinators(requests -> requests.deleteQuery(queryId), (_, _) -> isDeleted = true);
+    callCoordinators(
+        requests -> requests.deleteQuery(queryId, () -> {}), (_, _) -> isDeleted = true);
   }
 
   /** Returns the keys that must exist in the store. */

@@ -10,7 +10,8 @@ import java.util.Collection;
  * @param endFileIndex exclusive
  * @param source lets a worker find out whether the files still exist
  */
-public record FileGroup(String id, int startFileIndex, int endFileIndex, long rowCount, String source) {
+public record FileGroup(
+    String id, int startFileIndex, int endFileIndex, long rowCount, String source) {
   public static long sumRowCounts(Collection<FileGroup> groups) {
     return groups.stream().mapToLong(FileGroup::rowCount).sum();
   }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 public final class AccessRequests {
   private AccessRequests() {}
 
+  /** The value that a change passes as {@code if_version}. */
+  public record Version(String version) {}
+
   /** The pools that a user may use. The first is the user's default. */
   public record User(@Nullable List<String> pools) {}
 

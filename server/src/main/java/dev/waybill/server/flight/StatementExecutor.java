@@ -79,14 +79,16 @@ final class StatementExecutor {
     try (var root = VectorSchemaRoot.create(ArrowTypes.createSchema(result.fields()), allocator)) {
       listener.start(root);
       for (ResultFile file : result.files()) {
-        memoryLimiter.runWithMemory(store, file.key(), () -> streamFile(file, result.fields(), root, listener));
+        memoryLimiter.runWithMemory(
+            store, file.key(), () -> streamFile(file, result.fields(), root, listener));
       }
       listener.completed();
     }
   }
 
   /** {@code root} holds memory only during this call. */
-  private void streamFile(ResultFile file, List<Field> fields, VectorSchemaRoot root, ServerStreamListener listener) {
+  private void streamFile(
+      ResultFile file, List<Field> fields, VectorSchemaRoot root, ServerStreamListener listener) {
     try {
       var writer = new ArrowBatchWriter(fields, root);
       ParquetFiles.readBatches(

@@ -6,7 +6,10 @@ import dev.waybill.storage.store.ObjectStore;
 import java.util.concurrent.Semaphore;
 import org.apache.parquet.format.RowGroup;
 
-/** Delays result streams so that their decoded pages and batches fit in the coordinator's heap, and their vectors in the Arrow allocator. */
+/**
+ * Delays result streams so that their decoded pages and batches fit in the coordinator's heap, and
+ * their vectors in the Arrow allocator.
+ */
 final class StreamMemoryLimiter {
   private static final int BYTES_PER_PERMIT = 64 << 10;
   private static final long TYPICAL_PAGE_BYTES = 1 << 20;
@@ -18,7 +21,8 @@ final class StreamMemoryLimiter {
   private static final int COPY_COUNT = 3;
 
   /** The rest of the allocator serves requests and metadata. */
-  private static final int ARROW_PERMIT_COUNT = (int) (FlightSqlServer.MAX_ARROW_BYTES * 4 / 5 / BYTES_PER_PERMIT);
+  private static final int ARROW_PERMIT_COUNT =
+      (int) (FlightSqlServer.MAX_ARROW_BYTES * 4 / 5 / BYTES_PER_PERMIT);
 
   /** A vector grows by doubling, and each allocation is rounded up to a power of two. */
   private static final int ARROW_GROWTH_FACTOR = 4;
@@ -34,7 +38,10 @@ final class StreamMemoryLimiter {
     permits = new Semaphore(maxPermitCount);
   }
 
-  /** Runs {@code reader} as soon as there is memory for the file {@code key}. One file takes at most 7/8 of a limit. */
+  /**
+   * Runs {@code reader} as soon as there is memory for the file {@code key}. One file takes at most
+   * 7/8 of a limit.
+   */
   void runWithMemory(ObjectStore store, String key, Runnable reader) {
     long batchBytes = 0;
     long messageBytes = 0;
@@ -47,7 +54,8 @@ final class StreamMemoryLimiter {
     int permitCount =
         Math.clamp(COPY_COUNT * batchBytes / BYTES_PER_PERMIT, 1, maxPermitCount * 7 / 8);
     int arrowPermitCount =
-        Math.clamp(ARROW_GROWTH_FACTOR * messageBytes / BYTES_PER_PERMIT, 1, ARROW_PERMIT_COUNT * 7 / 8);
+        Math.clamp(
+            ARROW_GROWTH_FACTOR * messageBytes / BYTES_PER_PERMIT, 1, ARROW_PERMIT_COUNT * 7 / 8);
     permits.acquireUninterruptibly(permitCount);
     arrowPermits.acquireUninterruptibly(arrowPermitCount);
     try {
@@ -58,12 +66,17 @@ final class StreamMemoryLimiter {
     }
   }
 
-  /** With a dictionary, each row can be as large as the row group. A message has at least one row. */
+  /**
+   * With a dictionary, each row can be as large as the row group. A message has at least one row.
+   */
   private static long estimateMessageBytes(RowGroup rowGroup) {
     long rowCount = Math.max(1, rowGroup.getNum_rows());
     long byteCount =
-        rowGroup.getColumns().stream().mapToLong(chunk -> chunk.getMeta_data().getTotal_uncompressed_size()).sum();
-    return Math.min(ArrowBatchWriter.MAX_MESSAGE_BYTES, byteCount * Math.min(rowCount, Batch.MAX_ROW_COUNT))
+        rowGroup.getColumns().stream()
+            .mapToLong(chunk -> chunk.getMeta_data().getTotal_uncompressed_size())
+            .sum();
+    return Math.min(
+            ArrowBatchWriter.MAX_MESSAGE_BYTES, byteCount * Math.min(rowCount, Batch.MAX_ROW_COUNT))
         + byteCount / rowCount;
   }
 

@@ -28,6 +28,12 @@ final class AccessRoutes {
             "GET",
             "/v1/users",
             call -> call.sendJson(200, call.service().getAccess().getUsers().listUsers())),
+        Route.of(
+            "GET",
+            "/v1/access-version",
+            call ->
+                call.sendJson(
+                    200, new AccessRequests.Version(call.service().getAccess().getVersion()))),
         createRoute("PUT", USER_PATH, AccessRoutes::putUser),
         createRoute("DELETE", USER_PATH, (_, access, name) -> access.getUsers().deleteUser(name)),
         createRoute("POST", USER_PATH + "/grants", AccessRoutes::changeGrant),
@@ -54,9 +60,14 @@ final class AccessRoutes {
         method,
         path,
         call -> {
-          change.applyChange(call, call.service().getAccess(), call.pathParameters().getFirst());
+          change.applyChange(call, getConditionalAccess(call), call.pathParameters().getFirst());
           call.sendJson(200, Map.of());
         });
+  }
+
+  private static AccessService getConditionalAccess(HttpCall call) {
+    AccessService access = call.service().getAccess();
+    return call.findQueryParameter("if_version").map(access::requireVersion).orElse(access);
   }
 
   private static void putUser(HttpCall call, AccessService access, String name) throws IOException {
@@ -80,8 +91,7 @@ final class AccessRoutes {
   private static void createToken(HttpCall call) throws IOException {
     call.sendJson(
         200,
-        call.service()
-            .getAccess()
+        getConditionalAccess(call)
             .getUsers()
             .createToken(
                 call.pathParameters().getFirst(),

@@ -13,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of downloads by their number. A user can hold only half of the permits, and a
- * download that is not being read loses its permits, and its connection, once another waits for them.
+ * download that is not being read loses its permits, and its connection, once another waits for
+ * them.
  */
 final class DownloadLimiter {
   /** A download holds up to 2 MiB, so all together hold at most a quarter of the heap. */
-  private static final int MAX_USER_DOWNLOADS = Math.clamp(Runtime.getRuntime().maxMemory() >> 24, 8, 32);
+  private static final int MAX_USER_DOWNLOADS =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 24, 8, 32);
 
   private static final long HEAP_BYTES_PER_REWRITE = 256 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -27,7 +29,9 @@ final class DownloadLimiter {
 
   private final Limit totalLimit = new Limit(2 * MAX_USER_DOWNLOADS);
   private final Limit rewriteLimit =
-      new Limit(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REWRITE, 1, MAX_USER_DOWNLOADS));
+      new Limit(
+          Math.clamp(
+              Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REWRITE, 1, MAX_USER_DOWNLOADS));
   private final LoadingCache<Principal, Limit> userLimits =
       Caffeine.newBuilder().weakValues().build(_ -> new Limit(MAX_USER_DOWNLOADS));
 
@@ -35,7 +39,10 @@ final class DownloadLimiter {
   Download startDownload(Principal principal, boolean rewritesRows) throws InterruptedIOException {
     Limit userLimit = userLimits.get(principal);
     var download =
-        new Download(rewritesRows ? List.of(userLimit, rewriteLimit, totalLimit) : List.of(userLimit, totalLimit));
+        new Download(
+            rewritesRows
+                ? List.of(userLimit, rewriteLimit, totalLimit)
+                : List.of(userLimit, totalLimit));
     try {
       for (Limit limit : download.limits) {
         limit.acquirePermit(download);

@@ -23,7 +23,7 @@ import java.util.OptionalLong;
 final class ResultRoutes {
   private static final String RESULT_PATH = QueryRoutes.QUERY_PATH + "/result";
   private static final String PARQUET_TYPE = "application/vnd.apache.parquet";
-  
+
   private static final long LARGE_FILE_BYTES = 256 << 10;
   private static final int COPY_BUFFER_BYTES = 128 << 10;
 
@@ -65,7 +65,8 @@ final class ResultRoutes {
     }
     try (var parts = new ParquetPartStream(store, files, offset)) {
       OutputStream body =
-          download.monitorBody(call.startBody("application/octet-stream", OptionalLong.of(sizeBytes - offset)));
+          download.monitorBody(
+              call.startBody("application/octet-stream", OptionalLong.of(sizeBytes - offset)));
       byte[] buffer = new byte[(int) Math.min(COPY_BUFFER_BYTES, sizeBytes)];
       for (int length = parts.read(buffer); length > 0; length = parts.read(buffer)) {
         body.write(buffer, 0, length);
@@ -94,10 +95,13 @@ final class ResultRoutes {
     List<String> uris = files.stream().map(file -> store.resolveUri(file.key())).toList();
     if (ParquetConcatenator.hasStandardIntervals(result.fields(), uris)) {
       ParquetConcatenator.rewriteIntervals(
-          result.fields(), uris, download.monitorBody(call.startBody(PARQUET_TYPE, OptionalLong.empty())));
+          result.fields(),
+          uris,
+          download.monitorBody(call.startBody(PARQUET_TYPE, OptionalLong.empty())));
       return;
     }
-    OutputStream body = download.monitorBody(call.startBody(PARQUET_TYPE, computeSize(result.fields(), files)));
+    OutputStream body =
+        download.monitorBody(call.startBody(PARQUET_TYPE, computeSize(result.fields(), files)));
     try (var parts = new ParquetPartStream(store, files, 0);
         var concatenator = new ParquetConcatenator(result.fields(), body)) {
       for (ObjectInfo file : files) {
@@ -125,7 +129,8 @@ final class ResultRoutes {
     }
   }
 
-  private DownloadLimiter.Download startDownload(HttpCall call, boolean rewritesRows) throws IOException {
+  private DownloadLimiter.Download startDownload(HttpCall call, boolean rewritesRows)
+      throws IOException {
     return limiter.startDownload(call.service().getPrincipal(), rewritesRows);
   }
 }

@@ -1,11 +1,11 @@
 package dev.waybill.sql.bucket;
 
-import dev.waybill.storage.listing.GroupSources;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.waybill.common.math.Hashes;
 import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.storage.listing.GroupSources;
 import dev.waybill.storage.table.FileFilter;
 import dev.waybill.storage.table.FileSelection;
 import dev.waybill.storage.table.TableSnapshot;
@@ -77,7 +77,13 @@ public final class FileGroups {
       var fileIndexes = new BitSet();
       fileIndexes.set(startIndex, endIndex);
       FileSelection group = files.retainFileIndexes(fileIndexes);
-      groups.add(new FileGroup(group.computeDigest(), startIndex, endIndex, group.getRowCount(), GroupSources.describeFiles(group)));
+      groups.add(
+          new FileGroup(
+              group.computeDigest(),
+              startIndex,
+              endIndex,
+              group.getRowCount(),
+              GroupSources.describeFiles(group)));
       startIndex = endIndex;
     }
     return List.copyOf(groups);

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A 128-bit digest of everything that a cached value depends on.
  *
- * @param sourceUri describes the files whose deletion or change also deletes the value, or is empty. Equality
- *     ignores it
+ * @param sourceUri describes the files whose deletion or change also deletes the value, or is
+ *     empty. Equality ignores it
  */
 public record CacheKey(long high, long low, String sourceUri) {
   private static final int DIGITS_PER_WORD = 16;

@@ -22,13 +22,17 @@ public final class CacheSweeper {
    * Removes the expired entries, and those whose {@link CacheKey#sourceUri} is among the ones that
    * {@code outdatedSourceFinder} selects.
    */
-  public static void sweepEntries(ContentCache cache, UnaryOperator<Set<String>> outdatedSourceFinder, Instant now) {
+  public static void sweepEntries(
+      ContentCache cache, UnaryOperator<Set<String>> outdatedSourceFinder, Instant now) {
     Map<String, List<CacheKey>> keysBySource = new HashMap<>();
     cache
         .copyEntrySizes()
         .forEach((key, fileSize) -> {
           try (var entry = new EntryReader(cache, key, cache.getEntryPath(key), fileSize)) {
-            if (Files.getLastModifiedTime(cache.getEntryPath(key)).toInstant().plus(MAX_ENTRY_AGE).isBefore(now)) {
+            if (Files.getLastModifiedTime(cache.getEntryPath(key))
+                .toInstant()
+                .plus(MAX_ENTRY_AGE)
+                .isBefore(now)) {
               cache.removeEntry(key);
             } else {
               keysBySource.computeIfAbsent(entry.readSourceUri(), _ -> new ArrayList<>()).add(key);

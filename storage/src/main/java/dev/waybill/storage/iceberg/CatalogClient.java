@@ -79,6 +79,11 @@ final class CatalogClient {
           "The catalog '%s' requires a name of letters, digits and underscores, and an http:// or https:// URL without a user name"
               .formatted(name));
     }
+    if (name.matches("(?i)main|public")) {
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The catalog name '%s' is reserved for the default schema".formatted(name));
+    }
     Map<String, String> properties = new HashMap<>();
     try {
       Optional.ofNullable(parts.group(2))

@@ -72,10 +72,11 @@ public final class ObjectStoreFileIo implements FileIO {
 
     StoredFile(String location) {
       this.location = location;
+      // Like IcebergState.containsPath, which decides which form of the path is authorized.
+      boolean isRelative =
+          location.startsWith(declaredPrefix) && !location.startsWith("/", declaredPrefix.length());
       String uri =
-          location.startsWith(declaredPrefix)
-              ? actualPrefix + location.substring(declaredPrefix.length())
-              : location;
+          isRelative ? actualPrefix + location.substring(declaredPrefix.length()) : location;
       int nameIndex = uri.lastIndexOf('/') + 1;
       directory = ObjectStores.open(uri.substring(0, nameIndex));
       name = uri.substring(nameIndex);

@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 /**
  * Describes the files behind the cache entries of a file group, so that one listing of their table
  * shows whether any is deleted or rewritten. Plans hold the descriptions, so they are compact: the
- * adjacent files of a directory are a range of keys with the sum of their hashes. The files of a lake
- * table lie among unreferenced ones, so each has its own hash.
+ * adjacent files of a directory are a range of keys with the sum of their hashes. The files of a
+ * lake table lie among unreferenced ones, so each has its own hash.
  */
 public final class GroupSources {
   private static final String SEPARATOR = "\0";
@@ -47,12 +47,22 @@ public final class GroupSources {
       return String.join(SEPARATOR, PATHS, tableUri, hashes);
     }
     long hashSum =
-        files.stream().mapToLong(file -> hashObject(new ObjectInfo(file.path(), file.size(), file.version()))).sum();
+        files.stream()
+            .mapToLong(file -> hashObject(new ObjectInfo(file.path(), file.size(), file.version())))
+            .sum();
     return String.join(
-        SEPARATOR, RANGE, tableUri, files.getFirst().path(), files.getLast().path(), Long.toString(hashSum));
+        SEPARATOR,
+        RANGE,
+        tableUri,
+        files.getFirst().path(),
+        files.getLast().path(),
+        Long.toString(hashSum));
   }
 
-  /** Returns those of the groups and {@link CacheSources single files} that are confirmed to have changed. */
+  /**
+   * Returns those of the groups and {@link CacheSources single files} that are confirmed to have
+   * changed.
+   */
   public static Set<String> findOutdatedSources(Set<String> sources) {
     Set<String> outdatedSources = new HashSet<>();
     Map<List<String>, List<String>> groupsByTable = new HashMap<>();
@@ -73,7 +83,9 @@ public final class GroupSources {
                 : kindAndUri.getFirst().equals(RANGE)
                     ? compareRanges(ObjectStores.open(tableUri), groups)
                     : comparePaths(ObjectStores.open(tableUri), groups);
-        groups.stream().filter(group -> isOutdated.test(getValues(group))).forEach(outdatedSources::add);
+        groups.stream()
+            .filter(group -> isOutdated.test(getValues(group)))
+            .forEach(outdatedSources::add);
       } catch (WaybillException _) {
         // The next sweep lists the table again.
       }
@@ -107,12 +119,15 @@ public final class GroupSources {
   private static Predicate<List<String>> comparePaths(ObjectStore table, List<String> groups) {
     Set<String> missingHashes = collectValues(groups);
     missingHashes.remove("");
-    table.visitObjects("", object -> missingHashes.remove(hashPath(table.resolveUri(object.key()))));
+    table.visitObjects(
+        "", object -> missingHashes.remove(hashPath(table.resolveUri(object.key()))));
     return hashes -> hashes.stream().anyMatch(missingHashes::contains);
   }
 
   private static Set<String> collectValues(List<String> groups) {
-    return groups.stream().flatMap(group -> getValues(group).stream()).collect(Collectors.toCollection(HashSet::new));
+    return groups.stream()
+        .flatMap(group -> getValues(group).stream())
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** Returns what follows the kind and the table in a description. */
@@ -127,6 +142,9 @@ public final class GroupSources {
   /** Hosts agree only on the modification time in the version of a local file. */
   private static long hashObject(ObjectInfo object) {
     return HexFormat.fromHexDigitsToLong(
-        ContentDigest.computeId(object.key(), Long.toString(object.size()), object.version().split(":", 2)[0]), 0, 16);
+        ContentDigest.computeId(
+            object.key(), Long.toString(object.size()), object.version().split(":", 2)[0]),
+        0,
+        16);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.waybill.benchmark.reference.DuckDb;
 import dev.waybill.cli.client.AccessClient;
 import dev.waybill.cli.client.LeaderConnection;
@@ -28,6 +29,8 @@ import dev.waybill.testing.Polling;
 import dev.waybill.testing.ProcessCluster;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -48,10 +51,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -62,6 +67,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every right against every interface, on a cluster of separate processes with a standby. */
 class AccessControlTest {
@@ -500,6 +506,108 @@ class AccessControlTest {
             CommandProcess.run("runs", "cancel", "ambiguous", "--cluster", cluster.getDirectory())
                 .errorOutput())
         .contains("use a submission id");
+  }
+
+  @Test
+  void refusesTheResultOfAnAddedTableAfterItsLocationIsRevoked() {
+    String location = directory + "/uploads";
+    WaybillClient client = addUser("visitor", Privilege.READ, location);
+    Map<String, String> tables = Map.of("Added", location + "/own.parquet");
+    QueryId readerId = client.runQuery(createQuery("FROM main.ADDED", tables), _ -> {}).queryId();
+    QueryId constantId = client.runQuery(createQuery("SELECT 1", tables), _ -> {}).queryId();
+    Path file = directory.resolve("added.parquet");
+    client.downloadResult(readerId, file);
+
+    administrator.getAccess().changeGrant("visitor", null, location);
+
+    client.downloadResult(constantId, file);
+    assertDenied(() -> client.downloadResult(readerId, file));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 3000})
+  void auditsEveryTableThatAStatementMayRead(int unusedNameCount) {
+    String user = "reader" + unusedNameCount;
+    String unusedNames =
+        IntStream.range(0, unusedNameCount)
+            .mapToObj(index -> "unused" + index)
+            .collect(Collectors.joining(", "));
+
+    runQuery(
+        addUser(user, Privilege.READ, "*"),
+        "WITH unused AS (FROM %s) FROM salaries".formatted(unusedNames));
+
+    assertThat(runCommand("audit", "--user", user, "--table=salaries")).contains("QUERY");
+  }
+
+  @Test
+  void auditsRenamesDroppedSchemasAndRefusedChecks() {
+    WaybillClient client = addUser("mover", Privilege.WRITE, "moves.*");
+    executeRun(
+        client,
+        "CREATE TABLE moves.a (v INT); ALTER TABLE moves.a RENAME TO b; DROP SCHEMA moves CASCADE");
+    assertDenied(() -> sendStatement(Interface.RUN_CHECK, "mover", "FROM salaries"));
+
+    assertThat(runCommand("audit", "--user=mover", "--table=main.moves.a"))
+        .contains("RENAME", "DROP SCHEMA");
+    assertThat(runCommand("audit", "--user=mover"))
+        .containsPattern("CHECK.*PERMISSION_DENIED.*salaries");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE main.main.salaries AS SELECT 2",
+        "CREATE VIEW public.public.team.ledger AS SELECT 2",
+        "ALTER VIEW hidden RENAME TO main.public.salaries"
+      })
+  void refusesANameThatWouldHideAnother(String sql) {
+    assertThatThrownBy(() -> administrator.checkQuery(createQuery(sql, Map.of())))
+        .hasMessageContaining("would hide");
+  }
+
+  @Test
+  void refusesTheDelayedCopyOfAGrantAfterItsRevocation() throws Exception {
+    WaybillClient client = addUser("delayed", Privilege.READ, "other");
+    List<HttpRequest> requests = new CopyOnWriteArrayList<>();
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    try (var httpClient = HttpClient.newHttpClient()) {
+      proxy.createContext(
+          "/",
+          exchange -> {
+            try (exchange) {
+              requests.add(
+                  HttpRequest.newBuilder(URI.create(getLeader().url() + exchange.getRequestURI()))
+                      .header("Authorization", "Bearer " + TOKENS.get("admin"))
+                      .method(
+                          exchange.getRequestMethod(),
+                          HttpRequest.BodyPublishers.ofByteArray(
+                              exchange.getRequestBody().readAllBytes()))
+                      .build());
+              HttpResponse<byte[]> response =
+                  httpClient
+                      .sendAsync(requests.getLast(), HttpResponse.BodyHandlers.ofByteArray())
+                      .join();
+              exchange.sendResponseHeaders(response.statusCode(), 0);
+              exchange.getResponseBody().write(response.body());
+            }
+          });
+      proxy.start();
+      URI proxyUrl = URI.create("http://127.0.0.1:" + proxy.getAddress().getPort());
+      new WaybillClient(
+              new LeaderConnection(List.of(proxyUrl), "unused", null, Duration.ofMinutes(1)))
+          .getAccess()
+          .changeGrant("delayed", Privilege.READ, "team.ledger");
+      runQuery(client, "FROM team.ledger");
+      administrator.getAccess().changeGrant("delayed", null, "team.ledger");
+
+      httpClient.send(requests.getLast(), HttpResponse.BodyHandlers.discarding());
+    } finally {
+      proxy.stop(0);
+    }
+
+    assertDenied(() -> runQuery(client, "FROM team.ledger"));
   }
 
   private static void verifyStatementAcrossFailover(Connection connection) throws Exception {

@@ -71,7 +71,12 @@ class ClusterDirectoryTest {
     Path second = directory.resolve("second");
     try (var first = new ProcessCluster(directory.resolve("first"), directory.resolve("data"), 1)) {
       assertThatThrownBy(() ->
-              new ProcessCluster(second, directory.resolve("data"), 1, "--store=" + first.getDirectory() + "/store").close())
+              new ProcessCluster(
+                      second,
+                      directory.resolve("data"),
+                      1,
+                      "--store=" + first.getDirectory() + "/store")
+                  .close())
           .hasMessageContaining("is in use by the cluster");
       assertThat(LocalCluster.open(second).getStatus().coordinators().getFirst().pid()).isNull();
     }

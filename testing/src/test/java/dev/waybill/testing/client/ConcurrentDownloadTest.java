@@ -89,7 +89,10 @@ class ConcurrentDownloadTest {
   @Test
   void rewritesIntervalsWithinTheHeap() throws IOException {
     QueryId queryId =
-        runQuery("SELECT INTERVAL (i % 30) DAY, " + listColumns("i * %d", 60) + " FROM range(30000) t(i)");
+        runQuery(
+            "SELECT INTERVAL (i % 30) DAY, "
+                + listColumns("i * %d", 60)
+                + " FROM range(30000) t(i)");
     List<CompletableFuture<Long>> sizes = new ArrayList<>();
 
     for (int index = 0; index < DOWNLOAD_COUNT; index++) {
@@ -97,7 +100,9 @@ class ConcurrentDownloadTest {
       sizes.add(callAsync(() -> response.transferTo(OutputStream.nullOutputStream())));
     }
 
-    assertThat(sizes.stream().map(CompletableFuture::join).distinct()).hasSize(1).allMatch(size -> size > 1 << 20);
+    assertThat(sizes.stream().map(CompletableFuture::join).distinct())
+        .hasSize(1)
+        .allMatch(size -> size > 1 << 20);
   }
 
   @Test
@@ -109,17 +114,24 @@ class ConcurrentDownloadTest {
     List<FlightStream> streams = new ArrayList<>();
     for (int index = 0; index < DOWNLOAD_COUNT; index++) {
       FlightClient flightClient =
-          FlightClient.builder(allocator, Location.forGrpcInsecure("127.0.0.1", coordinator.flightPort())).build();
+          FlightClient.builder(
+                  allocator, Location.forGrpcInsecure("127.0.0.1", coordinator.flightPort()))
+              .build();
       connections.add(flightClient);
       if (ticket == null) {
         ticket =
-            flightClient.getInfo(FlightDescriptor.command(sql.getBytes(UTF_8)), option).getEndpoints().getFirst().getTicket();
+            flightClient
+                .getInfo(FlightDescriptor.command(sql.getBytes(UTF_8)), option)
+                .getEndpoints()
+                .getFirst()
+                .getTicket();
       }
       streams.add(flightClient.getStream(ticket, option));
       connections.add(streams.getLast());
     }
 
-    List<CompletableFuture<Long>> rowCounts = streams.stream().map(stream -> callAsync(() -> countRows(stream))).toList();
+    List<CompletableFuture<Long>> rowCounts =
+        streams.stream().map(stream -> callAsync(() -> countRows(stream))).toList();
 
     assertThat(rowCounts).map(CompletableFuture::join).containsOnly(8000L);
   }
@@ -133,28 +145,36 @@ class ConcurrentDownloadTest {
   }
 
   private InputStream startDownload(QueryId queryId) throws IOException {
-    var socket = new Socket(InetAddress.getLoopbackAddress(), URI.create(coordinator.url()).getPort());
+    var socket =
+        new Socket(InetAddress.getLoopbackAddress(), URI.create(coordinator.url()).getPort());
     connections.add(socket);
     socket
         .getOutputStream()
-        .write("GET /v1/queries/%s/result HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n".formatted(queryId, secret).getBytes(UTF_8));
+        .write(
+            "GET /v1/queries/%s/result HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n"
+                .formatted(queryId, secret)
+                .getBytes(UTF_8));
     return socket.getInputStream();
   }
 
   private static CompletableFuture<Long> callAsync(Callable<Long> work) {
     var result = new CompletableFuture<Long>();
-    Thread.ofPlatform().daemon().start(() -> {
-      try {
-        result.complete(work.call());
-      } catch (Exception e) {
-        result.completeExceptionally(e);
-      }
-    });
+    Thread.ofPlatform()
+        .daemon()
+        .start(() -> {
+          try {
+            result.complete(work.call());
+          } catch (Exception e) {
+            result.completeExceptionally(e);
+          }
+        });
     return result;
   }
 
   private static String listColumns(String format, int count) {
-    return IntStream.rangeClosed(1, count).mapToObj(format::formatted).collect(Collectors.joining(", "));
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(format::formatted)
+        .collect(Collectors.joining(", "));
   }
 
   private static QueryId runQuery(String sql) {

@@ -67,7 +67,8 @@ class WebUiUsersTest extends BrowserFixture {
     String token = addUser("rare");
     submitRun(token, "monthly", FAILING_STATEMENT);
     IntStream.range(0, 205)
-        .forEach(index -> administrator.submitRun(TestRuns.createRequest("night" + index, FAILING_STATEMENT)));
+        .forEach(index ->
+            administrator.submitRun(TestRuns.createRequest("night" + index, FAILING_STATEMENT)));
 
     openPage(token, "runs", "Running queries");
 
@@ -87,7 +88,11 @@ class WebUiUsersTest extends BrowserFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"50% done, 50% done FAILED", "later?baseline=50% done, Baseline: 50% done", "a b, Run a b does not exist"})
+  @CsvSource({
+    "50% done, 50% done FAILED",
+    "later?baseline=50% done, Baseline: 50% done",
+    "a b, Run a b does not exist"
+  })
   void resolvesTypedRunIds(String path, String expectedText) {
     submitRun(TlsCluster.SECRET, "50% done", FAILING_STATEMENT);
     submitRun(TlsCluster.SECRET, "later", FAILING_STATEMENT);
@@ -153,7 +158,9 @@ class WebUiUsersTest extends BrowserFixture {
     browser.executeScript("performance.clearResourceTimings()");
     Polling.waitUntil(
         "the page is refreshed",
-        () -> (Boolean) browser.executeScript(
-            "return performance.getEntriesByName(location.origin + '/v1/cluster').length > 2"));
+        () ->
+            (Boolean)
+                browser.executeScript(
+                    "return performance.getEntriesByName(location.origin + '/v1/cluster').length > 2"));
   }
 }

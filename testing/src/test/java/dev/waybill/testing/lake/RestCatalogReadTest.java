@@ -12,12 +12,14 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.coordinator.access.Rights;
 import dev.waybill.server.TableAccessPolicy;
 import dev.waybill.storage.iceberg.IcebergCatalogs;
+import dev.waybill.storage.iceberg.ObjectStoreFileIo;
 import dev.waybill.storage.table.FileCatalog;
 import dev.waybill.storage.table.FileIndex;
 import dev.waybill.storage.table.SnapshotSet;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +110,25 @@ class RestCatalogReadTest {
     assertThatThrownBy(
             () -> IcebergCatalogs.validateCatalogs(Map.of("lake", url + "&token=issued")))
         .hasMessageContaining("WAYBILL_CATALOG_LAKE_TOKEN");
+  }
+
+  @Test
+  void refusesTheNamesOfTheDefaultSchema() {
+    for (String name : List.of("main", "Public")) {
+      assertThatThrownBy(() -> IcebergCatalogs.validateCatalogs(Map.of(name, "http://127.0.0.1")))
+          .hasMessageContaining("reserved");
+    }
+  }
+
+  @Test
+  void opensAMetadataPathWithAnEmptySegmentWhereItIsAuthorized(@TempDir Path root)
+      throws IOException {
+    Files.createDirectory(root.resolve("table"));
+    Files.writeString(root.resolve("secret.avro"), "outside");
+
+    try (var io = new ObjectStoreFileIo(root + "/table/a/", root + "/table/")) {
+      assertThat(io.newInputFile(root + "/table/a//../secret.avro").exists()).isFalse();
+    }
   }
 
   private SnapshotSet openTables(Map<String, String> environment, Map<String, String> extraTables) {

@@ -47,7 +47,8 @@ class CacheSweepTest {
       WaybillClient client = cluster.createClient();
       var settings = new QuerySettings(usesBuckets ? BUCKET_SETTINGS : Map.of());
       Consumer<String> runner =
-          sql -> assertThat(client.runQuery(QueryRequest.of(sql, settings), _ -> {}).error()).isNull();
+          sql ->
+              assertThat(client.runQuery(QueryRequest.of(sql, settings), _ -> {}).error()).isNull();
       for (String table : List.of("stored", "erased")) {
         runner.accept("CREATE TABLE %s AS %s".formatted(table, selectRows(table)));
       }
@@ -55,7 +56,9 @@ class CacheSweepTest {
         Polling.waitUntil(
             table + " is cached",
             () -> {
-              runner.accept("SELECT max(a.note || b.note) FROM %1$s a JOIN %1$s b USING (k)".formatted(table));
+              runner.accept(
+                  "SELECT max(a.note || b.note) FROM %1$s a JOIN %1$s b USING (k)"
+                      .formatted(table));
               return isCached(table);
             });
       }
@@ -63,7 +66,10 @@ class CacheSweepTest {
 
       ProcessCluster.killProcess(cluster.getStatus().workers().getFirst().pid());
       Files.delete(data.resolve("deleted/1.parquet"));
-      Files.copy(data.resolve("kept/0.parquet"), data.resolve("rewritten/1.parquet"), StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(
+          data.resolve("kept/0.parquet"),
+          data.resolve("rewritten/1.parquet"),
+          StandardCopyOption.REPLACE_EXISTING);
       for (Path file : findFiles("store/results", "erased")) {
         Files.delete(file);
       }
@@ -76,7 +82,8 @@ class CacheSweepTest {
   }
 
   private static String selectRows(String note) {
-    return "SELECT k, CASE WHEN k %% 2 = 0 THEN '<%s>' ELSE 'odd' END AS note FROM range(5000) t(k)".formatted(note);
+    return "SELECT k, CASE WHEN k %% 2 = 0 THEN '<%s>' ELSE 'odd' END AS note FROM range(5000) t(k)"
+        .formatted(note);
   }
 
   private boolean isCached(String notePattern) {

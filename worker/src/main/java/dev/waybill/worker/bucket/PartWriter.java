@@ -116,7 +116,9 @@ final class PartWriter {
       column.appendRows(batch.getColumn(0), batch.rowCount(), rowCount);
     }
     Vector values = column.build();
-    return values instanceof DictionaryVector encoded ? clearUnusedEntries(encoded, rowCount) : values;
+    return values instanceof DictionaryVector encoded
+        ? clearUnusedEntries(encoded, rowCount)
+        : values;
   }
 
   /** A part must not hold the values of another group, whose files may be deleted first. */
@@ -135,7 +137,8 @@ final class PartWriter {
     BytesVector entries = column.dictionary();
     var builder = new BytesVectorBuilder();
     for (int id = 0; id < isUsed.length; id++) {
-      builder.appendBytes(entries.data(), entries.getStart(id), isUsed[id] ? entries.getLength(id) : 0);
+      builder.appendBytes(
+          entries.data(), entries.getStart(id), isUsed[id] ? entries.getLength(id) : 0);
     }
     return new DictionaryVector(builder.build(), isUsed.length, column.ids(), column.nulls());
   }

@@ -5,6 +5,7 @@ import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.state.AccessPolicy;
 import dev.waybill.coordinator.state.AuditLog;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -20,6 +21,9 @@ public final class AuditRecorder {
   private final SchedulerContext context;
   private boolean isArchiving;
 
+  /** Changes with every change of the users and pools, and with the leader. */
+  private String policyVersion = UUID.randomUUID().toString();
+
   public AuditRecorder(SchedulerContext context) {
     this.context = context;
   }
@@ -29,10 +33,15 @@ public final class AuditRecorder {
         LogRecord.newBuilder().setAuditEvent(event.setTimeMillis(context.getWallClockMillis())));
   }
 
+  public String getPolicyVersion() {
+    return policyVersion;
+  }
+
   /** Logs {@code event} first, so that no change is durable without its event. */
   public CompletableFuture<Void> recordChange(
       AuditRecord.Builder event, Function<AccessPolicy, LogRecord.Builder> change) {
     LogRecord.Builder record = change.apply(context.state.getAccessPolicy());
+    policyVersion = UUID.randomUUID().toString();
     return CompletableFuture.allOf(recordEvent(event), appendRecord(record));
   }
 

@@ -51,12 +51,17 @@ public final class ClientRequests {
     return getCompletion(queryId);
   }
 
-  public CompletableFuture<Void> deleteQuery(QueryId queryId) {
+  /** {@code auditor} logs an event just before the deletion, unless that is refused. */
+  public CompletableFuture<Void> deleteQuery(QueryId queryId, Runnable auditor) {
     if (queries.findQuery(queryId) != null) {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT, "Query " + queryId + " has not finished; cancel it first");
     }
-    return getSummary(queryId).thenCompose(cleaner::deleteQuery);
+    return getSummary(queryId)
+        .thenCompose(summary -> {
+          auditor.run();
+          return cleaner.deleteQuery(summary);
+        });
   }
 
   /** Returns the unfinished queries and the history in memory, newest first. */

@@ -1,7 +1,4 @@
-package dev.waybill.server;
-
-import dev.waybill.storage.store.CanonicalUris;
-import dev.waybill.storage.store.ObjectStores;
+package dev.waybill.storage.store;
 
 /** Compares store locations: paths, and {@code file://} and {@code s3://} URIs. */
 public final class Locations {
