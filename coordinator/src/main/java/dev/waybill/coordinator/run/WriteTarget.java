@@ -89,12 +89,8 @@ final class WriteTarget {
     }
     Optional<ActiveStatement> creator = findCreator(table);
     if (creator.isPresent()) {
-      QuerySummary creation = creator.get().lastCommit;
       return creator.get().index < statement.index
-          && (creation == null
-                  || !Catalog.listVersions(table).contains(QueryRecords.getQueryId(creation))
-              ? creation == null || !creation.getIsCommitUnknown()
-              : getOrderKey(creation) > getOrderKey(write));
+          && isCreatedAfter(table, creator.get().lastCommit, write);
     }
     CatalogChange change = write.getCatalogChange();
     return change.getIsDrop()
@@ -219,6 +215,17 @@ final class WriteTarget {
 
   private static List<String> listRunKeys(CatalogEntry table) {
     return List.of(table.getOriginRunKey(), table.getRunKey());
+  }
+
+  /** If {@code creation} did not commit {@code table}, a preview expects its next execution to. */
+  private static boolean isCreatedAfter(
+      CatalogEntry table, @Nullable QuerySummary creation, QuerySummary write) {
+    if (creation == null) {
+      return true;
+    }
+    return Catalog.listVersions(table).contains(QueryRecords.getQueryId(creation))
+        ? getOrderKey(creation) > getOrderKey(write)
+        : !creation.getIsCommitUnknown();
   }
 
   private static long getOrderKey(QuerySummary write) {
