@@ -13,6 +13,7 @@ import dev.waybill.coordinator.write.TableDefinitions;
 import dev.waybill.coordinator.write.TableLoader;
 import dev.waybill.coordinator.write.TargetTable;
 import dev.waybill.protocol.StoreKeys;
+import dev.waybill.storage.iceberg.IcebergSnapshots;
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.table.DataFile;
@@ -70,7 +71,10 @@ final class QueryCatalog implements TableCatalog {
   public Optional<TableSnapshot> findTable(String name) {
     if (targets.containsKey(name)) {
       return loadTarget(name)
-          .map(table -> createSnapshot(table, getEntry(name), table.getSnapshotId()));
+          .map(table -> {
+            TableSnapshot snapshot = createSnapshot(table, getEntry(name), table.getSnapshotId());
+            return table.hasRowLineage() ? IcebergSnapshots.addRowLineage(snapshot) : snapshot;
+          });
     }
     return findCreatedTable(name)
         .map(entry -> createdTables.computeIfAbsent(entry.getName(), _ -> loadCreatedTable(entry)))

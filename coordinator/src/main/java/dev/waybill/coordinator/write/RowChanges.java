@@ -111,10 +111,11 @@ final class RowChanges {
   private void deleteRows(FileScanTask task, List<WrittenFile> deletes) {
     DataFile target = task.file();
     List<String> paths = deletes.stream().map(file -> staged.getDataFilePath(file.name())).toList();
-    long rowCount =
-        change.hasSource() && deletes.size() > 1
-            ? readPositions(paths, target.location()).getLongCardinality()
-            : deletes.stream().mapToLong(WrittenFile::rowCount).sum();
+    long rowCount = deletes.stream().mapToLong(WrittenFile::rowCount).sum();
+    // Positions also repeat if another engine has added the file twice.
+    if (deletes.size() > 1 && (change.hasSource() || rowCount == target.recordCount())) {
+      rowCount = readPositions(paths, target.location()).getLongCardinality();
+    }
     deletedRowCount += rowCount;
     if (rowCount == target.recordCount()) {
       delta.removeRows(target);

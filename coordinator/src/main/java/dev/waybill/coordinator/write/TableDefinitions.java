@@ -13,6 +13,7 @@ import dev.waybill.function.cast.NestedCasts;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.storage.iceberg.ColumnComments;
 import dev.waybill.storage.iceberg.StoredTypes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -157,11 +158,16 @@ public final class TableDefinitions {
     update.commit();
   }
 
-  static FileSchema createFileSchema(TableMetadata metadata) {
-    List<NestedField> fields =
-        metadata.schema().columns().stream().flatMap(TableDefinitions::streamFields).toList();
+  static FileSchema createFileSchema(TargetTable table, TableChange change) {
+    List<NestedField> columns = new ArrayList<>(table.metadata().schema().columns());
+    List<Field> sqlFields = new ArrayList<>(describeTable(table.metadata()).fields());
+    if (table.hasRowLineage() && (change instanceof TableChange.ChangeRows || change instanceof TableChange.Compact)) {
+      columns.addAll(TargetTable.ROW_LINEAGE_FIELDS);
+      TargetTable.ROW_LINEAGE_FIELDS.forEach(field -> sqlFields.add(new Field(field.name(), Type.BIGINT)));
+    }
+    List<NestedField> fields = columns.stream().flatMap(TableDefinitions::streamFields).toList();
     return new FileSchema(
-        describeTable(metadata).fields(),
+        List.copyOf(sqlFields),
         fields.stream().map(NestedField::fieldId).toList(),
         fields.stream()
             .filter(field -> field.type().typeId() == TypeID.LONG)

@@ -6,10 +6,13 @@ import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.table.FileIndex;
 import dev.waybill.storage.table.TableSnapshot;
 import dev.waybill.storage.table.TableVersion;
+import java.util.List;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.LocationUtil;
 
 /**
@@ -19,6 +22,11 @@ import org.apache.iceberg.util.LocationUtil;
  *     was moved
  */
 public record TargetTable(TableMetadata metadata, String rootUri) {
+  /** The columns that follow those of the table in a file of rewritten rows. */
+  static final List<Types.NestedField> ROW_LINEAGE_FIELDS =
+      List.of(MetadataColumns.ROW_ID, MetadataColumns.LAST_UPDATED_SEQUENCE_NUMBER);
+
+  private static final int FIRST_ROW_LINEAGE_VERSION = 3;
   private static final long DEFAULT_TARGET_FILE_BYTES = 128L << 20;
 
   static TargetTable of(TableMetadata metadata) {
@@ -33,6 +41,12 @@ public record TargetTable(TableMetadata metadata, String rootUri) {
   public TableSnapshot createSnapshot(String name, long snapshotId, FileIndex index) {
     return IcebergSnapshots.createSnapshot(
         name, metadata, ObjectStores.open(rootUri).getUri(), snapshotId, index);
+  }
+
+  /** Returns whether rewritten rows keep their ids, which a column of the same name prevents. */
+  public boolean hasRowLineage() {
+    return metadata.formatVersion() >= FIRST_ROW_LINEAGE_VERSION
+        && ROW_LINEAGE_FIELDS.stream().allMatch(field -> metadata.schema().asStruct().caseInsensitiveField(field.name()) == null);
   }
 
   long getTargetFileBytes() {

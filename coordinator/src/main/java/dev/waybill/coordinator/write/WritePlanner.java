@@ -185,7 +185,7 @@ public final class WritePlanner {
         new TableOutput(
             isInResultDirectory() ? table.relativizePath(path) : table.resolvePath(path),
             isInResultDirectory(),
-            TableDefinitions.createFileSchema(table.metadata()),
+            TableDefinitions.createFileSchema(table, change),
             definition.requiredNames().stream().map(definition::findColumnIndex).toList(),
             rows,
             table.getTargetFileBytes()));

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The layout of the rows that a table writer receives: the table's columns, then any computed
+ * The layout of the rows that a table writer receives: the stored columns, then any computed
  * partition keys, then, if {@code hasDeletes}, a file path and a row position. A row with a path
  * deletes that position. A row with only a position replaces a deleted row.
  *

@@ -13,6 +13,7 @@ import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.sql.rewrite.ColumnPruner;
 import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.storage.lake.RowLineage;
 import dev.waybill.storage.table.ColumnStatistics;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Derives the estimates of scanned tables from their statistics. */
@@ -93,6 +95,7 @@ public final class TableEstimator {
     return names.stream()
         .filter(
             name -> !name.equals(Scan.ROW_POSITION_COLUMN) && !name.equals(Scan.FILE_PATH_COLUMN))
+.filter(Predicate.not(RowLineage.listColumnNames()::contains))
         .limit(MAX_SAMPLED_COLUMN_COUNT)
         .collect(Collectors.toCollection(TreeSet::new));
   }

@@ -2,6 +2,7 @@ package dev.waybill.storage.iceberg;
 
 import dev.waybill.storage.lake.FileAttribute;
 import dev.waybill.storage.lake.MappedColumn;
+import dev.waybill.storage.lake.RowLineage;
 import dev.waybill.storage.scan.ExactText;
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.table.ColumnBounds;
@@ -28,6 +29,7 @@ final class DataFileConverter {
   private final IcebergColumns columns;
   private final PartitionSpec spec;
   private final String versionPrefix;
+  private final boolean hasRowLineage;
 
   /** The source column of each partition field that has a usable one, by the field's index. */
   private final Map<Integer, MappedColumn> sourceColumns = new LinkedHashMap<>();
@@ -39,6 +41,7 @@ final class DataFileConverter {
     this.state = state;
     this.columns = columns;
     this.spec = spec;
+    hasRowLineage = columns.getLayout().findColumn(RowLineage.ROW_ID.getFieldId()).isPresent();
     versionPrefix =
         ObjectInfo.IMMUTABLE_PREFIX + Integer.toHexString(state.tableId().hashCode()) + "-";
     List<MappedColumn> plainColumns = columns.getPlainColumns();
@@ -91,6 +94,10 @@ final class DataFileConverter {
     boolean hasDeletes = !attributes.isEmpty();
     if (!state.containsPath(file.location())) {
       attributes.add(new FileAttribute.Location(file.location()).formatAttribute());
+    }
+    if (hasRowLineage) {
+      attributes.add(RowLineage.FIRST_ROW_ID.formatAttribute(file.firstRowId()));
+      attributes.add(RowLineage.DATA_SEQUENCE_NUMBER.formatAttribute(file.dataSequenceNumber()));
     }
     Map<String, Optional<String>> partitionTexts = new LinkedHashMap<>();
     sourceColumns.forEach((index, column) -> {

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
@@ -79,21 +80,21 @@ public final class IcebergSnapshots {
 
   /** Returns {@code snapshot}, whose scans refuse the files outside {@code locations}. */
   public static TableSnapshot confineFiles(TableSnapshot snapshot, List<String> locations) {
+    return deriveSnapshot(snapshot, "confined", state -> state.withConfinement(false, locations));
+  }
+
+  /** Returns {@code snapshot}, whose scans can also read the columns of {@code RowLineage}. */
+  public static TableSnapshot addRowLineage(TableSnapshot snapshot) {
+    return deriveSnapshot(snapshot, "with row lineage", IcebergState::withRowLineage);
+  }
+
+  /** The index retains one snapshot per name, so each {@code variant} has its own. */
+  private static TableSnapshot deriveSnapshot(TableSnapshot snapshot, String variant, UnaryOperator<IcebergState> change) {
     var version = (IcebergVersion) Objects.requireNonNull(snapshot.version());
-    // The index retains one snapshot per name.
-    TableSnapshot confined =
-        createSnapshot(
-            snapshot.name() + " (confined)",
-            () -> version.state().withConfinement(false, locations),
-            version.index());
-    return new TableSnapshot(
-        snapshot.name(),
-        confined.handle(),
-        snapshot.schema(),
-        confined.files(),
-        confined.statistics(),
-        snapshot.hasStableRowOrder(),
-        confined.version());
+    TableSnapshot derived =
+        createSnapshot("%s (%s)".formatted(snapshot.name(), variant), () -> change.apply(version.state()), version.index());
+    return new TableSnapshot(snapshot.name(), derived.handle(), snapshot.schema(), derived.files(),
+        derived.statistics(), snapshot.hasStableRowOrder(), derived.version());
   }
 
   /** Reads a {@code *.metadata.json} file. */

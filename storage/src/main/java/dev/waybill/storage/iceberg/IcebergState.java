@@ -1,9 +1,11 @@
 package dev.waybill.storage.iceberg;
 
 import com.google.gson.Gson;
+import dev.waybill.storage.lake.RowLineage;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.table.ExternalFiles;
 import dev.waybill.storage.table.FileSelection;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -98,6 +100,16 @@ record IcebergState(
         Base64.getEncoder().encodeToString(fileIndexes.toByteArray()),
         isConfined,
         allowedLocations);
+  }
+
+  /** Like dropped columns, those of {@link RowLineage} are readable, but not in the schema. */
+  IcebergState withRowLineage() {
+    List<Types.NestedField> fields = new ArrayList<>(SchemaParser.fromJson(droppedSchema).columns());
+    for (RowLineage column : RowLineage.values()) {
+      fields.add(Types.NestedField.optional(column.getFieldId(), column.getColumnName(), Types.LongType.get()));
+    }
+    return new IcebergState(metadataLocation, root, location, tableId, schema, SchemaParser.toJson(new Schema(fields)),
+        partitionSpecs, nameMapping, snapshot, retainedFiles, isConfined, allowedLocations);
   }
 
   IcebergState withConfinement(boolean isEnabled) {

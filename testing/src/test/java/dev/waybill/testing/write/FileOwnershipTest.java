@@ -6,15 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
+import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.UserService;
 import dev.waybill.coordinator.access.Grant;
 import dev.waybill.coordinator.access.Privilege;
+import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.HasTableOperations;
@@ -224,6 +227,18 @@ class FileOwnershipTest extends CommitFixture {
 
     Polling.waitUntil("only the committed file remains", () -> listTableFiles().size() == 1);
     assertThat(runSql("FROM t")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void deletesOnlyTheSelectedRowsOfAFileThatWasAddedTwice() throws IOException {
+    runSql("CREATE TABLE lake.db.t AS SELECT v::INTEGER AS v FROM range(400000) r(v)");
+    addFile("", directory.resolve(listTableFiles().getFirst()));
+    var request = new QueryRequest("delete", "", "DELETE FROM lake.db.t WHERE v % 2 = 0", Map.of(),
+        new QuerySettings(Map.of("scan.split_size", "64kB")), getExtraTables(), "");
+
+    awaitRows(cluster.getService().submitQuery(request).queryId());
+
+    assertThat(runSql("SELECT count(*) FROM lake.db.t")).isEqualTo("[[400000]]");
   }
 
   private void assertDenied(String... statements) {

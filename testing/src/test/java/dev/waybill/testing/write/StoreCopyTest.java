@@ -66,6 +66,22 @@ class StoreCopyTest extends CommitFixture {
     assertThat(runSql("FROM lake.db.t")).isEqualTo("[[2]]");
   }
 
+  /** Caches take files with equal paths, sizes and sequence numbers for equal. */
+  @Test
+  void usesOtherPathsWhenARequestIsRepeatedAfterARestore() throws IOException {
+    runSql("CREATE TABLE t (v INTEGER)");
+    cluster.close();
+    Path backup = backUpStore();
+    startCluster();
+    awaitRows(cluster.getService().submitQuery(createRequest("load", "INSERT INTO t VALUES (1)")).queryId());
+    List<String> discardedFiles = listTableFiles();
+
+    restoreStore(backup);
+    awaitRows(cluster.getService().submitQuery(createRequest("load", "INSERT INTO t VALUES (2)")).queryId());
+
+    assertThat(listTableFiles()).doesNotContainAnyElementsOf(discardedFiles);
+  }
+
   @Test
   void writesToTheNewLocationOfAMovedStore() throws IOException {
     runSql("CREATE TABLE t AS SELECT 1 AS v");

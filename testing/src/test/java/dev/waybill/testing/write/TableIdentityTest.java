@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.query.QueryRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
@@ -76,6 +80,28 @@ class TableIdentityTest extends CommitFixture {
     runSql("CREATE OR REPLACE TABLE lake.db.t AS SELECT 2 AS v");
 
     assertThat(loadTable("t").refs().get("main").minSnapshotsToKeep()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "lake.db.t"})
+  void keepsTheLineageOfRewrittenRows(String name) {
+    runSql(
+        Stream.of(
+                "CREATE TABLE @ PARTITIONED BY (truncate(100, k)) WITH ('format-version' = 3) AS SELECT k, 0 AS v FROM range(3) r(k) ORDER BY k",
+                "INSERT INTO @ SELECT k, 0 FROM range(3, 6) r(k) ORDER BY k",
+                "UPDATE @ SET v = 1 WHERE k IN (1, 4)",
+                "MERGE INTO @ USING (VALUES (4), (50)) s(k) USING (k) WHEN MATCHED THEN UPDATE SET v = 2 WHEN NOT MATCHED THEN INSERT VALUES (s.k, 3)",
+                "DELETE FROM @ WHERE k = 0",
+                "OPTIMIZE @")
+            .map(sql -> sql.replace("@", name)).toArray(String[]::new));
+
+    TableMetadata table = loadMetadata(name);
+    Path writeId = Path.of(table.currentSnapshot().manifestListLocation()).getParent().getFileName();
+    var request = new QueryRequest("read", "", "FROM files ORDER BY k", Map.of(), QuerySettings.DEFAULTS,
+        Map.of("files", table.location() + "/data/" + writeId), "");
+    // The row 50 is either row of the file of the MERGE.
+    assertThat(awaitRows(cluster.getService().submitQuery(request).queryId()).replaceFirst("50, 3, ([6-9]|\\d\\d),", "50, 3, new,"))
+        .isEqualTo("[[1, 1, 1, 3], [2, 0, 2, 1], [3, 0, 3, 2], [4, 2, 4, 4], [5, 0, 5, 2], [50, 3, new, 4]]");
   }
 
   @Test

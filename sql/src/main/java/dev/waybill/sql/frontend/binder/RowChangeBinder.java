@@ -70,6 +70,7 @@ final class RowChangeBinder {
   private final Relation target;
   private final Column filePath;
   private final Column rowPosition;
+  private final RowLineageBinder lineage;
   private final List<Action> actions = new ArrayList<>();
   private PlanNode plan;
   private boolean hasSource = true;
@@ -92,6 +93,8 @@ final class RowChangeBinder {
             Lists.union(
                 scan.columnNames(), List.of(Scan.FILE_PATH_COLUMN, Scan.ROW_POSITION_COLUMN)),
             Lists.union(scan.outputs(), List.of(filePath, rowPosition)));
+    lineage = new RowLineageBinder((Scan) plan, rowPosition, columnFactory);
+    plan = lineage.getScan();
     TargetTableContext syntax = statement.getRuleContext(TargetTableContext.class, 0);
     target =
         rows.withPlan(plan)
@@ -102,7 +105,7 @@ final class RowChangeBinder {
                 List.of());
   }
 
-  /** Returns the table's columns if {@link #addsRows}, then the file path and the row position. */
+  /** Returns the table's columns and any row lineage if {@link #addsRows}, then the file path and the row position. */
   Relation bindRows() {
     switch (statement) {
       case DeleteContext delete ->
@@ -359,7 +362,9 @@ final class RowChangeBinder {
             .toList());
   }
 
-  private Relation expandRows(List<Expression> values, Expression addsRow, Expression deletesRow) {
+  private Relation expandRows(List<Expression> tableValues, Expression addsRow, Expression deletesRow) {
+    List<NamedColumn> lineageColumns = lineage.bindColumns(/* isUpdated= */ true);
+    List<Expression> values = LogicalPlans.concatenate(tableValues, Lists.map(lineageColumns, NamedColumn::getValue));
     List<Column> columns =
         computeColumns(LogicalPlans.concatenate(values, List.of(addsRow, deletesRow)));
     List<Expression> addition = new ArrayList<>(columns.subList(0, values.size()));
@@ -373,7 +378,7 @@ final class RowChangeBinder {
     return Relation.of(
         plan,
         LogicalPlans.concatenate(
-            target.getNames(), List.of(Scan.FILE_PATH_COLUMN, Scan.ROW_POSITION_COLUMN)));
+            LogicalPlans.concatenate(target.getNames(), Lists.map(lineageColumns, NamedColumn::name)), List.of(Scan.FILE_PATH_COLUMN, Scan.ROW_POSITION_COLUMN)));
   }
 
   private List<Column> computeColumns(List<Expression> expressions) {

@@ -6,11 +6,15 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.PartitionField;
 import dev.waybill.common.type.TableDefinition;
+import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.SortKey;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.plan.stage.TableRows;
+import dev.waybill.sql.frontend.algebra.ColumnFactory;
+import dev.waybill.sql.frontend.algebra.LogicalPlans;
 import dev.waybill.sql.frontend.algebra.ProjectionBuilder;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.AddColumnsContext;
@@ -123,7 +127,7 @@ public final class WriteBinder {
           new BoundWrite(
               name,
               new TableChange.Compact(insertion.requirePartitionValues()),
-              createInput(new FromBinder(queries).bindTableName(reference), table, false));
+              createInput(bindCompactedRows(reference), table, false));
       case VacuumContext vacuum ->
           new BoundWrite(name, new TableChange.Expire(bindRetention(vacuum).toMillis()), null);
       default -> {
@@ -143,9 +147,18 @@ public final class WriteBinder {
     };
   }
 
-  /** Adds the partition keys after the columns of {@code table}, with which {@code rows} begin. */
+  private Relation bindCompactedRows(NameContext reference) {
+    Relation rows = new FromBinder(queries).bindTableName(reference);
+    ColumnFactory columnFactory = state.getColumnFactory();
+    var lineage = new RowLineageBinder((Scan) rows.plan(), columnFactory.createColumn(Type.BIGINT), columnFactory);
+    return new Relation(lineage.getScan(),
+        LogicalPlans.concatenate(rows.columns(), lineage.bindColumns(/* isUpdated= */ false)), rows.ordering());
+  }
+
+  /** Adds the partition keys after the stored columns of {@code rows}, which begin with those of {@code table}. */
   private BoundWrite.Input createInput(Relation rows, TableDefinition table, boolean hasDeletes) {
-    List<NamedColumn> columns = new ArrayList<>(rows.columns().subList(0, table.fields().size()));
+    int storedCount = rows.columns().size() - (hasDeletes ? 2 : 0);
+    List<NamedColumn> columns = new ArrayList<>(rows.columns().subList(0, storedCount));
     List<Integer> keyIndexes = new ArrayList<>();
     List<SortKey> ordering = new ArrayList<>();
     PlanNode plan = rows.plan();
@@ -165,7 +178,7 @@ public final class WriteBinder {
       }
       ordering.add(PlanNodes.createAscendingKey(key));
     }
-    columns.addAll(rows.columns().subList(table.fields().size(), rows.columns().size()));
+    columns.addAll(rows.columns().subList(storedCount, rows.columns().size()));
     boolean isSorted = !rows.ordering().isEmpty();
     return new BoundWrite.Input(
         root.createQuery(
