@@ -13,6 +13,7 @@ the snapshots for that id. A new leader gives a resumed external plan new direct
 if its manifest list exists. Deduplication by query id was rejected, because two clusters can share one.
 
 **Cost.** Uncommitted files of an external write stay in the table's location after a failover. Its last stage runs
-again. A commit id expires with its snapshot, so snapshots must be kept as long as backups.
+again. After any failover, a write whose table has lost its history since the submission fails with
+`COMMIT_STATE_UNKNOWN`, because a commit id expires with its snapshot.
 
 **Test.** `StoreCopyTest.commitsOnceAfterARestore`.

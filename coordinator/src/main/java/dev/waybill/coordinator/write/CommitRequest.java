@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param taskResult the result of the plan's last stage
  * @param entry the table's current entry in the built-in catalog
+ * @param isInherited whether an earlier leader logged the run
  * @param pinnedSnapshotIds supplies the snapshots that unfinished statements need; it may block
  * @param creationResult supplies, for an expiry, the saved result of the CREATE of a built-in
  *     table; it may block
@@ -23,6 +24,7 @@ public record CommitRequest(
     SavedResult taskResult,
     @Nullable CatalogEntry entry,
     long timeMillis,
+    boolean isInherited,
     Supplier<Set<Long>> pinnedSnapshotIds,
     Supplier<SavedResult> creationResult) {
   /** The pinned id that keeps every snapshot. */

@@ -153,6 +153,10 @@ public final class IcebergCommitter implements TableCommitter {
       }
     }
     if (current != null && catalogChange.getIsExternal()) {
+      if (request.isInherited()
+          && !(change instanceof TableChange.Expire || change instanceof TableChange.Compact)) {
+        CommitIds.verifyHistory(current.metadata(), request);
+      }
       LaterWrites.verifyFirstWrite(new StagedTable(current, "").getTable(), request.submission());
     }
     TargetTable base = current;

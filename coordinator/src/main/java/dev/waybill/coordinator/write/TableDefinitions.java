@@ -161,9 +161,11 @@ public final class TableDefinitions {
   static FileSchema createFileSchema(TargetTable table, TableChange change) {
     List<NestedField> columns = new ArrayList<>(table.metadata().schema().columns());
     List<Field> sqlFields = new ArrayList<>(describeTable(table.metadata()).fields());
-    if (table.hasRowLineage() && (change instanceof TableChange.ChangeRows || change instanceof TableChange.Compact)) {
+    if (table.hasRowLineage()
+        && (change instanceof TableChange.ChangeRows || change instanceof TableChange.Compact)) {
       columns.addAll(TargetTable.ROW_LINEAGE_FIELDS);
-      TargetTable.ROW_LINEAGE_FIELDS.forEach(field -> sqlFields.add(new Field(field.name(), Type.BIGINT)));
+      TargetTable.ROW_LINEAGE_FIELDS.forEach(
+          field -> sqlFields.add(new Field(field.name(), Type.BIGINT)));
     }
     List<NestedField> fields = columns.stream().flatMap(TableDefinitions::streamFields).toList();
     return new FileSchema(

@@ -46,7 +46,9 @@ public record TargetTable(TableMetadata metadata, String rootUri) {
   /** Returns whether rewritten rows keep their ids, which a column of the same name prevents. */
   public boolean hasRowLineage() {
     return metadata.formatVersion() >= FIRST_ROW_LINEAGE_VERSION
-        && ROW_LINEAGE_FIELDS.stream().allMatch(field -> metadata.schema().asStruct().caseInsensitiveField(field.name()) == null);
+        && ROW_LINEAGE_FIELDS.stream()
+            .allMatch(
+                field -> metadata.schema().asStruct().caseInsensitiveField(field.name()) == null);
   }
 
   long getTargetFileBytes() {

@@ -95,7 +95,7 @@ public final class TableEstimator {
     return names.stream()
         .filter(
             name -> !name.equals(Scan.ROW_POSITION_COLUMN) && !name.equals(Scan.FILE_PATH_COLUMN))
-.filter(Predicate.not(RowLineage.listColumnNames()::contains))
+        .filter(Predicate.not(RowLineage.listColumnNames()::contains))
         .limit(MAX_SAMPLED_COLUMN_COUNT)
         .collect(Collectors.toCollection(TreeSet::new));
   }

@@ -89,12 +89,22 @@ public final class IcebergSnapshots {
   }
 
   /** The index retains one snapshot per name, so each {@code variant} has its own. */
-  private static TableSnapshot deriveSnapshot(TableSnapshot snapshot, String variant, UnaryOperator<IcebergState> change) {
+  private static TableSnapshot deriveSnapshot(
+      TableSnapshot snapshot, String variant, UnaryOperator<IcebergState> change) {
     var version = (IcebergVersion) Objects.requireNonNull(snapshot.version());
     TableSnapshot derived =
-        createSnapshot("%s (%s)".formatted(snapshot.name(), variant), () -> change.apply(version.state()), version.index());
-    return new TableSnapshot(snapshot.name(), derived.handle(), snapshot.schema(), derived.files(),
-        derived.statistics(), snapshot.hasStableRowOrder(), derived.version());
+        createSnapshot(
+            "%s (%s)".formatted(snapshot.name(), variant),
+            () -> change.apply(version.state()),
+            version.index());
+    return new TableSnapshot(
+        snapshot.name(),
+        derived.handle(),
+        snapshot.schema(),
+        derived.files(),
+        derived.statistics(),
+        snapshot.hasStableRowOrder(),
+        derived.version());
   }
 
   /** Reads a {@code *.metadata.json} file. */

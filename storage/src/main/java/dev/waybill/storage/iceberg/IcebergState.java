@@ -104,12 +104,26 @@ record IcebergState(
 
   /** Like dropped columns, those of {@link RowLineage} are readable, but not in the schema. */
   IcebergState withRowLineage() {
-    List<Types.NestedField> fields = new ArrayList<>(SchemaParser.fromJson(droppedSchema).columns());
+    List<Types.NestedField> fields =
+        new ArrayList<>(SchemaParser.fromJson(droppedSchema).columns());
     for (RowLineage column : RowLineage.values()) {
-      fields.add(Types.NestedField.optional(column.getFieldId(), column.getColumnName(), Types.LongType.get()));
+      fields.add(
+          Types.NestedField.optional(
+              column.getFieldId(), column.getColumnName(), Types.LongType.get()));
     }
-    return new IcebergState(metadataLocation, root, location, tableId, schema, SchemaParser.toJson(new Schema(fields)),
-        partitionSpecs, nameMapping, snapshot, retainedFiles, isConfined, allowedLocations);
+    return new IcebergState(
+        metadataLocation,
+        root,
+        location,
+        tableId,
+        schema,
+        SchemaParser.toJson(new Schema(fields)),
+        partitionSpecs,
+        nameMapping,
+        snapshot,
+        retainedFiles,
+        isConfined,
+        allowedLocations);
   }
 
   IcebergState withConfinement(boolean isEnabled) {

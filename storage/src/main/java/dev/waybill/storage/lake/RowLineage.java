@@ -47,6 +47,7 @@ public enum RowLineage {
 
   /** Returns the file attribute that gives every row {@code value}. */
   public String formatAttribute(@Nullable Long value) {
-    return new FileAttribute.Constant(fieldId, ExactText.formatValue(Type.BIGINT, value)).formatAttribute();
+    return new FileAttribute.Constant(fieldId, ExactText.formatValue(Type.BIGINT, value))
+        .formatAttribute();
   }
 }

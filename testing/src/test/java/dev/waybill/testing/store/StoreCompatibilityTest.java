@@ -36,6 +36,7 @@ import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -223,6 +224,34 @@ class StoreCompatibilityTest {
               List.of("INTERVAL '2-0' YEAR TO MONTH", "INTERVAL '0 05' DAY TO HOUR"));
       assertThat(cluster.queryRows("FROM sales.contract_ids ORDER BY id", Map.of()))
           .hasToString("[[1], [2]]");
+    }
+  }
+
+  /**
+   * The store has the plans of an UPDATE in Iceberg format 3, a CREATE TABLE AS, and an INSERT into
+   * a table with the rules of Spark's Parquet tables.
+   */
+  @Test
+  void finishesTheWritesOfVersion3Once(@TempDir Path directory, @TempDir Path dataDirectory)
+      throws IOException {
+    copyDirectory(
+        Path.of("src/test/resources/stores/version-3-unfinished"), directory.resolve("store"));
+    try (var cluster = new EmbeddedCluster(directory, dataDirectory, 1, 1, 512L << 20)) {
+      for (String queryId :
+          List.of(
+              "23dda0f9d4604ec955a2d74b", "2a3b327032e16fd6a45afd52", "b27c2515173d8061b7f046b7")) {
+        assertThat(
+                cluster
+                    .getService()
+                    .awaitQuery(new QueryId(queryId), Duration.ofMinutes(2))
+                    .state())
+            .isEqualTo(QueryState.SUCCEEDED);
+      }
+
+      assertThat(cluster.queryRows("FROM counters UNION ALL FROM rates ORDER BY v", Map.of()))
+          .hasToString("[[0], [5], [11]]");
+      assertThat(cluster.queryRows("FROM parcels ORDER BY id", Map.of()))
+          .hasToString("[[1, Oslo], [2, ]]");
     }
   }
 

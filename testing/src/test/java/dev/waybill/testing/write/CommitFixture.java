@@ -164,6 +164,7 @@ abstract class CommitFixture extends WriteFixture {
     }
   }
 
+  @SuppressWarnings("DoNotCallSuggester") // Interceptors call it for its exception.
   static Object loseResponse() {
     throw new IllegalStateException("The server closes the connection without a response");
   }

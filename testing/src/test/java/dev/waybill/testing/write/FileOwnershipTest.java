@@ -231,14 +231,21 @@ class FileOwnershipTest extends CommitFixture {
 
   @Test
   void deletesOnlyTheSelectedRowsOfAFileThatWasAddedTwice() throws IOException {
-    runSql("CREATE TABLE lake.db.t AS SELECT v::INTEGER AS v FROM range(400000) r(v)");
+    runSql("CREATE TABLE lake.db.t AS SELECT v::INTEGER AS v FROM range(4) r(v)");
     addFile("", directory.resolve(listTableFiles().getFirst()));
-    var request = new QueryRequest("delete", "", "DELETE FROM lake.db.t WHERE v % 2 = 0", Map.of(),
-        new QuerySettings(Map.of("scan.split_size", "64kB")), getExtraTables(), "");
+    var request =
+        new QueryRequest(
+            "delete",
+            "",
+            "DELETE FROM lake.db.t WHERE v % 2 = 0",
+            Map.of(),
+            new QuerySettings(Map.of("scan.coalesce", "false")),
+            getExtraTables(),
+            "");
 
     awaitRows(cluster.getService().submitQuery(request).queryId());
 
-    assertThat(runSql("SELECT count(*) FROM lake.db.t")).isEqualTo("[[400000]]");
+    assertThat(runSql("SELECT count(*) FROM lake.db.t")).isEqualTo("[[4]]");
   }
 
   private void assertDenied(String... statements) {

@@ -1,7 +1,9 @@
 package dev.waybill.testing.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
@@ -52,6 +54,41 @@ class StoreCopyTest extends CommitFixture {
   }
 
   @Test
+  void refusesARestoredWriteWhoseSnapshotHasExpired() throws IOException {
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    QueryId queryId = stopDuringTasks("lake.db.t", "INSERT INTO lake.db.t VALUES (2)");
+    Path backup = backUpStore();
+    startCluster();
+    awaitRows(queryId);
+    runSql("INSERT INTO lake.db.t VALUES (3)", "VACUUM lake.db.t RETAIN 0 DAYS");
+
+    restoreStore(backup);
+
+    assertThatThrownBy(() -> awaitRows(queryId))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.COMMIT_STATE_UNKNOWN);
+    assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[1], [2], [3]]");
+  }
+
+  @Test
+  void refusesARestoredDropOfANewerTable() throws IOException {
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    cluster.close();
+    cluster = new EmbeddedCluster(directory, directory.resolve("data"), 0, 0, 0);
+    QueryId queryId = submitStatement("DROP TABLE lake.db.t");
+    cluster.close();
+    Path backup = backUpStore();
+    startCluster();
+    awaitRows(queryId);
+    runSql("CREATE TABLE lake.db.t AS SELECT 2 AS v");
+
+    restoreStore(backup);
+
+    assertThatThrownBy(() -> awaitRows(queryId))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.COMMIT_STATE_UNKNOWN);
+    assertThat(runSql("FROM lake.db.t")).isEqualTo("[[2]]");
+  }
+
+  @Test
   void sendsNoRestoredRequestWhoseFilesWereDeleted() throws IOException {
     runSql("CREATE TABLE lake.db.t (v INTEGER)");
     QueryId queryId = stopDuringCommit("INSERT INTO lake.db.t VALUES (2)", _ -> {});
@@ -73,11 +110,19 @@ class StoreCopyTest extends CommitFixture {
     cluster.close();
     Path backup = backUpStore();
     startCluster();
-    awaitRows(cluster.getService().submitQuery(createRequest("load", "INSERT INTO t VALUES (1)")).queryId());
+    awaitRows(
+        cluster
+            .getService()
+            .submitQuery(createRequest("load", "INSERT INTO t VALUES (1)"))
+            .queryId());
     List<String> discardedFiles = listTableFiles();
 
     restoreStore(backup);
-    awaitRows(cluster.getService().submitQuery(createRequest("load", "INSERT INTO t VALUES (2)")).queryId());
+    awaitRows(
+        cluster
+            .getService()
+            .submitQuery(createRequest("load", "INSERT INTO t VALUES (2)"))
+            .queryId());
 
     assertThat(listTableFiles()).doesNotContainAnyElementsOf(discardedFiles);
   }

@@ -84,7 +84,7 @@ class TableIdentityTest extends CommitFixture {
 
   @ParameterizedTest
   @ValueSource(strings = {"t", "lake.db.t"})
-  void keepsTheLineageOfRewrittenRows(String name) {
+  void keepsTheLineageOfRewrittenRows(String name) throws IOException {
     runSql(
         Stream.of(
                 "CREATE TABLE @ PARTITIONED BY (truncate(100, k)) WITH ('format-version' = 3) AS SELECT k, 0 AS v FROM range(3) r(k) ORDER BY k",
@@ -93,15 +93,32 @@ class TableIdentityTest extends CommitFixture {
                 "MERGE INTO @ USING (VALUES (4), (50)) s(k) USING (k) WHEN MATCHED THEN UPDATE SET v = 2 WHEN NOT MATCHED THEN INSERT VALUES (s.k, 3)",
                 "DELETE FROM @ WHERE k = 0",
                 "OPTIMIZE @")
-            .map(sql -> sql.replace("@", name)).toArray(String[]::new));
+            .map(sql -> sql.replace("@", name))
+            .toArray(String[]::new));
 
     TableMetadata table = loadMetadata(name);
-    Path writeId = Path.of(table.currentSnapshot().manifestListLocation()).getParent().getFileName();
-    var request = new QueryRequest("read", "", "FROM files ORDER BY k", Map.of(), QuerySettings.DEFAULTS,
-        Map.of("files", table.location() + "/data/" + writeId), "");
+    Path writeId =
+        Path.of(table.currentSnapshot().manifestListLocation()).getParent().getFileName();
+    var request =
+        new QueryRequest(
+            "read",
+            "",
+            "FROM files ORDER BY k",
+            Map.of(),
+            QuerySettings.DEFAULTS,
+            Map.of(
+                "files",
+                Files.move(
+                        Path.of(table.location(), "data").resolve(writeId),
+                        directory.resolve("files"))
+                    .toString()),
+            "");
     // The row 50 is either row of the file of the MERGE.
-    assertThat(awaitRows(cluster.getService().submitQuery(request).queryId()).replaceFirst("50, 3, ([6-9]|\\d\\d),", "50, 3, new,"))
-        .isEqualTo("[[1, 1, 1, 3], [2, 0, 2, 1], [3, 0, 3, 2], [4, 2, 4, 4], [5, 0, 5, 2], [50, 3, new, 4]]");
+    assertThat(
+            awaitRows(cluster.getService().submitQuery(request).queryId())
+                .replaceFirst("50, 3, ([6-9]|\\d\\d),", "50, 3, new,"))
+        .isEqualTo(
+            "[[1, 1, 1, 3], [2, 0, 2, 1], [3, 0, 3, 2], [4, 2, 4, 4], [5, 0, 5, 2], [50, 3, new, 4]]");
   }
 
   @Test

@@ -178,8 +178,9 @@ final class TestRestCatalog implements AutoCloseable {
           : CatalogHandlers.createTable(catalog, namespace, request);
     }
     TableIdentifier table = TableIdentifier.of(namespace, path[5]);
-    if (exchange.getRequestMethod().equals("GET")
-        && loadFailures.poll() instanceof StatusException failure) {
+    StatusException failure =
+        exchange.getRequestMethod().equals("GET") ? loadFailures.poll() : null;
+    if (failure != null) {
       throw failure;
     }
     return switch (exchange.getRequestMethod()) {

@@ -166,6 +166,7 @@ final class TableCommit {
             taskResult,
             findEntry(),
             context.getWallClockMillis(),
+            queries.commits.isInherited(query),
             findPinnedSnapshots(),
             findCreationResult()::join);
     runStep(
@@ -338,7 +339,9 @@ final class TableCommit {
 
   private void failCommit(WaybillException error) {
     boolean isUndecidedDrop =
-        error.getCode() == ErrorCode.COMMIT_STATE_UNKNOWN && plan.getCatalogChange().getIsDrop();
+        error.getCode() == ErrorCode.COMMIT_STATE_UNKNOWN
+            && plan.getCatalogChange().getIsDrop()
+            && isAttempted();
     state = isUndecidedDrop ? State.FENCING : State.ENDED;
     nextStepMillis = isUndecidedDrop ? 0 : Long.MAX_VALUE;
     queries.failQuery(query.getId(), error);

@@ -2,6 +2,7 @@ package dev.waybill.coordinator.scheduler.lifecycle;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.id.SubmissionId;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.record.CommitAttempt;
@@ -27,11 +28,17 @@ final class TableCommits {
 
   private final SchedulerContext context;
   private final QueryManager queries;
+  private final Set<SubmissionId> inheritedSubmissionIds;
   private final Map<ActiveQuery, TableCommit> commits = new LinkedHashMap<>();
 
   TableCommits(SchedulerContext context, QueryManager queries) {
     this.context = context;
     this.queries = queries;
+    inheritedSubmissionIds = Set.copyOf(context.state.getLoggedRuns().getRuns().keySet());
+  }
+
+  boolean isInherited(ActiveQuery query) {
+    return inheritedSubmissionIds.contains(new SubmissionId(query.submission.getSubmissionId()));
   }
 
   /** Resumes the attempted commit of {@code query}, and returns whether it has one. */

@@ -105,7 +105,10 @@ final class RowChangeBinder {
                 List.of());
   }
 
-  /** Returns the table's columns and any row lineage if {@link #addsRows}, then the file path and the row position. */
+  /**
+   * Returns the table's columns and any row lineage if {@link #addsRows}, then the file path and
+   * the row position.
+   */
   Relation bindRows() {
     switch (statement) {
       case DeleteContext delete ->
@@ -362,9 +365,11 @@ final class RowChangeBinder {
             .toList());
   }
 
-  private Relation expandRows(List<Expression> tableValues, Expression addsRow, Expression deletesRow) {
+  private Relation expandRows(
+      List<Expression> tableValues, Expression addsRow, Expression deletesRow) {
     List<NamedColumn> lineageColumns = lineage.bindColumns(/* isUpdated= */ true);
-    List<Expression> values = LogicalPlans.concatenate(tableValues, Lists.map(lineageColumns, NamedColumn::getValue));
+    List<Expression> values =
+        LogicalPlans.concatenate(tableValues, Lists.map(lineageColumns, NamedColumn::getValue));
     List<Column> columns =
         computeColumns(LogicalPlans.concatenate(values, List.of(addsRow, deletesRow)));
     List<Expression> addition = new ArrayList<>(columns.subList(0, values.size()));
@@ -378,7 +383,9 @@ final class RowChangeBinder {
     return Relation.of(
         plan,
         LogicalPlans.concatenate(
-            LogicalPlans.concatenate(target.getNames(), Lists.map(lineageColumns, NamedColumn::name)), List.of(Scan.FILE_PATH_COLUMN, Scan.ROW_POSITION_COLUMN)));
+            LogicalPlans.concatenate(
+                target.getNames(), Lists.map(lineageColumns, NamedColumn::name)),
+            List.of(Scan.FILE_PATH_COLUMN, Scan.ROW_POSITION_COLUMN)));
   }
 
   private List<Column> computeColumns(List<Expression> expressions) {

@@ -37,7 +37,9 @@ final class RowLineageBinder {
       outputs.add(columnFactory.createColumn(Type.BIGINT));
       columns.put(lineage, outputs.getLast());
     }
-    scan = tableScan.withColumns(Lists.union(tableScan.columnNames(), names), Lists.union(tableScan.outputs(), outputs));
+    scan =
+        tableScan.withColumns(
+            Lists.union(tableScan.columnNames(), names), Lists.union(tableScan.outputs(), outputs));
   }
 
   /** Returns the scan with the columns that {@link #bindColumns} uses. */
@@ -50,16 +52,23 @@ final class RowLineageBinder {
     if (columns.isEmpty()) {
       return List.of();
     }
-    Expression rowIndex = resolveCall("%", rowPosition, Literal.of(Type.BIGINT, 1L << Scan.ROW_INDEX_BITS));
+    Expression rowIndex =
+        resolveCall("%", rowPosition, Literal.of(Type.BIGINT, 1L << Scan.ROW_INDEX_BITS));
     return List.of(
-        NamedColumn.of(RowLineage.ROW_ID.getColumnName(),
+        NamedColumn.of(
+            RowLineage.ROW_ID.getColumnName(),
             SpecialForms.createCoalesce(
-                List.of(getColumn(RowLineage.ROW_ID), resolveCall("+", getColumn(RowLineage.FIRST_ROW_ID), rowIndex)))),
-        NamedColumn.of(RowLineage.LAST_UPDATED_SEQUENCE_NUMBER.getColumnName(),
+                List.of(
+                    getColumn(RowLineage.ROW_ID),
+                    resolveCall("+", getColumn(RowLineage.FIRST_ROW_ID), rowIndex)))),
+        NamedColumn.of(
+            RowLineage.LAST_UPDATED_SEQUENCE_NUMBER.getColumnName(),
             isUpdated
                 ? Literal.of(Type.BIGINT, null)
                 : SpecialForms.createCoalesce(
-                    List.of(getColumn(RowLineage.LAST_UPDATED_SEQUENCE_NUMBER), getColumn(RowLineage.DATA_SEQUENCE_NUMBER)))));
+                    List.of(
+                        getColumn(RowLineage.LAST_UPDATED_SEQUENCE_NUMBER),
+                        getColumn(RowLineage.DATA_SEQUENCE_NUMBER)))));
   }
 
   private Expression getColumn(RowLineage lineage) {

@@ -150,12 +150,19 @@ public final class WriteBinder {
   private Relation bindCompactedRows(NameContext reference) {
     Relation rows = new FromBinder(queries).bindTableName(reference);
     ColumnFactory columnFactory = state.getColumnFactory();
-    var lineage = new RowLineageBinder((Scan) rows.plan(), columnFactory.createColumn(Type.BIGINT), columnFactory);
-    return new Relation(lineage.getScan(),
-        LogicalPlans.concatenate(rows.columns(), lineage.bindColumns(/* isUpdated= */ false)), rows.ordering());
+    var lineage =
+        new RowLineageBinder(
+            (Scan) rows.plan(), columnFactory.createColumn(Type.BIGINT), columnFactory);
+    return new Relation(
+        lineage.getScan(),
+        LogicalPlans.concatenate(rows.columns(), lineage.bindColumns(/* isUpdated= */ false)),
+        rows.ordering());
   }
 
-  /** Adds the partition keys after the stored columns of {@code rows}, which begin with those of {@code table}. */
+  /**
+   * Adds the partition keys after the stored columns of {@code rows}, which begin with those of
+   * {@code table}.
+   */
   private BoundWrite.Input createInput(Relation rows, TableDefinition table, boolean hasDeletes) {
     int storedCount = rows.columns().size() - (hasDeletes ? 2 : 0);
     List<NamedColumn> columns = new ArrayList<>(rows.columns().subList(0, storedCount));
