@@ -219,7 +219,13 @@ final class LeaderTerm implements ConnectionListener {
         unrecordedExit = Exit.NORMAL;
       }
       deleteUnfinishedWrites(resources);
-      Executor eventLoop = action -> addEvent(_ -> action.run());
+      // Libraries stop their threads in shutdown hooks, which must fail no statement.
+      Executor eventLoop =
+          action -> {
+            if (!isJvmShuttingDown()) {
+              addEvent(_ -> action.run());
+            }
+          };
       try (var log = new AsyncRecordLog(fencedLog, eventLoop, this::handleLogFailure)) {
         var environment =
             new SchedulerEnvironment(
@@ -250,7 +256,7 @@ final class LeaderTerm implements ConnectionListener {
             state.getUnfinishedQueries().size());
         scheduler.recordElection(resources.config().clientUrl());
         servingLog = fencedLog;
-        runEventLoop(scheduler, log);
+        runEventLoop(scheduler, log, state);
       } catch (RuntimeException | Error e) {
         unrecordedExit = Exit.SCHEDULER_FAILED;
         throw e;
@@ -266,6 +272,16 @@ final class LeaderTerm implements ConnectionListener {
     } finally {
       endTerm("the scheduler stopped");
       events.clear();
+    }
+  }
+
+  private static boolean isJvmShuttingDown() {
+    try {
+      // The current thread is no hook, so this call only tests the state of the JVM.
+      Runtime.getRuntime().removeShutdownHook(Thread.currentThread());
+      return false;
+    } catch (IllegalStateException _) {
+      return true;
     }
   }
 
@@ -314,7 +330,8 @@ final class LeaderTerm implements ConnectionListener {
     return isEnded();
   }
 
-  private void runEventLoop(Scheduler scheduler, AsyncRecordLog log) throws InterruptedException {
+  private void runEventLoop(Scheduler scheduler, AsyncRecordLog log, DurableState state)
+      throws InterruptedException {
     long tickNanos = TimeUnit.MILLISECONDS.toNanos(Scheduler.TICK_MILLIS);
     long nextTickNanos = System.nanoTime() + tickNanos;
     long batchStartNanos = System.nanoTime();
@@ -336,6 +353,10 @@ final class LeaderTerm implements ConnectionListener {
       }
       if (System.nanoTime() - nextTickNanos >= 0) {
         scheduler.onTick();
+        // A lost snapshot makes another one due without an append.
+        if (log.isSnapshotDue()) {
+          log.requestSnapshot(state.createSnapshot()::toByteArray);
+        }
         nextTickNanos = System.nanoTime() + tickNanos;
       }
     }

@@ -59,8 +59,6 @@ public final class FencedLog {
   private static final int MAX_SKIPPED_FENCE_COUNT = 2;
   private static final long FENCE_TIMEOUT_MILLIS = 3000;
 
-  private record StoredSnapshot(long index, byte[] content) {}
-
   private final byte[] epochToken;
   private final NumberedObjects epochs;
   private final NumberedObjects entries;
@@ -74,7 +72,9 @@ public final class FencedLog {
   private byte @Nullable [] unresolvedEntry;
 
   /** The last snapshot that the store acknowledged, which is retained to restore it. */
-  private volatile @Nullable StoredSnapshot storedSnapshot;
+  private volatile @Nullable RetainedSnapshot storedSnapshot;
+
+  private boolean isSnapshotLost;
 
   /** Whether a store operation failed since the whole log was last verified. */
   private boolean requiresFullVerification;
@@ -157,7 +157,8 @@ public final class FencedLog {
    */
   public void appendRecords(List<byte[]> records) {
     long index = lastIndex + 1;
-    byte[] entry = new LogObject(epoch, index, records).encode();
+    var object = new LogObject(epoch, index, List.copyOf(records));
+    byte[] entry = object.encode();
     if (!Arrays.equals(unresolvedEntry, entry)) {
       requireNoUnresolvedEntry();
     }
@@ -170,7 +171,7 @@ public final class FencedLog {
       throw new LogFencedException(epoch);
     }
     verifyStoredLog();
-    retainedEntries.addEntry(index, entry);
+    retainedEntries.addEntry(object);
     unresolvedEntry = null;
     lastIndex = index;
     entryBytesSinceSnapshot += entry.length;
@@ -199,7 +200,8 @@ public final class FencedLog {
 
   /** Returns whether enough was appended since the last snapshot to justify another. */
   public boolean isSnapshotDue() {
-    return lastIndex - snapshotIndex >= SNAPSHOT_ENTRY_COUNT
+    return isSnapshotLost
+        || lastIndex - snapshotIndex >= SNAPSHOT_ENTRY_COUNT
         || entryBytesSinceSnapshot >= Math.max(SNAPSHOT_ENTRY_BYTES, snapshotBytes);
   }
 
@@ -221,10 +223,10 @@ public final class FencedLog {
     snapshotIndex = index;
     snapshotBytes = state.length;
     entryBytesSinceSnapshot = 0;
-    var snapshot = new StoredSnapshot(index, new LogObject(epoch, index, List.of(state)).encode());
+    isSnapshotLost = false;
     return () -> {
-      snapshots.putObject(index, snapshot.content());
-      storedSnapshot = snapshot;
+      storedSnapshot =
+          RetainedSnapshot.storeSnapshot(snapshots, new LogObject(epoch, index, List.of(state)));
       // A later leader that missed this snapshot is reading the entries that it replaces.
       verifyLeadership();
       entries.deleteBelow(index + 1);
@@ -257,8 +259,9 @@ public final class FencedLog {
 
   /** A store that restarts loses its latest writes, so one request reveals a loss. */
   private boolean isLastWriteStored() {
-    StoredSnapshot snapshot = storedSnapshot;
-    long storedIndex = snapshot == null ? 0 : snapshot.index();
+    RetainedSnapshot snapshot = storedSnapshot;
+    Optional.ofNullable(snapshot).ifPresent(RetainedSnapshot::markUsed);
+    long storedIndex = snapshot == null ? 0 : snapshot.index;
     retainedEntries.removeEntriesUpTo(storedIndex);
     return (lastIndex == storedIndex ? snapshots : entries).containsObject(lastIndex);
   }
@@ -271,15 +274,10 @@ public final class FencedLog {
       }
       epochs.putObject(epoch, epochToken);
     }
-    StoredSnapshot snapshot = storedSnapshot;
+    RetainedSnapshot snapshot = storedSnapshot;
     if (snapshot != null) {
-      retainedEntries.removeEntriesUpTo(snapshot.index());
-      if (!snapshots.hasSize(snapshot.index(), snapshot.content().length)) {
-        LOGGER.error(
-            "The store lost the acknowledged log snapshot {}, so it is not durable. Restoring the snapshot",
-            snapshots.getUri(snapshot.index()));
-        snapshots.putObject(snapshot.index(), snapshot.content());
-      }
+      retainedEntries.removeEntriesUpTo(snapshot.index);
+      isSnapshotLost = !snapshot.restoreSnapshot();
     }
     if (!retainedEntries.restoreEntries()) {
       throw new LogFencedException(epoch);
@@ -302,7 +300,7 @@ public final class FencedLog {
       return Optional.empty();
     }
     LogObject snapshot = readRequiredObject(snapshots, snapshotIndex);
-    storedSnapshot = new StoredSnapshot(snapshotIndex, snapshot.encode());
+    storedSnapshot = new RetainedSnapshot(snapshots, snapshot);
     byte[] state = snapshot.records().getFirst();
     snapshotBytes = state.length;
     return Optional.of(state);
@@ -325,20 +323,19 @@ public final class FencedLog {
       List<byte[]> fenceRecords = fenceRecordFactory.apply(records);
       long previousIndex = chain.isEmpty() ? snapshotIndex : chain.getLast().index();
       lastIndex++;
-      byte[] fence =
+      var fence =
           new LogObject(
-                  epoch, Math.toIntExact(lastIndex - previousIndex - 1), lastIndex, fenceRecords)
-              .encode();
+              epoch, Math.toIntExact(lastIndex - previousIndex - 1), lastIndex, fenceRecords);
       // A skipping fence can arrive after the snapshot of a later leader, so it has no records.
       Optional<Boolean> isWritten =
           fenceRecords.isEmpty() && skippedCount < MAX_SKIPPED_FENCE_COUNT
-              ? tryWriteFence(lastIndex, fence)
-              : Optional.of(entries.putIdempotently(lastIndex, fence));
+              ? tryWriteFence(lastIndex, fence.encode())
+              : Optional.of(entries.putIdempotently(lastIndex, fence.encode()));
       if (isWritten.isEmpty()) {
         skippedCount++;
       } else if (isWritten.get()) {
-        chain.forEach(entry -> retainedEntries.addEntry(entry.index(), entry.encode()));
-        retainedEntries.addEntry(lastIndex, fence);
+        chain.forEach(retainedEntries::addEntry);
+        retainedEntries.addEntry(fence);
         verifyLeadership();
         return records;
       } else {

@@ -1,12 +1,11 @@
 package dev.waybill.coordinator.log;
 
+import com.google.common.primitives.Bytes;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.ByteReader;
 import dev.waybill.common.io.LittleEndian;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,8 +20,6 @@ import java.util.zip.CRC32C;
 record LogObject(long epoch, int skippedCount, long index, List<byte[]> records) {
   private static final int FORMAT_VERSION = 4;
 
-  private static final int FIXED_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
-
   /** The greatest entry in this order is the end of the log. */
   static final Comparator<LogObject> WRITE_ORDER =
       Comparator.comparingLong(LogObject::epoch).thenComparingLong(LogObject::index);
@@ -32,23 +29,29 @@ record LogObject(long epoch, int skippedCount, long index, List<byte[]> records)
   }
 
   byte[] encode() {
-    // A snapshot is too large for the copies of a growing buffer.
-    List<byte[]> parts = new ArrayList<>();
+    return Bytes.concat(encodeParts().toArray(byte[][]::new));
+  }
+
+  /** Returns the encoding in parts, which share the arrays of the records. */
+  List<byte[]> encodeParts() {
+    var header = new ByteOutput();
+    header.writeInt(FORMAT_VERSION);
+    header.writeInt(Math.toIntExact(epoch));
+    header.writeInt(skippedCount);
+    header.writeLong(index);
+    List<byte[]> parts = new ArrayList<>(List.of(header.toByteArray()));
     for (byte[] record : records) {
       var length = new ByteOutput();
       length.writeVarLong(record.length);
       parts.add(length.toByteArray());
       parts.add(record);
     }
-    ByteBuffer output =
-        ByteBuffer.allocate(FIXED_BYTES + parts.stream().mapToInt(part -> part.length).sum())
-            .order(ByteOrder.LITTLE_ENDIAN)
-            .putInt(FORMAT_VERSION)
-            .putInt(Math.toIntExact(epoch))
-            .putInt(skippedCount)
-            .putLong(index);
-    parts.forEach(output::put);
-    return output.putInt(computeChecksum(output.array(), output.position())).array();
+    var checksum = new CRC32C();
+    parts.forEach(checksum::update);
+    var trailer = new ByteOutput();
+    trailer.writeInt((int) checksum.getValue());
+    parts.add(trailer.toByteArray());
+    return parts;
   }
 
   /** Returns the index of the entry that precedes this one in the log. */

@@ -14,14 +14,14 @@ final class RetainedEntries {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetainedEntries.class);
 
   private final NumberedObjects entries;
-  private final NavigableMap<Long, byte[]> contentsByIndex = new TreeMap<>();
+  private final NavigableMap<Long, LogObject> contentsByIndex = new TreeMap<>();
 
   RetainedEntries(NumberedObjects entries) {
     this.entries = entries;
   }
 
-  void addEntry(long index, byte[] content) {
-    contentsByIndex.put(index, content);
+  void addEntry(LogObject entry) {
+    contentsByIndex.put(entry.index(), entry);
   }
 
   void removeEntriesUpTo(long index) {
@@ -34,10 +34,13 @@ final class RetainedEntries {
         .allMatch(entry -> restoreEntry(entry.getKey(), entry.getValue()));
   }
 
-  private boolean restoreEntry(long index, byte[] content) {
+  private boolean restoreEntry(long index, LogObject entry) {
+    byte[] content = entry.encode();
     byte[] stored = entries.readObject(index).orElse(null);
-    if (Arrays.equals(stored, content)) {
-      return true;
+    if (stored != null && LogObject.hasValidChecksum(stored)) {
+      // An entry of an earlier build differs in its format version.
+      return Arrays.equals(
+          LogObject.decode(stored, index, entries.getUri(index)).encode(), content);
     }
     LOGGER.error(
         "The store lost the acknowledged log entry {}, so it is not durable. Restoring the entry",
@@ -45,9 +48,7 @@ final class RetainedEntries {
     if (stored == null) {
       return entries.putIdempotently(index, content);
     }
-    if (LogObject.hasValidChecksum(stored)) {
-      return false;
-    }
+
     entries.putObject(index, content);
     return true;
   }

@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectStores;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -121,6 +128,34 @@ class FencedLogTest {
       String finalState = getState(FencedLog.recoverLog(sharedStore));
       assertThat(acknowledgedStates).as("step %d", stepIndex).allMatch(finalState::startsWith);
     }
+  }
+
+  @Test
+  void verifiesEntriesOfAnEarlierFormatAfterAStoreError() {
+    appendText(FencedLog.recoverLog(store).log(), "a");
+    byte[] entry = store.objects.get(store.listObjects("log/entries").getLast().key());
+    ByteBuffer buffer = ByteBuffer.wrap(entry).order(ByteOrder.LITTLE_ENDIAN).putInt(0, 2);
+    var checksum = new CRC32C();
+    checksum.update(entry, 0, entry.length - Integer.BYTES);
+    buffer.putInt(entry.length - Integer.BYTES, (int) checksum.getValue());
+    FencedLog log = FencedLog.recoverLog(store).log();
+    store.runAtStep(0, InterceptedStore::failRequest);
+    assertThatThrownBy(() -> appendText(log, "b")).hasMessage("injected timeout");
+
+    appendText(log, "b");
+
+    assertThat(getState(FencedLog.recoverLog(store))).isEqualTo("ab");
+  }
+
+  @Test
+  void streamsALargeSnapshot(@TempDir Path directory) {
+    ObjectStore directoryStore = ObjectStores.open(directory.toString());
+    byte[] state = new byte[17 << 20];
+    new SplittableRandom(1).nextBytes(state);
+
+    FencedLog.recoverLog(directoryStore).log().writeSnapshot(state);
+
+    assertThat(FencedLog.recoverLog(directoryStore).snapshot().orElseThrow()).isEqualTo(state);
   }
 
   @Test

@@ -163,6 +163,7 @@ class LinkFailureTest {
     var cluster = SimulatedCluster.start(3, 1);
     SimulatedCoordinator leader = cluster.findLeader();
     SimulatedClient client = submitAndSealFirstStage(cluster, 30);
+    cluster.runUntil(() -> !cluster.getCompletedTasks(1).isEmpty());
     for (String host : List.of(leader.process.host, "worker-0")) {
       for (String peer : List.of("worker-1", "worker-2")) {
         cluster.network.blockLink(host, peer);
@@ -170,7 +171,11 @@ class LinkFailureTest {
       }
     }
 
-    cluster.events.runFor(25_000);
+    cluster.events.runFor(8000);
+    assertThat(cluster.getMetric(Metric.WORKERS_REMOVED))
+        .as("removals after failed fetches")
+        .isPositive();
+    cluster.events.runFor(17_000);
 
     assertThat(cluster.getStatus().workers())
         .extracting(WorkerInfo::host)
@@ -196,7 +201,12 @@ class LinkFailureTest {
         SimulatedCluster.start(SchedulerOptions.of(32, Duration.ofSeconds(75), null), 3, 1);
     cluster.network.blockLink("worker-0", cluster.findLeader().process.host);
 
-    cluster.events.runFor(70_000);
+    cluster.events.runFor(29_000);
+    // The simulated network has a read timeout only at the worker's end.
+    List.copyOf(cluster.getWorker("worker-0").process.endpoints)
+        .forEach(
+            endpoint -> new SimulatedNetwork.Frame(endpoint, new byte[0]).getReceiver().close());
+    cluster.events.runFor(41_000);
     assertThat(cluster.getMetric(Metric.WORKERS_REMOVED)).isZero();
     cluster.events.runFor(10_000);
     assertThat(cluster.getMetric(Metric.WORKERS_REMOVED)).isEqualTo(1);

@@ -259,6 +259,20 @@ class WorkerFailureTest {
   }
 
   @Test
+  void finishesDrainingAfterTheCoordinatorsHaveStopped() {
+    var cluster = SimulatedCluster.start(1, 1);
+    submitAndSealFirstStage(cluster, 4);
+    cluster.coordinators.forEach(coordinator -> coordinator.process.crash());
+
+    var drainCompletion = cluster.getWorkers().getFirst().session.startDraining();
+
+    cluster.events.runFor(25_000);
+    assertThat(drainCompletion).isNotDone();
+    cluster.events.runFor(10_000);
+    assertThat(drainCompletion).isCompleted();
+  }
+
+  @Test
   void waitsForRestartBeforeFailingTaskThatCoincidedWithThreeCrashes() {
     var cluster = SimulatedCluster.start(4, 1);
     cluster.taskDurationMillis = _ -> 5000;

@@ -42,6 +42,9 @@ public final class WorkerSession implements ConnectionListener {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerSession.class);
 
+  /** How long a draining worker keeps its outputs for the next leader. */
+  private static final long MAX_FAILOVER_MILLIS = 30_000;
+
   /** The state that ends with the connection to the leader. */
   private final class LeaderConnection {
     final Connection connection;
@@ -83,6 +86,7 @@ public final class WorkerSession implements ConnectionListener {
   private String clusterId = "";
   private @Nullable StoreToken verifiedToken;
   private boolean isDraining;
+  private long millisWithoutLeader;
 
   public WorkerSession(WorkerProperties properties, WorkerBackend backend, Executor controlThread) {
     this.properties = properties;
@@ -106,7 +110,10 @@ public final class WorkerSession implements ConnectionListener {
   }
 
   public void sendHeartbeat() {
-    if (isDraining && leader == null && heldStageIds.isEmpty()) {
+    millisWithoutLeader = leader == null ? millisWithoutLeader + HEARTBEAT_INTERVAL_MILLIS : 0;
+    if (isDraining
+        && leader == null
+        && (heldStageIds.isEmpty() || millisWithoutLeader >= MAX_FAILOVER_MILLIS)) {
       drainCompletion.complete(null);
     }
     if (leader != null) {

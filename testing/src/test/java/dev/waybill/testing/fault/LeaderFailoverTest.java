@@ -56,6 +56,8 @@ class LeaderFailoverTest {
                   .anyMatch(
                       stage -> stage.taskCount() == 20_000 && stage.completedTaskCount() > 0));
 
+      // Sealed stages are logged asynchronously, but before any later acknowledged record.
+      client.getAccess().putUser("barrier", List.of());
       ProcessCluster.sendSignal(signal, leaderPid);
       QueryInfo outcome = client.runQuery(request, _ -> {});
       if (signal.equals("STOP")) {

@@ -49,7 +49,8 @@ final class ResignationPolicy {
     long nowMillis = context.getTickMillis();
     if (!isResigning
         && nowMillis >= nextResignationMillis
-        && members.stream().anyMatch(worker -> worker.hasExpired(nowMillis) || isOverdue(worker))
+        && (workers.stream().anyMatch(worker -> worker.hasExpired(nowMillis))
+            || members.stream().anyMatch(this::isOverdue))
         && 2 * countUnreachable(members) > members.size()) {
       isResigning = true;
       context.appendRecord(
