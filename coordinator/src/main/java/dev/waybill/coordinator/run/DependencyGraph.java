@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.run;
 
+import java.util.Collections;
 import com.google.common.base.Suppliers;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -163,7 +164,7 @@ final class DependencyGraph {
 
   /**
    * A modification needs its table, so it follows a plain CREATE and precedes a final DROP wherever
-   * it is listed.
+   * it is listed, unless that would reorder the statements of a file.
    */
   private static void orderWriters(List<Node> writers) {
     int creationIndex =
@@ -174,13 +175,21 @@ final class DependencyGraph {
     if (writers.stream().anyMatch(Node::isInPlace)
         && !writers.stream().allMatch(writers.getFirst()::keepsOrderWith)) {
       Set<Node> leadingWriters = Set.copyOf(writers.subList(0, creationIndex + 1));
-      writers.sort(
+      List<Node> sortedWriters = new ArrayList<>(writers);
+      sortedWriters.sort(
           Comparator.comparingInt(writer ->
               !writer.isInPlace() && leadingWriters.contains(writer)
                   ? -1
                   : (writer.isDrop() ? 1 : 0)));
+      if (groupByFile(sortedWriters).equals(groupByFile(writers))) {
+        Collections.copy(writers, sortedWriters);
+      }
     }
     chainNodes(writers);
+  }
+
+  private static Map<String, List<Node>> groupByFile(List<Node> writers) {
+    return writers.stream().collect(Collectors.groupingBy(writer -> writer.fileName));
   }
 
   /** IF NOT EXISTS skips a CREATE that follows another write, unless that is a DROP. */

@@ -123,7 +123,7 @@ final class RepetitionRules {
           ? repeatWrite(committed)
           : retainWrite(committed);
     } else if (target.isUndone(committed)) {
-      return repeatWrite(committed);
+      return decideUndoneWrite(committed);
     } else if (target.isCreatedOutsideRun(committed)
         && !record.getIsWrittenOnce()
         && !(isDrop() && keepsWrites())) {
@@ -171,6 +171,20 @@ final class RepetitionRules {
     }
     // Only planning reveals whether a table of an external catalog still exists.
     return target.exists() ? new Execute(null, /* isChanged= */ false) : repeatWrite(skipped);
+  }
+
+  /** A submission without this statement may have repeated the CREATE and later writes. */
+  private Decision decideUndoneWrite(QuerySummary committed) {
+    Optional<ActiveStatement> laterWrite = target.findOvertakingWrite(committed);
+    if (laterWrite.isEmpty() || isNamedForRerun()) {
+      return repeatWrite(committed);
+    }
+    return keepsWrites()
+        ? new Reuse(committed, List.of(target.getName()))
+        : new Refuse(
+            ErrorCode.WRITE_ALREADY_COMMITTED,
+            "This run created %s again without this statement, and has since repeated the later %s. Use --rerun with its CREATE to repeat all in order, or --keep-writes to accept the table"
+                .formatted(target.getName(), laterWrite.get().record.getName()));
   }
 
   private Decision decideCreation(QuerySummary committed) {

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.run;
 
+import java.util.Objects;
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
@@ -140,6 +141,19 @@ final class WriteTarget {
         .findFirst();
   }
 
+  /** Returns a later write that the table already contains, unless it commutes with {@code write}. */
+  Optional<ActiveStatement> findOvertakingWrite(QuerySummary write) {
+    return streamLaterWrites()
+        .filter(later -> {
+          QuerySummary laterWrite = Objects.requireNonNull(later.lastCommit);
+          return containsWrite(laterWrite)
+              && !statement.record.getWrite().getKeepsRows()
+              && !later.record.getWrite().getKeepsRows()
+              && !(isAppend(statement, write) && isAppend(later, laterWrite));
+        })
+        .findFirst();
+  }
+
   /** Returns the later committed modifications that read this table. */
   List<ActiveStatement> listLaterRowChanges() {
     return streamLaterWrites().filter(WriteTarget::readsOwnTable).toList();
@@ -243,5 +257,10 @@ final class WriteTarget {
     TableWrite write = writer.record.getWrite();
     return write.getChangesSelectedRows()
         || writer.record.getReadNamesList().contains(write.getName());
+  }
+
+  private static boolean isAppend(ActiveStatement writer, QuerySummary write) {
+    CatalogChange change = write.getCatalogChange();
+    return change.getIsInPlace() && !change.getIsBlindOverwrite() && !readsOwnTable(writer);
   }
 }

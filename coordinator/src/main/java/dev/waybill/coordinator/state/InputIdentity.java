@@ -36,9 +36,13 @@ public record InputIdentity(
   public static boolean areEquivalent(String leftText, String rightText) {
     InputIdentity left = parseText(leftText);
     InputIdentity right = parseText(rightText);
-    return left.selectionId.equals(right.selectionId)
+    // The optimizer may skip a late file by the current bounds of another table.
+    boolean hasSameFiles =
+        left.filteredId.isEmpty() || right.filteredId.isEmpty()
+            ? left.selectionId.equals(right.selectionId)
+            : left.filteredId.equals(right.filteredId);
+    return hasSameFiles
         || left.hasTableId(right.tableId)
-        || (!left.filteredId.isEmpty() && left.filteredId.equals(right.filteredId))
         || (!left.observerId.equals(right.observerId) && left.portableId.equals(right.portableId));
   }
 }

@@ -281,6 +281,46 @@ class RepetitionDecisionTest extends WriteFixture {
         .isEqualTo("[[1]]");
   }
 
+  @Test
+  void noticesALateFileThatTheBoundsOfTheTargetSkip() {
+    runSql("CREATE TABLE t AS SELECT 1 AS v");
+    String script = "a: DELETE FROM t WHERE v IN (SELECT v FROM feed); INSERT INTO t SELECT v FROM feed; FROM t ORDER BY v";
+    writeFeed(1, 1);
+    runNight(1, script);
+    writeFeed(1, 50);
+
+    assertThat(readLastResult(List.of("a#1", "a#2"), script)).isEqualTo("[[1], [50]]");
+  }
+
+  @Test
+  void refusesAnUndoneDeletionAfterALaterWriteHasRepeated() {
+    String[] night = {
+      "create: CREATE OR REPLACE TABLE t AS SELECT v FROM feed",
+      "delete: DELETE FROM t WHERE v = 100",
+      "insert: INSERT INTO t VALUES (100)"
+    };
+    writeFeed(1, 1);
+    runNight(1, night);
+    writeFeed(1, 2);
+    runNight(1, night[0], night[2]);
+
+    assertThat(runNight(1, night)).contains("delete WRITE_ALREADY_COMMITTED");
+    assertThat(describeOutcomes(runNight(1, List.of("create"), night))).allMatch(outcome -> outcome.endsWith("executed"));
+    assertThat(runSql("SELECT sum(v) FROM t")).isEqualTo("[[103]]");
+  }
+
+  @Test
+  void keepsTheOrderOfAFileThatModifiesATableBeforeItsCreation() {
+    runSql("CREATE TABLE t (v INTEGER)");
+
+    assertThat(
+            readLastResult(
+                List.of(),
+                "a: INSERT INTO t VALUES (1); CREATE TABLE IF NOT EXISTS t (v INTEGER)",
+                "b: UPDATE t SET v = v + 1; FROM t"))
+        .isEqualTo("[[2]]");
+  }
+
   private String readLastResult(List<String> options, String... statements) {
     RunInfo run = runNight(1, options, statements);
     assertThat(run.statements()).map(StatementInfo::error).containsOnlyNulls();
