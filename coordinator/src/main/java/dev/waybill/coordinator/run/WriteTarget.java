@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.run;
 
-import java.util.Objects;
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
@@ -13,6 +12,7 @@ import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryRecords;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -141,7 +141,9 @@ final class WriteTarget {
         .findFirst();
   }
 
-  /** Returns a later write that the table already contains, unless it commutes with {@code write}. */
+  /**
+   * Returns a later write that the table already contains, unless it commutes with {@code write}.
+   */
   Optional<ActiveStatement> findOvertakingWrite(QuerySummary write) {
     return streamLaterWrites()
         .filter(later -> {

@@ -284,7 +284,8 @@ class RepetitionDecisionTest extends WriteFixture {
   @Test
   void noticesALateFileThatTheBoundsOfTheTargetSkip() {
     runSql("CREATE TABLE t AS SELECT 1 AS v");
-    String script = "a: DELETE FROM t WHERE v IN (SELECT v FROM feed); INSERT INTO t SELECT v FROM feed; FROM t ORDER BY v";
+    String script =
+        "a: DELETE FROM t WHERE v IN (SELECT v FROM feed); INSERT INTO t SELECT v FROM feed; FROM t ORDER BY v";
     writeFeed(1, 1);
     runNight(1, script);
     writeFeed(1, 50);
@@ -305,7 +306,8 @@ class RepetitionDecisionTest extends WriteFixture {
     runNight(1, night[0], night[2]);
 
     assertThat(runNight(1, night)).contains("delete WRITE_ALREADY_COMMITTED");
-    assertThat(describeOutcomes(runNight(1, List.of("create"), night))).allMatch(outcome -> outcome.endsWith("executed"));
+    assertThat(describeOutcomes(runNight(1, List.of("create"), night)))
+        .allMatch(outcome -> outcome.endsWith("executed"));
     assertThat(runSql("SELECT sum(v) FROM t")).isEqualTo("[[103]]");
   }
 
