@@ -1,0 +1,261 @@
+package dev.waybill.testing.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.testing.write.ModelStatement.Kind;
+import dev.waybill.testing.write.ModelStatement.Row;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Tables in memory and the commits of one run id. It predicts no decision: it applies the reported
+ * outcome of each statement, and fails if the rules of repeated runs exclude that outcome.
+ */
+final class RepetitionModel {
+  private static final int NO_CREATOR = -1;
+
+  /**
+   * One version of a table.
+   *
+   * @param lineage is equal for versions that equal statements computed from equal inputs
+   * @param writeIndexes the statements of the run whose writes the version contains
+   * @param foreignWrites the sequence number of another writer's last change to each partition
+   */
+  private record Version(
+      List<Row> rows,
+      List<?> lineage,
+      Creation creation,
+      Set<Integer> writeIndexes,
+      Map<Long, Integer> foreignWrites) {}
+
+  /** The execution of a plain CREATE from which a table descends. */
+  private record Creation(int statementIndex, int sequence) {}
+
+  /** The last execution of a statement. {@code output} is a query's result or the written table. */
+  private record Commit(
+      ModelStatement statement, int sequence, boolean isSkipped, Version input, Version output) {}
+
+  private static final Version EMPTY =
+      new Version(List.of(), List.of(), new Creation(NO_CREATOR, 0), Set.of(), Map.of());
+
+  private final List<ModelStatement> statements;
+  private final boolean isPartitioned;
+  private final Map<String, Version> tables = new HashMap<>();
+  private final Map<Integer, Commit> commits = new HashMap<>();
+  private int sequence;
+  private boolean hasForcedWrite;
+
+  /** The caller edits {@code statements} in place. */
+  RepetitionModel(List<ModelStatement> statements, boolean isPartitioned) {
+    this.statements = statements;
+    this.isPartitioned = isPartitioned;
+  }
+
+  /** Returns the rows of each existing table, without the feeds. */
+  Map<String, List<Row>> getTables() {
+    Map<String, List<Row>> rows = new TreeMap<>();
+    ModelRunGenerator.TABLES.stream()
+        .filter(tables::containsKey)
+        .forEach(name -> rows.put(name, getRows(name)));
+    return rows;
+  }
+
+  List<Row> getRows(String table) {
+    return tables.getOrDefault(table, EMPTY).rows;
+  }
+
+  List<Row> getResult(int index) {
+    return commits.get(index).output.rows;
+  }
+
+  boolean hasCommit(int index) {
+    return commits.containsKey(index);
+  }
+
+  /** Returns whether --rerun has applied a modification to a table with it or a later write. */
+  boolean hasForcedWrite() {
+    return hasForcedWrite;
+  }
+
+  /** Sets the rows of {@code table} after a write from outside the run, or creates it. */
+  void applyForeignWrite(String table, List<Row> rows, Set<Long> changedPartitions) {
+    Version base = tables.getOrDefault(table, EMPTY);
+    sequence++;
+    Map<Long, Integer> foreignWrites = new HashMap<>(base.foreignWrites);
+    changedPartitions.forEach(partition -> foreignWrites.put(partition, sequence));
+    tables.put(
+        table,
+        new Version(rows, List.of(sequence), base.creation, base.writeIndexes, foreignWrites));
+  }
+
+  void applyForeignCreation(String table, List<Row> rows) {
+    tables.remove(table);
+    applyForeignWrite(table, rows, ModelStatement.ALL_PARTITIONS);
+  }
+
+  /** Executes all statements in order. */
+  void executeSerially() {
+    for (int index = 0; index < statements.size(); index++) {
+      applyStatement(index, tables.getOrDefault(statements.get(index).source(), EMPTY));
+    }
+  }
+
+  /** Checks and applies an execution of statement {@code index}. */
+  void recordExecution(
+      int index, List<Integer> submittedIndexes, boolean isNamed, boolean keepsWrites) {
+    ModelStatement statement = statements.get(index);
+    Optional<Version> input = findInput(index, submittedIndexes);
+    assertThat(input)
+        .as("statement %d executed, but its input is gone or has a later write of the run", index)
+        .isPresent();
+    if (hasCommit(index) && statement.kind() != Kind.QUERY && !isSkipped(index)) {
+      checkRepeatedWrite(index, input.orElseThrow(), isNamed, keepsWrites);
+    }
+    applyStatement(index, input.orElseThrow());
+  }
+
+  /** Checks that statement {@code index} may be reused. */
+  void checkReuse(int index, List<Integer> submittedIndexes, boolean keepsWrites) {
+    assertThat(hasCommit(index)).as("reused statement %d has a commit", index).isTrue();
+    Commit commit = commits.get(index);
+    if (commit.isSkipped || commit.statement.kind() == Kind.CREATE_IF_ABSENT) {
+      return;
+    }
+    Creation creation = commit.output.creation;
+    assertThat(
+            creation.statementIndex != NO_CREATOR
+                && commits.get(creation.statementIndex).sequence != creation.sequence)
+        .as("statement %d was reused, but the creation of its table has executed again", index)
+        .isFalse();
+    boolean hasChangedRows =
+        commit.statement.kind() != Kind.RENAME
+            && findInput(index, submittedIndexes)
+                .filter(input -> input.creation.equals(commit.input.creation))
+                .filter(input -> !Set.copyOf(input.rows).equals(Set.copyOf(commit.input.rows)))
+                .isPresent();
+    assertThat(!keepsWrites && (hasChangedRows || !commit.statement.equals(statements.get(index))))
+        .as("statement %d was reused without --keep-writes, but has changed", index)
+        .isFalse();
+  }
+
+  private void checkRepeatedWrite(int index, Version input, boolean isNamed, boolean keepsWrites) {
+    ModelStatement statement = statements.get(index);
+    Commit commit = commits.get(index);
+    Version target = tables.getOrDefault(statement.target(), EMPTY);
+    assertThat(commit.isSkipped && statement.kind().isDrop())
+        .as("statement %d is a skipped DROP that executed", index)
+        .isFalse();
+    assertThat(statement.findReplacedPartitions(input.rows, isPartitioned))
+        .as("repeated statement %d discards no foreign write", index)
+        .noneMatch(partition -> target.foreignWrites.getOrDefault(partition, 0) > commit.sequence);
+    if (target.writeIndexes.contains(index) && !statement.kind().isPlainCreation()) {
+      boolean isEdited = !commit.statement.equals(statement);
+      boolean isAutomatic = statement.kind().isOverwrite() && !isEdited && !keepsWrites;
+      boolean isChanged =
+          isEdited || !input.lineage.equals(commit.input.lineage) || hasOverwrittenTarget(index);
+      assertThat(isChanged && (isNamed || isAutomatic))
+          .as("modification %d repeated with isChanged=%s, isNamed=%s", index, isChanged, isNamed)
+          .isTrue();
+    }
+    hasForcedWrite |=
+        isNamed
+            && !statement.kind().isPlainCreation()
+            && target.writeIndexes.stream().anyMatch(other -> other >= index);
+  }
+
+  /** Returns whether a preceding overwrite has repeated since this DELETE, UPDATE or MERGE. */
+  private boolean hasOverwrittenTarget(int index) {
+    Commit commit = commits.get(index);
+    return Set.of(Kind.DELETE, Kind.UPDATE, Kind.MERGE).contains(commit.statement.kind())
+        && IntStream.range(0, index)
+            .filter(this::hasCommit)
+            .mapToObj(commits::get)
+            .anyMatch(other ->
+                other.statement.kind().isOverwrite()
+                    && other.statement.writesTable(commit.statement.target())
+                    && other.sequence > commit.sequence);
+  }
+
+  /**
+   * Returns the newest version that a preceding statement wrote, or else the current one. It is
+   * empty if the table is gone, or if a later write of the run has superseded that version.
+   */
+  private Optional<Version> findInput(int index, List<Integer> submittedIndexes) {
+    ModelStatement statement = statements.get(index);
+    String source = statement.source();
+    if (source.isEmpty()) {
+      return Optional.of(EMPTY);
+    }
+    Optional<Version> current = Optional.ofNullable(tables.get(source));
+    if (statement.kind() == Kind.RENAME) {
+      return current;
+    }
+    List<Integer> writerIndexes =
+        submittedIndexes.stream()
+            .filter(other -> hasCommit(other) && !commits.get(other).isSkipped)
+            .filter(other -> statements.get(other).writesTable(source))
+            .toList();
+    return writerIndexes.stream()
+        .filter(other -> other < index)
+        .map(commits::get)
+        .max(Comparator.comparingInt(Commit::sequence))
+        .map(Commit::output)
+        .or(() -> writerIndexes.isEmpty() ? current : Optional.empty())
+        .filter(version ->
+            IntStream.range(index, statements.size())
+                .noneMatch(later ->
+                    submittedIndexes.contains(later) && version.writeIndexes.contains(later)));
+  }
+
+  /** Returns whether an execution has no effect. A repeated CREATE replaces its own table. */
+  boolean isSkipped(int index) {
+    ModelStatement statement = statements.get(index);
+    Version target = tables.get(statement.target());
+    return target == null
+        ? statement.kind() == Kind.DROP_IF_PRESENT
+        : statement.kind() == Kind.CREATE_IF_ABSENT && target.creation.statementIndex != index;
+  }
+
+  private void applyStatement(int index, Version input) {
+    ModelStatement statement = statements.get(index);
+    Kind kind = statement.kind();
+    sequence++;
+    if (isSkipped(index)) {
+      commits.putIfAbsent(index, new Commit(statement, sequence, true, input, EMPTY));
+      return;
+    }
+    Version base =
+        kind.isPlainCreation()
+            ? EMPTY
+            : tables.getOrDefault(
+                kind == Kind.RENAME ? statement.source() : statement.target(), EMPTY);
+    Set<Integer> writeIndexes = new HashSet<>(base.writeIndexes);
+    writeIndexes.add(index);
+    Map<Long, Integer> foreignWrites = new HashMap<>(base.foreignWrites);
+    if (kind == Kind.RENAME) {
+      tables.remove(statement.source());
+    } else {
+      foreignWrites.keySet().removeAll(statement.findReplacedPartitions(input.rows, isPartitioned));
+    }
+    var output =
+        new Version(
+            statement.computeRows(base.rows, input.rows, isPartitioned),
+            List.of(statement, input.lineage, base.lineage),
+            kind.isPlainCreation() ? new Creation(index, sequence) : base.creation,
+            writeIndexes,
+            foreignWrites);
+    commits.put(index, new Commit(statement, sequence, false, input, output));
+    if (kind.isDrop()) {
+      tables.remove(statement.target());
+    } else if (kind != Kind.QUERY) {
+      tables.put(statement.target(), output);
+    }
+  }
+}
