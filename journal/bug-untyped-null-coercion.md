@@ -9,7 +9,7 @@
 - **Fix:** `Type.VOID` is a type of its own, with the encoding of INTEGER, and casts to every type. The special cases
   that passed the literal on are removed. Results have the type, and tables declare it in their column comments.
 - **Failed attempts:** None.
-- **Cost:** `TypeCodec` has the new tag 126. A table column that was created from `NULL` accepts no other value, as in
+- **Cost:** `TypeCodec` has the new tag 124. A table column that was created from `NULL` accepts no other value, as in
   Spark.
 - **Test:** `SparkGoldenTest.equalsTheRecordedResults` with `recorded/void.sql.out`. The golden test counts INT for VOID
   as a difference.

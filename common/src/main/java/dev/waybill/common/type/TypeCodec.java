@@ -27,7 +27,7 @@ public final class TypeCodec {
   private static final int JSON_TAG = 127;
 
   /** The tag of VOID, which has no kind of its own. */
-  private static final int VOID_TAG = 126;
+  private static final int VOID_TAG = 124;
 
   /** The tag of an {@link IntervalType}, whose kind is that of the calendar interval. */
   private static final int INTERVAL_FIELDS_TAG = 125;

@@ -72,6 +72,14 @@ class TypeCodecTest {
   }
 
   @Test
+  void distinguishesVoidFromInteger() {
+    assertThat(TypeCodec.encodeType(Type.VOID)).containsExactly(124);
+    assertThat(TypeCodec.decodeType(new byte[] {124}))
+        .isEqualTo(Type.VOID)
+        .isNotEqualTo(Type.INTEGER);
+  }
+
+  @Test
   void keepsStoredBytesOfIntervalFields() {
     byte[] stored = HexFormat.of().parseHex("7d03444159065345434f4e44");
 

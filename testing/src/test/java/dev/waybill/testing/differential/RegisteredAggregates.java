@@ -106,6 +106,10 @@ final class RegisteredAggregates {
               + arguments.getFirst()
               + (ordersByValue && !over.isEmpty() ? "" : AggregateGenerator.pickSortOrder(choices));
     }
+    if (name.equals("mode") && arguments.getFirst().matches("DATE '[^']*'")) {
+      // DuckDB fails to order the mode of a DATE constant, which has no ties.
+      orderBy = "";
+    }
     String clauses =
         "(%s%s%s)%s%s"
             .formatted(

@@ -204,7 +204,7 @@ final class Scope {
 
   /** Returns whether {@code syntax} has a name that is both an alias and an input column. */
   boolean containsAliasedColumn(ParserRuleContext syntax) {
-    return isLambda && parent != null
+    return (isLambda && parent != null)
         ? parent.containsAliasedColumn(syntax)
         : Syntax.findNodes(syntax, ColumnReferenceContext.class).stream()
             .map(reference -> Syntax.getIdentifier(reference.name().identifier()))
