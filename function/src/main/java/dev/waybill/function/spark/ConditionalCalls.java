@@ -13,6 +13,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
+import dev.waybill.function.spark.library.TypeAmbiguity;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
@@ -120,7 +121,7 @@ final class ConditionalCalls {
     List<Expression> results =
         IntStream.range(0, call.getCount()).filter(isResult).mapToObj(call::get).toList();
 
-    SparkTypes.checkFieldNames(results.stream().map(Expression::type).toList());
+    TypeAmbiguity.checkFieldNames(results.stream().map(Expression::type).toList());
     Type type = call.dialect().resolveCommonType(results);
     return new SpecialForm(
         SpecialForm.Form.CASE,
@@ -140,7 +141,7 @@ final class ConditionalCalls {
     List<Expression> values = call.coerceToCommonType();
     Type type = values.getFirst().type();
     boolean isGreatest = call.name().equals("greatest");
-    call.checkArguments(!SparkTypes.mixesStrings(call.arguments()));
+    call.checkArguments(!TypeAmbiguity.mixesStrings(call.arguments()));
     if (type.isNested()) {
       throw new WaybillException(
           ErrorCode.UNSUPPORTED_FEATURE,

@@ -8,6 +8,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.NumericParameters;
 import dev.waybill.function.TypeCoercion;
+import dev.waybill.function.spark.library.TypeAmbiguity;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import java.util.List;
@@ -54,7 +55,7 @@ record SparkCall(SparkDialect dialect, String name, List<Expression> arguments) 
   }
 
   List<Expression> coerceToCommonType() {
-    SparkTypes.checkFieldNames(arguments.stream().map(Expression::type).toList());
+    TypeAmbiguity.checkFieldNames(arguments.stream().map(Expression::type).toList());
     return dialect.coerceAll(arguments, dialect.resolveCommonType(arguments));
   }
 

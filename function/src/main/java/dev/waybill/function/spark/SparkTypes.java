@@ -15,6 +15,7 @@ import static dev.waybill.common.type.Type.TINYINT;
 import static dev.waybill.common.type.Type.VARBINARY;
 import static dev.waybill.common.type.Type.VARCHAR;
 import static dev.waybill.function.TypeCoercion.isUntyped;
+import static dev.waybill.function.spark.library.TypeAmbiguity.hasSameShape;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -95,50 +96,6 @@ public final class SparkTypes {
 
   static boolean isString(Type type) {
     return type.kind() == TypeKind.VARCHAR;
-  }
-
-  /**
-   * Returns whether {@code values} has both strings and values of another type, so that either
-   * could be converted.
-   */
-  public static boolean mixesStrings(List<Expression> values) {
-    return NumericParameters.convertBesideNumber(values).stream()
-            .filter(value -> !isUntyped(value))
-            .map(value -> isString(value.type()))
-            .distinct()
-            .count()
-        > 1;
-  }
-
-  /**
-   * Throws if structs among {@code types} differ in their field names, which could correspond by
-   * name or by index.
-   */
-  public static void checkFieldNames(List<Type> types) {
-    List<Type> nestedTypes = types.stream().filter(Type::isNested).distinct().toList();
-    if (nestedTypes.size() < 2
-        || !nestedTypes.stream().allMatch(type -> hasSameShape(type, nestedTypes.getFirst()))) {
-      return;
-    }
-    for (int index = 0; index < nestedTypes.getFirst().getChildTypes().size(); index++) {
-      int childIndex = index;
-      for (Type type : nestedTypes) {
-        if (type instanceof StructType struct
-            && !struct
-                .fields()
-                .get(index)
-                .name()
-                .equalsIgnoreCase(
-                    ((StructType) nestedTypes.getFirst()).fields().get(index).name())) {
-          throw new WaybillException(
-              ErrorCode.INVALID_QUERY,
-              "Cannot combine %s and %s, whose field names differ, without an explicit cast"
-                  .formatted(formatType(nestedTypes.getFirst()), formatType(type)));
-        }
-      }
-      checkFieldNames(
-          nestedTypes.stream().map(type -> type.getChildTypes().get(childIndex)).toList());
-    }
   }
 
   static boolean isExact(Type type) {
@@ -298,11 +255,6 @@ public final class SparkTypes {
         || (left.isNumeric()
             && (right.isNumeric() || right.equals(BOOLEAN) || right.equals(TIMESTAMPTZ)))
         || (isExact(left) && right instanceof IntervalType);
-  }
-
-  private static boolean hasSameShape(Type left, Type right) {
-    return left.kind() == right.kind()
-        && left.getChildTypes().size() == right.getChildTypes().size();
   }
 
   private static Type limitDecimal(int integerDigits, int scale, int minimumScale) {

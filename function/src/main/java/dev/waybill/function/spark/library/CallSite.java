@@ -12,7 +12,6 @@ import dev.waybill.function.NestedCoercion;
 import dev.waybill.function.NumericParameters;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.dialect.Dialect;
-import dev.waybill.function.spark.SparkTypes;
 import dev.waybill.function.time.SparkDateTimes;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Expression;
@@ -152,12 +151,13 @@ record CallSite(Dialect dialect, Definition definition, String name, List<Expres
   Type resolveElementType(Expression collection, Expression value) {
     List<Expression> values = List.of(NestedCoercion.describeChild(collection, 0), value);
     checkArguments(
-        !SparkTypes.mixesStrings(values), "a string only with a collection of strings; add a cast");
+        !TypeAmbiguity.mixesStrings(values),
+        "a string only with a collection of strings; add a cast");
     return resolveCommonType(values);
   }
 
   List<Expression> coerceToCommonType(List<Expression> values) {
-    SparkTypes.checkFieldNames(values.stream().map(Expression::type).toList());
+    TypeAmbiguity.checkFieldNames(values.stream().map(Expression::type).toList());
     Type type = resolveCommonType(values);
     return values.stream().map(value -> castValue(value, type)).toList();
   }

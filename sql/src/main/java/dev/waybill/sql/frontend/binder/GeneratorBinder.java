@@ -11,7 +11,7 @@ import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.dialect.Dialect;
-import dev.waybill.function.spark.SparkTypes;
+import dev.waybill.function.spark.library.TypeAmbiguity;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
@@ -190,7 +190,7 @@ final class GeneratorBinder {
   }
 
   private Type resolveStackType(List<Expression> values) {
-    if (SparkTypes.mixesStrings(values)) {
+    if (TypeAmbiguity.mixesStrings(values)) {
       throw createInvalid(
           syntax, "A column of stack has both strings and other values; cast them to one type");
     }
