@@ -49,6 +49,7 @@ final class RepetitionModel {
   private final boolean isPartitioned;
   private final Map<String, Version> tables = new HashMap<>();
   private final Map<Integer, Commit> commits = new HashMap<>();
+  private final Map<List<?>, Commit> resultsByLineage = new HashMap<>();
   private int sequence;
   private boolean hasForcedWrite;
 
@@ -124,6 +125,10 @@ final class RepetitionModel {
   /** Checks that statement {@code index} may be reused. */
   void checkReuse(int index, List<Integer> submittedIndexes, boolean keepsWrites) {
     assertThat(hasCommit(index)).as("reused statement %d has a commit", index).isTrue();
+    // A query may reuse an execution before its last.
+    findInput(index, submittedIndexes)
+        .map(input -> resultsByLineage.get(List.of(statements.get(index), input.lineage)))
+        .ifPresent(result -> commits.put(index, result));
     Commit commit = commits.get(index);
     if (commit.isSkipped || commit.statement.kind() == Kind.CREATE_IF_ABSENT) {
       return;
@@ -254,7 +259,9 @@ final class RepetitionModel {
     commits.put(index, new Commit(statement, sequence, false, input, output));
     if (kind.isDrop()) {
       tables.remove(statement.target());
-    } else if (kind != Kind.QUERY) {
+    } else if (kind == Kind.QUERY) {
+      resultsByLineage.put(List.of(statement, input.lineage), commits.get(index));
+    } else {
       tables.put(statement.target(), output);
     }
   }
