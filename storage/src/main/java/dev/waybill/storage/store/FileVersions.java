@@ -96,9 +96,13 @@ public final class FileVersions {
         : hasSameModificationTime(expected, actual);
   }
 
-  /** Returns whether the versions differ, but another host would consider them the same. */
+  /**
+   * Returns whether the versions differ, but another host would consider them the same. It ignores
+   * the observer, because the file index keeps that of a former leader for an unchanged file.
+   */
   static boolean differsOnlyLocally(String expected, String actual) {
-    return hasSameModificationTime(expected, actual) && !isSameVersion(expected, actual);
+    return hasSameModificationTime(expected, actual)
+        && !removeObserver(expected).equals(removeObserver(actual));
   }
 
   static long parseChangeNanos(String version) {

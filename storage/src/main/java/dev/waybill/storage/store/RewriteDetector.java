@@ -8,8 +8,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /**
- * Detects a file that was rewritten with its former size and modification time. Only the host that
- * listed the file can, because other hosts do not compare its change time and inode. Thread-safe.
+ * Detects a file that was rewritten with its former size and modification time. Workers on other
+ * hosts cannot, because they do not compare its change time and inode. Thread-safe.
  */
 public final class RewriteDetector {
   private static final int MAX_OBSERVATION_COUNT = 4096;
