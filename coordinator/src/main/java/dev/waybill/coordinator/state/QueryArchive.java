@@ -155,7 +155,9 @@ public final class QueryArchive {
     }
     for (String child : store.listChildren(directory)) {
       String key = directory + "/" + child;
-      if (child.endsWith("/") && resultKeys.stream().noneMatch(kept -> kept.startsWith(key))) {
+      if (!child.endsWith("/") && !resultKeys.contains(key)) {
+        store.deleteObject(key);
+      } else if (resultKeys.stream().noneMatch(kept -> kept.startsWith(key))) {
         store.deleteDirectory(key.substring(0, key.length() - 1));
       }
     }

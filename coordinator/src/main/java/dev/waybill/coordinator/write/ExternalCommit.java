@@ -77,6 +77,15 @@ final class ExternalCommit {
     UpdateRequirements.forUpdateTable(base, updates).stream()
         .map(UpdateRequirementParser::toJson)
         .forEach(attempt::addRequirements);
+    for (MetadataUpdate update : updates) {
+      // A reference that has moved is no longer expired.
+      if (update instanceof MetadataUpdate.RemoveSnapshotRef removal) {
+        attempt.addRequirements(
+            UpdateRequirementParser.toJson(
+                new UpdateRequirement.AssertRefSnapshotID(
+                    removal.name(), base.ref(removal.name()).snapshotId())));
+      }
+    }
     return attempt.setTableUuid(base.uuid());
   }
 
@@ -281,18 +290,23 @@ final class ExternalCommit {
         references.remove(removal.name());
       }
     }
-    if (references.values().stream().map(SnapshotRef::snapshotId).anyMatch(expiredIds::contains)) {
-      return Optional.of(AttemptStatus.FAILED);
+    if (references.size() == table.refs().size()
+        && expiredIds.stream().map(table::snapshot).allMatch(Objects::isNull)) {
+      return Optional.of(AttemptStatus.APPLIED);
     }
-    return Optional.of(AttemptStatus.APPLIED)
-        .filter(_ -> expiredIds.stream().map(table::snapshot).allMatch(Objects::isNull));
+    return Optional.of(AttemptStatus.FAILED)
+        .filter(_ ->
+            !meetsRequirements(table)
+                || references.values().stream()
+                    .map(SnapshotRef::snapshotId)
+                    .anyMatch(expiredIds::contains));
   }
 
   /** A delayed expiry would otherwise remove the snapshot to which a reference was rolled back. */
   private UpdateTableRequest createRequest(TableMetadata table) {
     List<UpdateRequirement> requirements =
         new ArrayList<>(UpdateRequirements.forUpdateTable(table, updates));
-    if (updates.stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance)) {
+    if (updates.stream().noneMatch(MetadataUpdate.AddSnapshot.class::isInstance)) {
       table
           .refs()
           .forEach((name, reference) ->

@@ -121,7 +121,7 @@ final class CatalogClient {
       List<Namespace> namespaces = listSpellings(client, requested.namespace());
       List<TableIdentifier> matches =
           namespaces.stream()
-              .flatMap(namespace -> listVisible(() -> client.listTables(namespace)).stream())
+              .flatMap(namespace -> listCandidates(() -> client.listTables(namespace)).stream())
               .filter(table -> table.name().equalsIgnoreCase(requested.name()))
               .distinct()
               .toList();
@@ -149,7 +149,7 @@ final class CatalogClient {
         listSpellings(
                 client, Namespace.of(Arrays.copyOf(namespace.levels(), namespace.length() - 1)))
             .stream()
-            .flatMap(parent -> listVisible(() -> client.listNamespaces(parent)).stream())
+            .flatMap(parent -> listCandidates(() -> client.listNamespaces(parent)).stream())
             .filter(child -> child.toString().equalsIgnoreCase(namespace.toString()))
             .distinct()
             .toList();
@@ -161,6 +161,19 @@ final class CatalogClient {
     try {
       return listing.get();
     } catch (NoSuchNamespaceException | ForbiddenException | UnsupportedOperationException _) {
+      return List.of();
+    }
+  }
+
+  /** A catalog that refuses listings still has the tables whose names are in lower case. */
+  private static <T> List<T> listCandidates(Supplier<List<T>> listing) {
+    try {
+      return listVisible(listing);
+    } catch (RESTException | IllegalArgumentException e) {
+      if (IcebergErrors.isAuthenticationFailure(e)
+          || IcebergErrors.translateFailure("", e).getCode().isRetryable()) {
+        throw e;
+      }
       return List.of();
     }
   }

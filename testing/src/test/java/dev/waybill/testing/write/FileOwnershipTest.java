@@ -24,6 +24,7 @@ import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableProperties;
@@ -97,9 +98,28 @@ class FileOwnershipTest extends CommitFixture {
   }
 
   @Test
+  void removesAnExpiredTagOfARetainedSnapshot() {
+    runSql(CREATE);
+    Table table = loadTable("t");
+    table
+        .manageSnapshots()
+        .createTag("old", table.currentSnapshot().snapshotId())
+        .setMaxRefAgeMs("old", 1)
+        .commit();
+
+    runSql(VACUUM);
+
+    assertThat(loadTable("t").refs()).containsOnlyKeys("main");
+  }
+
+  @Test
   void retainsLongerThanTheMainBranchRequires() {
     runSql(CREATE, OVERWRITE);
-    loadTable("t").manageSnapshots().setMaxSnapshotAgeMs("main", 1).commit();
+    loadTable("t")
+        .manageSnapshots()
+        .setMaxSnapshotAgeMs("main", 1)
+        .setMinSnapshotsToKeep("main", 1)
+        .commit();
 
     runSql("VACUUM lake.db.t RETAIN 30 DAYS");
 
@@ -214,15 +234,13 @@ class FileOwnershipTest extends CommitFixture {
   @Test
   void deletesTheFilesOfAnExecutionWhoseTableWasReplaced() throws IOException {
     runSql("CREATE TABLE t (v INTEGER)");
-    // The task fails while this link exists.
-    Path link =
-        Files.createSymbolicLink(
-            Path.of(loadMetadata("t").location(), "data"), directory.resolve("missing"));
+    // The task fails until the deletion of the replaced table removes this link.
+    Files.createSymbolicLink(
+        Path.of(loadMetadata("t").location(), "data"), directory.resolve("missing"));
     QueryId queryId = submitStatement("INSERT INTO t VALUES (1)");
     waitUntilTaskFails(queryId);
 
     runSql("CREATE OR REPLACE TABLE t (v INTEGER)");
-    Files.deleteIfExists(link);
     awaitRows(queryId);
 
     Polling.waitUntil("only the committed file remains", () -> listTableFiles().size() == 1);
@@ -239,13 +257,20 @@ class FileOwnershipTest extends CommitFixture {
             "",
             "DELETE FROM lake.db.t WHERE v % 2 = 0",
             Map.of(),
-            new QuerySettings(Map.of("scan.coalesce", "false")),
+            new QuerySettings(
+                Map.of(
+                    "scan.coalesce",
+                    "false",
+                    "shuffle.partitions",
+                    "4",
+                    "shuffle.coalesce",
+                    "false")),
             getExtraTables(),
             "");
 
     awaitRows(cluster.getService().submitQuery(request).queryId());
 
-    assertThat(runSql("SELECT count(*) FROM lake.db.t")).isEqualTo("[[4]]");
+    assertThat(runSql(SELECT)).isEqualTo("[[1], [1], [3], [3]]");
   }
 
   private void assertDenied(String... statements) {

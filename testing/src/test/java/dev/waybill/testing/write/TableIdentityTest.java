@@ -131,6 +131,14 @@ class TableIdentityTest extends CommitFixture {
   }
 
   @Test
+  void findsATableInACatalogThatRefusesListings() {
+    server.refusesListings = true;
+
+    assertThat(runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v", "FROM lake.db.t"))
+        .isEqualTo("[[1]]");
+  }
+
+  @Test
   void createsATableInANamespaceWithUpperCaseLetters() {
     server.catalog.createNamespace(Namespace.of("Sales"));
 

@@ -65,6 +65,8 @@ final class TestRestCatalog implements AutoCloseable {
   /** The errors with which the next requests for a table's metadata are answered. */
   final Queue<StatusException> loadFailures = new ConcurrentLinkedQueue<>();
 
+  volatile boolean refusesListings;
+
   final InMemoryCatalog catalog = new InMemoryCatalog();
 
   private final Queue<CommitInterceptor> interceptors = new ConcurrentLinkedQueue<>();
@@ -157,6 +159,9 @@ final class TestRestCatalog implements AutoCloseable {
     if (path[2].equals("config")) {
       return ConfigResponse.builder().build();
     } else if (path.length == 3) {
+      if (refusesListings) {
+        throw new StatusException(405);
+      }
       return CatalogHandlers.listNamespaces(catalog, Namespace.empty());
     }
     if (path[2].equals("tables")) {
