@@ -114,6 +114,25 @@ class BucketRepairTest {
     assertThat(cluster.getMetric(Metric.BUCKETS_RECOMPUTED)).isZero();
   }
 
+  @Test
+  void runsAPassBesideALongOneWithAnotherBucketCount() {
+    SimulatedClient wideReader =
+        cluster.submitQuery(SyntheticQuery.createBucketReader(2, 1024, Volume.TINY));
+    cluster.runUntil(() -> countReaderTasks() > 0);
+
+    SimulatedClient reader =
+        cluster.submitQuery(SyntheticQuery.createBucketReader(3, 8, Volume.TINY));
+    // A simulated cache holds one layout, so the test ends before a result is checked.
+    cluster.runUntil(() ->
+        cluster.getCompletedTasks(1).stream()
+                .filter(task -> task.context().queryId().equals(reader.queryId.value()))
+                .count()
+            == 8);
+
+    assertThat(countReaderTasks()).isLessThan(512);
+    assertThat(wideReader.isFinished()).isFalse();
+  }
+
   private List<SimulatedClient> runHalfOfPass() {
     List<SimulatedClient> readers =
         Stream.generate(this::submitReader).limit(READER_COUNT).toList();

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -67,7 +68,11 @@ final class BucketDispatcher {
 
   /** Shares the free slots with {@code otherLauncher}. */
   void dispatchTasks(Collection<QueryExecution> queries, Runnable otherLauncher) {
-    List<Pass> passes = collectPasses(queries);
+    // Passes take turns, because the first one fills every queue.
+    List<Pass> passes =
+        collectPasses(queries).stream()
+            .sorted(Comparator.comparingLong(pass -> pass.ownership().lastLaunchNumber))
+            .toList();
     passes.forEach(pass -> launchTasks(pass, WorkerPool::hasBucketCapacity));
     otherLauncher.run();
     passes.forEach(pass -> launchTasks(pass, WorkerPool::hasQueueCapacity));
@@ -168,11 +173,15 @@ final class BucketDispatcher {
   }
 
   private void launchTasks(Pass pass, Predicate<WorkerState> hasCapacity) {
+    long launchedCount = context.getCounter(Metric.TASKS_LAUNCHED);
     for (BucketOwnership.Owner owner : pass.ownership().getOwners()) {
       WorkerState worker = pool.findCacheOwner(owner.cacheId);
       if (worker != null && hasCapacity.test(worker)) {
         fillQueue(pass, owner, worker, hasCapacity);
       }
+    }
+    if (context.getCounter(Metric.TASKS_LAUNCHED) > launchedCount) {
+      pass.ownership().lastLaunchNumber = context.getCounter(Metric.TASKS_LAUNCHED);
     }
   }
 

@@ -48,6 +48,9 @@ final class BucketOwnership {
     }
   }
 
+  /** The number of tasks that the leader had launched after the last one on these buckets. */
+  long lastLaunchNumber;
+
   private final SchedulerContext context;
   private final WorkerPool pool;
   private final List<Long> cacheIds;
