@@ -436,6 +436,20 @@ class JdbcDriverTest {
     }
   }
 
+  /** An expected failure: see journal/bug-jdbc-parameters-change-silently.md. */
+  @ParameterizedTest(autoCloseArguments = false)
+  @FieldSource("connections")
+  void failsToKeepTheDigitsOfADecimalBeyondADouble(Connection connection) throws Exception {
+    String actual =
+        evaluateExpression(
+            connection,
+            "price < ?",
+            statement -> statement.setBigDecimal(1, new BigDecimal("12.50000000000000000001")));
+
+    assertThatThrownBy(() -> assertThat(actual).isEqualTo("true"))
+        .isInstanceOf(AssertionError.class);
+  }
+
   private static Stream<Arguments> combineWithDrivers(Binding... bindings) {
     return connections.stream()
         .flatMap(connection ->
