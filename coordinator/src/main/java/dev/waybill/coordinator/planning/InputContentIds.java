@@ -16,6 +16,7 @@ import dev.waybill.sql.frontend.AnalyzedStatement;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
+import dev.waybill.storage.table.TableVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -98,7 +99,9 @@ public final class InputContentIds {
       String name, Submission submission, Catalog catalog, TableCatalog sourceTables) {
     CatalogEntry entry = catalog.entries().getOrDefault(name, CatalogEntry.getDefaultInstance());
     if (QueryRecords.isAddedTable(submission, name) || !(entry.hasTable() || entry.hasViewText())) {
-      return sourceTables.findTable(name).map(TableSnapshot::getContentId);
+      return sourceTables
+          .findTable(name)
+          .map(snapshot -> computeSourceId(snapshot, entry, submission));
     }
     return Optional.of(
         entry.hasViewText()
@@ -115,9 +118,18 @@ public final class InputContentIds {
     Optional<CatalogEntry> entry = tables.findCreatedTable(name);
     TableSnapshot snapshot = Objects.requireNonNull(plan.tables().get(name)).snapshot();
     String tableId =
-        entry.map(table -> computeTableId(table, submission)).orElseGet(snapshot::getContentId);
+        entry
+            .map(table -> computeTableId(table, submission))
+            .orElseGet(() ->
+                computeSourceId(
+                    snapshot, tables.getEntry(name.toLowerCase(Locale.ROOT)), submission));
     if (entry.isPresent() && isIdentifiedByWrites(entry.get(), submission)) {
-      return new InputIdentity(tableId, tableId, "", "", "");
+      // Without its writer, a submission compares an external table that others have changed by
+      // files.
+      boolean needsFiles =
+          submission.getIsWrite() && tables.getLoader().isExternal(entry.get().getName());
+      return new InputIdentity(
+          tableId, tableId, "", "", needsFiles ? referencePlan.computeInputDigest(name) : "");
     }
     var portable = new PortableDigest();
     // A query is simply computed again on another host.
@@ -131,6 +143,17 @@ public final class InputContentIds {
         portable.getId(),
         portable.getObserverId(),
         submission.getIsWrite() ? referencePlan.computeInputDigest(name) : "");
+  }
+
+  /** An external table has the same id whether or not its writer is in the submission. */
+  private static String computeSourceId(
+      TableSnapshot snapshot, CatalogEntry entry, Submission submission) {
+    TableVersion version = snapshot.version();
+    return version != null
+            && entry.hasState()
+            && entry.getState().getSnapshotId() == version.getSnapshotId()
+        ? computeTableId(entry, submission)
+        : snapshot.getContentId();
   }
 
   private static String computeTableId(CatalogEntry entry, Submission submission) {

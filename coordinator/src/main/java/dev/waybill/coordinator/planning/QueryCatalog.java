@@ -146,7 +146,7 @@ final class QueryCatalog implements TableCatalog {
             && sourceTables.listTableNames().stream().anyMatch(name::equalsIgnoreCase));
   }
 
-  private CatalogEntry getEntry(String name) {
+  CatalogEntry getEntry(String name) {
     return catalog.entries().getOrDefault(name, CatalogEntry.newBuilder().setName(name).build());
   }
 

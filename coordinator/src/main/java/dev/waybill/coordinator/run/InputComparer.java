@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -58,28 +60,35 @@ final class InputComparer {
 
   /**
    * The statement does not depend on the writers of a table that it read through a view that the
-   * run has since replaced. Such a table cannot be compared if it is about to change.
+   * run has since replaced or swapped. It cannot use such a table while that changes.
    */
   private CompletableFuture<InputComparison> removeChangingTables(InputComparison inputs) {
-    Map<String, String> tableIds = new HashMap<>(inputs.tableIds());
+    Set<String> changingNames = new TreeSet<>();
     return CompletableFuture.allOf(
-            inputs.tableIds().keySet().stream()
-                .filter(
-                    name -> !inputs.isReadable() && !versions.versionsByName().containsKey(name))
+            committedQueries.stream()
+                .filter(query -> RunRecords.hasSameText(query.getSubmission(), statement))
+                .limit(readsRenamedOrMissingName() ? 1 : 0)
+                .flatMap(query -> query.getContentIdsByInputMap().keySet().stream())
+                .filter(name -> !versions.versionsByName().containsKey(name))
                 .flatMap(name -> statement.run.getWriters(name).stream())
                 .map(writer -> {
                   RepetitionPreview preview =
                       RepetitionPreview.getOrStart(context, queries, writer);
                   return preview.completion.thenRun(() -> {
                     if (preview.expectsChange(writer)) {
-                      tableIds.remove(writer.record.getWrite().getName());
+                      changingNames.add(writer.record.getWrite().getName());
                     }
                   });
                 })
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ ->
-            new InputComparison(
-                versions, superseded, inputs.plan(), inputs.planningError(), tableIds));
+        .thenApply(_ -> changingNames.isEmpty() ? inputs : inputs.withoutInputs(changingNames));
+  }
+
+  private boolean readsRenamedOrMissingName() {
+    return !superseded.missingNames().isEmpty()
+        || statement
+            .streamDependencies()
+            .anyMatch(dependency -> !dependency.record.getSourceName().isEmpty());
   }
 
   /** Plans a statement whose dependencies may be unfinished. */

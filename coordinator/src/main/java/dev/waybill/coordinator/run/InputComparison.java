@@ -1,11 +1,14 @@
 package dev.waybill.coordinator.run;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.record.CatalogVersion;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.state.InputIdentity;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,25 @@ record InputComparison(
   /** Returns whether every input exists in the version that the statement must read. */
   boolean isReadable() {
     return superseded.missingNames().isEmpty() && superseded.rewrittenNames().isEmpty();
+  }
+
+  /** Returns a copy in which {@code names} can be neither read nor compared. */
+  InputComparison withoutInputs(Set<String> names) {
+    PlanRecord reducedPlan =
+        plan == null
+            ? null
+            : plan.toBuilder()
+                .clearContentIdsByInput()
+                .putAllContentIdsByInput(
+                    Maps.filterKeys(plan.getContentIdsByInputMap(), name -> !names.contains(name)))
+                .build();
+    return new InputComparison(
+        versions,
+        new SupersededInputs(
+            superseded.missingNames(), Sets.union(superseded.rewrittenNames(), names)),
+        reducedPlan,
+        planningError,
+        Maps.filterKeys(tableIds, name -> !names.contains(name)));
   }
 
   /** Returns the inputs that are not known to be those of {@code committed}, sorted by name. */

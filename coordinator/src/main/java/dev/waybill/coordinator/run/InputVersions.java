@@ -127,7 +127,10 @@ record InputVersions(Map<String, CatalogVersion> versionsByName) {
                     .setTable(SavedResult.getDefaultInstance())
                     .setState(TableState.newBuilder().setAssumedMetadata(""))
                     .build());
-        case DEFINITION_NOT_SET -> entries.remove(name);
+        // The entry of an external table has no definition, and only identifies its writes.
+        case DEFINITION_NOT_SET ->
+            entries.computeIfPresent(
+                name, (_, entry) -> entry.hasTable() || entry.hasViewText() ? null : entry);
         case IS_SUPERSEDED -> {}
       }
     });

@@ -76,9 +76,12 @@ final class RepetitionPreview {
     return preview;
   }
 
-  /** Returns whether {@code writer} is expected to commit other rows than before. */
+  /** Returns whether {@code writer} has executed, or is expected to commit other rows. */
   boolean expectsChange(ActiveStatement writer) {
-    return findExpectedVersion(writer).filter(PendingVersions::isChanged).isPresent();
+    return (writer.outcome != null
+            && !writer.outcome.getIsReused()
+            && !writer.outcome.getIsSkipped())
+        || findExpectedVersion(writer).filter(PendingVersions::isChanged).isPresent();
   }
 
   private void startEvaluation() {

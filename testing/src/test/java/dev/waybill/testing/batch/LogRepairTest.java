@@ -233,6 +233,20 @@ class LogRepairTest extends RunFixture {
         .containsAll(userNames);
   }
 
+  @Test
+  void keepsATableWhoseRewriteLostItsOutcome() throws IOException {
+    QueryId replacedId = runForDay("monday", 1, APPEND).statements().getFirst().queryId();
+    RunInfo run = runForDay("wednesday", 1, APPEND);
+    Polling.waitUntil(
+        "the replaced version is deleted",
+        () -> Files.notExists(directory.resolve("store/results/" + replacedId + "/metadata")));
+    cluster.runQuery("SELECT 1", Map.of());
+
+    loseEntriesAndRepair(run.statements().getFirst().queryId(), /* losesAllRecords= */ false);
+
+    assertThat(countHistoryRows()).isEqualTo(3L);
+  }
+
   /** Loses the last entry that names {@code queryId}, or all of them. */
   private void loseEntriesAndRepair(QueryId queryId, boolean losesAllRecords) throws IOException {
     cluster.close();

@@ -211,6 +211,19 @@ abstract class RepeatedWriteContract extends WriteFixture {
     assertThat(runNight(2, "a: FROM @t; DROP TABLE @t; FROM @t")).endsWith("a TABLE_NOT_FOUND");
   }
 
+  @Test
+  void comparesAnInputWhoseWriterIsNotSubmitted() {
+    String stage = "stage: CREATE TABLE @s AS SELECT 1 AS v, 1 AS day";
+    String append = "append: INSERT INTO @t FROM @s";
+    runNight(1, CREATE, stage, append);
+    runNight(1, List.of("stage"), stage);
+
+    assertThat(describeOutcomes(runNight(1, List.of("append"), append)))
+        .containsExactly("append reused");
+    runSql("INSERT INTO @s VALUES (2, 1)");
+    assertThat(runNight(1, append)).containsExactly("append WRITE_ALREADY_COMMITTED");
+  }
+
   private String readTotal(RunInfo run) {
     assertThat(run.statements()).map(StatementInfo::error).containsOnlyNulls();
     return awaitRows(run.statements().getLast().queryId());

@@ -323,6 +323,24 @@ class RepetitionDecisionTest extends WriteFixture {
         .isEqualTo("[[2]]");
   }
 
+  @Test
+  void reusesNoReaderOfASwappedViewWhoseTableChanges() {
+    runSql(
+        "CREATE TABLE t AS SELECT 0 AS v",
+        "CREATE VIEW a AS SELECT 0 AS v",
+        "CREATE VIEW b AS FROM t");
+    String[] night = {
+      "build: CREATE OR REPLACE TABLE t AS SELECT v FROM feed WHERE (SELECT max(md5(i::VARCHAR)) FROM range(1000000) r(i)) <> ''",
+      "swap: ALTER VIEW a RENAME TO x; ALTER VIEW b RENAME TO a; ALTER VIEW x RENAME TO b; SELECT sum(v) FROM a"
+    };
+    writeFeed(1, 1);
+    assertThat(readLastResult(List.of(), night)).isEqualTo("[[1]]");
+    writeFeed(1, 2);
+
+    assertThat(runNight(1, night)).doesNotContain("swap reused");
+    assertThat(readLastResult(List.of(), night)).isEqualTo("[[3]]");
+  }
+
   private String readLastResult(List<String> options, String... statements) {
     RunInfo run = runNight(1, options, statements);
     assertThat(run.statements()).map(StatementInfo::error).containsOnlyNulls();
