@@ -48,8 +48,8 @@ class PipelineResumeTest {
             2,
             "--coordinators=2");
     client = cluster.createClient();
-    assertThat(countRows("CREATE TABLE history AS SELECT shipment_id FROM shipments"))
-        .isEqualTo(SHIPMENT_COUNT);
+    countRows("CREATE TABLE history AS SELECT shipment_id FROM shipments");
+    assertThat(countRows("SELECT * FROM history")).isEqualTo(SHIPMENT_COUNT);
     writeQuery("b_staging", "CREATE TABLE staging AS SELECT shipment_id FROM shipments");
     writeQuery("c_append", APPEND_SQL);
   }
