@@ -11,7 +11,6 @@ import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.StatementOutcome;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
-import dev.waybill.coordinator.run.RunRecords;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -234,7 +233,7 @@ final class UnresolvedQueries {
     Submission submission =
         submissionsByQueryId.getOrDefault(
             queryId,
-            RunRecords.createSubmission(run, index).toBuilder()
+            StatementSubmissions.createSubmission(run, index).toBuilder()
                 .setQueryId(queryId)
                 .setOrderKey(LoggedRun.getOrderKey(run))
                 .build());
@@ -251,7 +250,7 @@ final class UnresolvedQueries {
   private String deriveNextQueryId(RunRecord run, int index) {
     String runKey = run.getStatements(index).getRunKey();
     if (runKey.isEmpty()) {
-      return RunRecords.deriveQueryId(run, index).value();
+      return StatementSubmissions.deriveQueryId(run, index).value();
     }
     Principal principal = Principal.decodeName(run.getPrincipal());
     return IntStream.iterate(0, generation -> generation + 1)
