@@ -2,7 +2,7 @@ package dev.waybill.worker;
 
 import dev.waybill.storage.cache.CacheSweeper;
 import dev.waybill.storage.cache.ContentCache;
-import dev.waybill.storage.listing.GroupSources;
+import dev.waybill.storage.table.GroupSources;
 import java.time.Instant;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;

@@ -1,13 +1,12 @@
-package dev.waybill.storage.listing;
+package dev.waybill.storage.table;
 
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.math.ContentDigest;
+import dev.waybill.storage.listing.TableFiles;
 import dev.waybill.storage.store.CacheSources;
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
-import dev.waybill.storage.table.DataFile;
-import dev.waybill.storage.table.FileSelection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
