@@ -292,6 +292,35 @@ class StoreCompatibilityTest {
     }
   }
 
+  /**
+   * The store has a zero-padded column, a struct with a TIME, a VOID column and an insert by
+   * night-1.
+   */
+  @Test
+  void continuesTheTablesAndRunsOfVersion4(@TempDir Path directory, @TempDir Path dataDirectory)
+      throws IOException {
+    copyDirectory(Path.of("src/test/resources/stores/version-4"), directory.resolve("store"));
+
+    try (var cluster = new EmbeddedCluster(directory, dataDirectory, 1, 1, 512L << 20)) {
+      RunRequest request =
+          TestRuns.createRequest(
+              "night-1",
+              Map.of("night", "1"),
+              "append: INSERT INTO parcels VALUES (CAST(:night AS INTEGER), NULL, '11')");
+      assertThat(TestRuns.describeOutcomes(TestRuns.executeRun(cluster.getService(), request)))
+          .containsExactly("append reused");
+      cluster.runQuery("TRUNCATE parcels PARTITION (month = 9)", Map.of());
+
+      assertThat(
+              cluster.queryRows(
+                  "SELECT id, pickup.cutoff, month FROM parcels ORDER BY id", Map.of()))
+          .hasToString("[[1, null, 11], [10, 10:00, 10]]");
+      assertThat(
+              cluster.queryRows("SELECT typeof(blank) FROM blanks", Map.of("sql.dialect", "spark")))
+          .hasToString("[[void]]");
+    }
+  }
+
   private static List<String> runNight(EmbeddedCluster cluster, String night) {
     RunRequest request =
         TestRuns.createRequest(
