@@ -22,7 +22,8 @@ abstract class ColumnDecoder {
   /** The size of the plain strings in the current vector. */
   int stringBytes;
 
-  private int nullsOffset;
+  private int capacity;
+private int nullsOffset;
   private boolean[] nulls = {};
   private boolean hasNulls;
 
@@ -49,7 +50,12 @@ abstract class ColumnDecoder {
 
   /** Decodes rows of the selected column. A {@code targetIndex} of 0 starts a new vector. */
   final void decodeRows(int start, int count, int targetIndex) {
-    if (targetIndex == 0 && hasNulls) {
+    if (targetIndex + count > capacity) {
+capacity = Batch.getScratchLength(targetIndex + count);
+nulls = Arrays.copyOf(nulls, capacity);
+resizeArrays(capacity);
+}
+if (targetIndex == 0 && hasNulls) {
       Arrays.fill(nulls, false);
       hasNulls = false;
     }
@@ -59,7 +65,9 @@ abstract class ColumnDecoder {
     decodeValues(start, count, targetIndex);
   }
 
-  abstract void decodeValues(int start, int count, int targetIndex);
+  abstract void resizeArrays(int rowCount);
+
+abstract void decodeValues(int start, int count, int targetIndex);
 
   abstract Vector buildVector();
 
@@ -68,9 +76,7 @@ abstract class ColumnDecoder {
   }
 
   private void decodeNulls(int start, int end, int indexShift) {
-    if (nulls.length == 0) {
-      nulls = new boolean[Batch.MAX_ROW_COUNT];
-    }
+    
     for (int firstIndex = start & -Long.SIZE; firstIndex < end; firstIndex += Long.SIZE) {
       long word = LittleEndian.getLong(data, nullsOffset + (firstIndex >>> 3));
       word &= -1L << Math.max(0, start - firstIndex);
@@ -87,7 +93,12 @@ abstract class ColumnDecoder {
   }
 
   private static final class LongDecoder extends ColumnDecoder {
-    private final long[] values = new long[Batch.MAX_ROW_COUNT];
+    private long[] values = {};
+
+@Override
+void resizeArrays(int rowCount) {
+values = Arrays.copyOf(values, rowCount);
+}
 
     @Override
     void decodeValues(int start, int count, int targetIndex) {
@@ -111,9 +122,15 @@ abstract class ColumnDecoder {
   }
 
   private static final class Int128Decoder extends ColumnDecoder {
-    private final long[] low = new long[Batch.MAX_ROW_COUNT];
+    private long[] low = {};
     private long[] high = {};
     private boolean hasHighWords;
+
+@Override
+void resizeArrays(int rowCount) {
+low = Arrays.copyOf(low, rowCount);
+high = high.length == 0 ? high : Arrays.copyOf(high, rowCount);
+}
 
     @Override
     void decodeValues(int start, int count, int targetIndex) {
@@ -138,7 +155,7 @@ abstract class ColumnDecoder {
 
     private void extendSigns(int start, int end) {
       if (high.length == 0) {
-        high = new long[Batch.MAX_ROW_COUNT];
+        high = new long[low.length];
       }
       for (int index = start; index < end; index++) {
         high[index] = low[index] >> 63;

@@ -1,5 +1,6 @@
 package dev.waybill.common.encoding;
 
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -61,9 +62,14 @@ public final class PageDecoder {
     return rowCount;
   }
 
-  /** Returns whether the current batch has reached its limit of rows or of string bytes. */
+  /** Returns how many more rows the current batch should receive. */
+public int getRemainingRowCount() {
+return RowWidths.computeRowLimitForColumns(columnDecoders.length) - rowCount;
+}
+
+/** Returns whether the current batch has reached its limit of rows or of string bytes. */
   public boolean isBatchFull() {
-    return rowCount == Batch.MAX_ROW_COUNT
+    return getRemainingRowCount() <= 0
         || (rowCount > 0 && stringBytes >= MAX_BATCH_STRING_BYTES);
   }
 

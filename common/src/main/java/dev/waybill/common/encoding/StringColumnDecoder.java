@@ -19,9 +19,9 @@ final class StringColumnDecoder extends ColumnDecoder {
 
   private final StringDictionary dictionary =
       new StringDictionary(MAX_DICTIONARY_ENTRIES, MAX_DICTIONARY_BYTES);
-  private final long[] scratchValues = new long[Batch.MAX_ROW_COUNT];
-  private final int[] ids = new int[Batch.MAX_ROW_COUNT];
-  private final int[] offsets = new int[Batch.MAX_ROW_COUNT + 1];
+  private long[] scratchValues = {};
+private int[] ids = {};
+private int[] offsets = new int[1];
   private final ByteOutput bytes = new ByteOutput();
   private final StringPacking stringPacking = new StringPacking();
   private boolean isPlain;
@@ -34,7 +34,16 @@ final class StringColumnDecoder extends ColumnDecoder {
   private int[] pageEntryOffsets = {};
 
   @Override
+void resizeArrays(int rowCount) {
+ids = Arrays.copyOf(ids, rowCount);
+offsets = Arrays.copyOf(offsets, rowCount + 1);
+}
+
+@Override
   void decodeValues(int start, int count, int targetIndex) {
+if (scratchValues.length < pageRowCount) {
+scratchValues = new long[Batch.getScratchLength(pageRowCount)];
+}
     isPlain &= targetIndex > 0;
     int blockEnd = BitPacking.skipBlock(data, valuesOffset, pageRowCount);
     Objects.checkFromToIndex(blockEnd, endOffset, data.length);

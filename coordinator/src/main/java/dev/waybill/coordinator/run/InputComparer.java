@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.run;
 
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.SubmissionId;
@@ -130,10 +131,10 @@ final class InputComparer {
         .resolveTables(statement.record.getReadNamesList())
         .thenApplyAsync(
             _ ->
-                context
+                Cancellation.runCancelable(() -> statement.isPlanningCanceled, () -> context
                     .planner()
                     .planQuery(
-                        statement.submission, sources.snapshotSet, catalog, shape, List.of()),
+                        statement.submission, sources.snapshotSet, catalog, shape, List.of())),
             context.plannerPool());
   }
 

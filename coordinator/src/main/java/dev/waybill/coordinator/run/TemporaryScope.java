@@ -1,5 +1,7 @@
 package dev.waybill.coordinator.run;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.record.CatalogEntry;
@@ -32,8 +34,18 @@ final class TemporaryScope {
   private final Map<String, String> catalogNames = new HashMap<>();
 
   /** For each statement of a script, the temporary names that its file has defined before it. */
-  private final IdentityHashMap<StatementNames, Map<String, String>> scriptNames =
-      new IdentityHashMap<>();
+private final IdentityHashMap<StatementNames, ScriptPosition> scriptPositions = new IdentityHashMap<>();
+
+/** {@code changesByName} has the catalog name after each index of the script that changes it. */
+private record ScriptPosition(Map<String, NavigableMap<Integer, Optional<String>>> changesByName, int index) {
+Optional<String> findCatalogName(String name) {
+return Optional.ofNullable(changesByName.get(StatementNames.qualifyTemporaryName(name))).map(changes -> changes.floorEntry(index)).flatMap(Map.Entry::getValue);
+}
+
+void setCatalogName(String name, Optional<String> catalogName) {
+changesByName.computeIfAbsent(StatementNames.qualifyTemporaryName(name), _ -> new TreeMap<>()).put(index, catalogName);
+}
+}
 
   /** The catalog name of what each CREATE TEMPORARY of a script defines. */
   private final IdentityHashMap<StatementNames, String> scriptCreations = new IdentityHashMap<>();
@@ -73,17 +85,17 @@ final class TemporaryScope {
    * own catalog name.
    */
   void addScript(String fileName, List<StatementNames> statements) {
-    Map<String, String> visibleNames = Map.of();
+    var position = new ScriptPosition(new HashMap<>(), 0);
     int definitionCount = 0;
     for (StatementNames names : statements) {
-      scriptNames.put(names, visibleNames);
-      if (names.droppedName() != null) {
-        visibleNames = new HashMap<>(visibleNames);
-        visibleNames.remove(StatementNames.qualifyTemporaryName(names.droppedName()));
+      scriptPositions.put(names, position);
+position = new ScriptPosition(position.changesByName(), position.index() + 1);
+if (names.droppedName() != null) {
+position.setCatalogName(names.droppedName(), Optional.empty());
       }
       if (!names.isTemporary()
           && names.createdName() != null
-          && visibleNames.containsKey(StatementNames.qualifyTemporaryName(names.createdName()))) {
+          && position.findCatalogName(names.createdName()).isPresent()) {
         throw createAmbiguityError(names.createdName());
       } else if (names.isTemporary() && names.createdName() != null) {
         String name = StatementNames.qualifyTemporaryName(names.createdName());
@@ -94,11 +106,9 @@ final class TemporaryScope {
                     name.substring(name.indexOf('.') + 1),
                     Syntax.foldCase(fileName).replace('.', '/'),
                     ++definitionCount);
-        visibleNames = new HashMap<>(visibleNames);
-        scriptCreations.put(
-            names,
-            visibleNames.merge(
-                name, catalogName, (previous, next) -> names.keepsExisting() ? previous : next));
+        String visibleName = position.findCatalogName(name).filter(_ -> names.keepsExisting()).orElse(catalogName);
+position.setCatalogName(name, Optional.of(visibleName));
+scriptCreations.put(names, visibleName);
       }
     }
   }
@@ -131,9 +141,7 @@ final class TemporaryScope {
                     StatementNames.qualifyTemporaryName(
                         Objects.requireNonNull(statement.createdName())))
             ? scriptCreations.get(statement)
-            : scriptNames
-                .getOrDefault(statement, Map.of())
-                .get(StatementNames.qualifyTemporaryName(name));
+            : Optional.ofNullable(scriptPositions.get(statement)).flatMap(position -> position.findCatalogName(name)).orElse(null);
     if (scriptName != null) {
       return Optional.of(scriptName);
     }

@@ -87,6 +87,11 @@ final class DirectAggregator implements Aggregator {
   }
 
   @Override
+public int limitOutputCount(int startGroupId, int count) {
+return accumulator.limitOutputCount(startGroupId, count);
+}
+
+@Override
   public void reset() {
     accumulator.setGroupCount(0);
   }

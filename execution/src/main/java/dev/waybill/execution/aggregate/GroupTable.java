@@ -116,11 +116,13 @@ final class GroupTable implements AutoCloseable {
     if (groupCount == 0) {
       return;
     }
-    int rowLimit = RowWidths.computeMeanRowLimit(keys.getStringBytes(), groupCount);
+    int rowLimit = RowWidths.computeRowLimitForColumns(outputCount);
+boolean hasLongKeys = RowWidths.computeRowLimit(keys.measureMaxKeyBytes()) < rowLimit;
     aggregators.finishInput(groupCount);
     for (int startId = 0; newRowSelector == null && startId < groupCount; ) {
       context.checkCanceled();
-      int count = aggregators.limitOutputCount(startId, Math.min(rowLimit, groupCount - startId));
+      int count = Math.min(rowLimit, groupCount - startId);
+count = aggregators.limitOutputCount(startId, hasLongKeys ? keys.limitKeyCount(startId, count) : count);
       Vector[] columns =
           keyIndexes.length == 0
               ? new Vector[outputCount]

@@ -1,5 +1,6 @@
 package dev.waybill.execution.filter;
 
+import org.jspecify.annotations.Nullable;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.ColumnIndexes;
@@ -76,13 +77,20 @@ public final class AdaptiveFilter implements BatchSink {
   @Override
   public void addBatch(Batch batch) {
     columns.startBatch(batch);
-    filterBatch();
+emitBatch(filterBatch());
   }
 
-  void addScannedBatch(TableReader cursor, int rowCount) {
-    columns.startBatch(cursor, rowCount);
-    filterBatch();
-  }
+  /** Returns the accepted rows for {@link #emitBatch}, or null if there are none. */
+@Nullable Batch filterScannedBatch(TableReader cursor, int rowCount) {
+columns.startBatch(cursor, rowCount);
+return filterBatch();
+}
+
+void emitBatch(@Nullable Batch batch) {
+if (batch != null) {
+output.addBatch(batch);
+}
+}
 
   List<Expression> getConjuncts() {
     return chain.conjuncts();
@@ -109,7 +117,7 @@ public final class AdaptiveFilter implements BatchSink {
     List<Column> arguments = List.copyOf(Expressions.findColumns(condition));
     RowFilter filter = ExpressionCompiler.compileFilter(condition, arguments);
     steps.add(
-        new FilterStep(filter::selectRows, ColumnIndexes.findIndexes(arguments, inputs), false));
+        new FilterStep(new SplittingCondition(Column.getTypes(arguments), filter), ColumnIndexes.findIndexes(arguments, inputs), false));
   }
 
   private void addRuntimeFilters() {
@@ -119,16 +127,16 @@ public final class AdaptiveFilter implements BatchSink {
     }
   }
 
-  private void filterBatch() {
+  private @Nullable Batch filterBatch() {
     if (reorderedStepCount > 1 && batchCount++ % BATCHES_PER_REORDERING == 1) {
       steps.subList(0, reorderedStepCount).sort(BY_RANK);
     }
     for (FilterStep step : steps) {
       step.filterRows(columns, scratchRows);
       if (columns.getRowCount() == 0) {
-        return;
+return null;
       }
     }
-    output.addBatch(columns.readColumns(outputIndexes));
+    return columns.readColumns(outputIndexes);
   }
 }

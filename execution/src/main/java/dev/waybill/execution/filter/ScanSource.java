@@ -1,5 +1,7 @@
 package dev.waybill.execution.filter;
 
+import dev.waybill.common.vector.Batch;
+import dev.waybill.storage.decoder.OversizedBatchException;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.memory.MemoryReservation;
 import dev.waybill.common.setting.QuerySettings;
@@ -22,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the task's splits through a filter, which decodes the columns as it requires them. */
 public final class ScanSource implements RowSource {
-  private final Scan scan;
+  /** The strings of one column of a batch, without those of its last page. */
+private static final long MAX_STRING_BYTES = 8 << 20;
+
+private final Scan scan;
   private final AdaptiveFilter filter;
   private final TaskContext context;
 
@@ -61,13 +66,29 @@ public final class ScanSource implements RowSource {
       if (context.getSettings().get(QuerySettings.SCAN_PRUNING)) {
         cursor.narrowRanges(ranges);
       }
-      for (int rowCount = cursor.nextBatch(); rowCount > 0; rowCount = cursor.nextBatch()) {
-        context.checkCanceled();
-        reservation.forceResize(cursor.getRetainedBytes());
-        filter.addScannedBatch(cursor, rowCount);
-      }
-    }
-  }
+      while (scanBatch(cursor, reservation)) {
+context.checkCanceled();
+}
+}
+}
+
+/** Returns false after the last batch. */
+private boolean scanBatch(TableReader cursor, MemoryReservation reservation) {
+Batch batch;
+try {
+int rowCount = cursor.nextBatch();
+if (rowCount == 0) {
+return false;
+}
+reservation.forceResize(cursor.getRetainedBytes());
+batch = filter.filterScannedBatch(cursor, rowCount);
+} catch (OversizedBatchException _) {
+// The cursor repeats these rows in shorter batches.
+return true;
+}
+filter.emitBatch(batch);
+return true;
+}
 
   private static TableReader openCursor(Scan scan, List<ColumnRange> ranges, TaskContext context) {
     return openCursor(scan, ranges, context.getSplits(), context);
@@ -86,7 +107,7 @@ public final class ScanSource implements RowSource {
             settings.get(QuerySettings.SCAN_TRUNCATE_NANOSECONDS),
             context.getCache(),
             context.getReadCounters(),
-            context.getQueryId());
+            context.getQueryId(), MAX_STRING_BYTES);
     return TableFormats.getFormat(scan.table())
         .createReader(
             scan.table(),

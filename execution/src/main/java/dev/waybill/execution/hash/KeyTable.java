@@ -1,5 +1,6 @@
 package dev.waybill.execution.hash;
 
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -122,7 +123,13 @@ public final class KeyTable {
     return decoder.readKeys(store, layout, startId, count);
   }
 
-  /** Removes all keys. */
+  /** Returns how many of the {@code count} keys from {@code startId} one batch should hold. */
+public int limitKeyCount(int startId, int count) {
+decoder.readFields(store, layout, startId, count);
+return RowWidths.limitRowCount(count, decoder::measureStringBytes);
+}
+
+/** Removes all keys. */
   public void reset() {
     modificationCount++;
     index.reset();
@@ -134,11 +141,11 @@ public final class KeyTable {
     }
   }
 
-  /** Returns the length of the distinct strings that are stored outside the packed keys. */
-  public long getStringBytes() {
-    long bytes = 0;
-    for (StringTable strings : stringTables) {
-      bytes += strings == null ? 0 : strings.getStringBytes();
+  /** Returns the sum of each column's longest string that is stored outside the packed keys. */
+public long measureMaxKeyBytes() {
+long bytes = 0;
+for (StringTable strings : stringTables) {
+bytes += strings == null ? 0 : RowWidths.measureMaxRowBytes(new Batch(strings.getStringCount(), strings.getStrings()));
     }
     return bytes;
   }

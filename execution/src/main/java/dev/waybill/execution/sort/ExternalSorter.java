@@ -44,6 +44,7 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
   private RowSorter sorter = new RowSorter();
   private long inputRowCount;
   private long inputStringBytes;
+private long maxRowBytes;
   private int mergeWidth = MAX_MERGE_WIDTH;
 
   /** Creates a sorter of which only the first {@code rowLimit} rows will be read. */
@@ -66,6 +67,7 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
     long previousBytes = buffer.getStringBytes();
     buffer.addBatch(batch);
     inputRowCount += batch.rowCount();
+maxRowBytes = Math.max(maxRowBytes, RowWidths.measureMaxRowBytes(batch));
     inputStringBytes += buffer.getStringBytes() - previousBytes;
     // Arrays double before the sort starts, so growth and sorting can share one margin.
     long retainedBytes = buffer.getRetainedBytes() + callerBytes;
@@ -78,8 +80,18 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
     }
   }
 
-  /** Returns the number of rows, a power of two, that an output batch should hold. */
-  public int getBatchRowCount() {
+  /** Returns a number of rows, a power of two, that fit in one batch in any combination. */
+public int getBlockSize() {
+return Math.min(getBatchRowCount(), Integer.highestOneBit(RowWidths.computeRowLimit(maxRowBytes)));
+}
+
+/** Returns whether {@link #getBatchRowCount} rows can exceed the bytes of a batch. */
+private boolean hasUnevenRows() {
+return getBlockSize() < getBatchRowCount();
+}
+
+/** Returns the most rows, a power of two, that an output batch should hold. */
+private int getBatchRowCount() {
     return Integer.highestOneBit(
         Math.min(
             RowWidths.computeMeanRowLimit(inputStringBytes, inputRowCount),
@@ -125,6 +137,7 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
     buffer.reset();
     inputRowCount = 0;
     inputStringBytes = 0;
+maxRowBytes = 0;
     if (reservation.getBytes() > MAX_REUSED_BYTES) {
       releaseBuffer();
       reservation.close();
@@ -160,7 +173,10 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
       public @Nullable Batch nextBatch() {
         context.checkCanceled();
         int count = Math.min(getBatchRowCount(), rows.rowCount() - nextIndex);
-        nextIndex += count;
+        if (hasUnevenRows()) {
+count = RowWidths.limitRowCount(rows, sortedRows, nextIndex, count);
+}
+nextIndex += count;
         return count == 0 ? null : selector.selectRows(rows, sortedRows, nextIndex - count, count);
       }
     };
@@ -170,7 +186,7 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
   private void spillBuffer() {
     // Reading a run requires an encoded and a decoded batch.
     long readerBytes =
-        2L * getBatchRowCount() * (buffer.getRetainedBytes() / buffer.getRowCount() + Long.BYTES);
+        2 * Math.max(getBlockSize() * maxRowBytes, getBatchRowCount() * (buffer.getRetainedBytes() / buffer.getRowCount() + Long.BYTES));
     mergeWidth =
         Math.clamp(
             Math.max(reservation.getBytes(), MIN_BUFFER_BYTES) / readerBytes, 2, MAX_MERGE_WIDTH);
@@ -203,7 +219,7 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
 
   private BatchCursor openMerger(List<Run> inputs) {
     return new SortedRunMerger(
-        context, order, inputs.stream().map(Run::file).toList(), getBatchRowCount());
+        context, order, inputs.stream().map(Run::file).toList(), getBatchRowCount(), hasUnevenRows());
   }
 
   private static void deleteRuns(List<Run> obsoleteRuns) {

@@ -1,5 +1,6 @@
 package dev.waybill.execution.sort;
 
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.memory.MemoryReservation;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchBuilder;
@@ -170,11 +171,12 @@ final class GroupTopNOperator implements Operator {
 
   private void flushBuffer(int retainedCount) {
     Batch rows = buffer.build();
-    for (int start = 0; start < retainedCount; start += Batch.MAX_ROW_COUNT) {
-      output.addBatch(
-          selector.selectRows(
-              rows, selectedRows, start, Math.min(Batch.MAX_ROW_COUNT, retainedCount - start)));
-    }
+    int rowLimit = RowWidths.computeRowLimitForColumns(rows.columns().length);
+for (int start = 0; start < retainedCount; ) {
+int count = RowWidths.limitRowCount(rows, selectedRows, start, Math.min(rowLimit, retainedCount - start));
+output.addBatch(selector.selectRows(rows, selectedRows, start, count));
+start += count;
+}
     bypassPolicy.recordAttempt(
         inputRowCount, retainedCount <= (1 - MIN_DROPPED_FRACTION) * inputRowCount);
     buffer.reset();

@@ -1,5 +1,6 @@
 package dev.waybill.execution.sort;
 
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchBuilder;
 import dev.waybill.common.vector.BatchSelector;
@@ -38,12 +39,15 @@ final class SortedRunMerger implements BatchCursor {
   private final int[] stagedRows = new int[Batch.MAX_ROW_COUNT];
   private final BatchBuilder staging;
   private final BatchSelector selector;
-  private int heapSize;
+  private final boolean measuresRows;
+private long selectedBytes;
+private int heapSize;
 
   /** The order without the leading keys that are equal in all loaded rows. */
   private RowOrder activeOrder;
 
-  SortedRunMerger(TaskContext context, RowOrder order, List<SpillFile> files, int batchRowCount) {
+  SortedRunMerger(TaskContext context, RowOrder order, List<SpillFile> files, int batchRowCount, boolean measuresRows) {
+this.measuresRows = measuresRows;
     this.batchRowCount = batchRowCount;
     this.context = context;
     this.order = order;
@@ -66,7 +70,8 @@ final class SortedRunMerger implements BatchCursor {
   public @Nullable Batch nextBatch() {
     context.checkCanceled();
     staging.reset();
-    while (heapSize > 0 && staging.getRowCount() < batchRowCount) {
+selectedBytes = 0;
+    while (heapSize > 0 && !isBatchFull(staging.getRowCount())) {
       stageRows(selectRuns(staging.getRowCount()));
       Run first = heap[0];
       if (first.row == first.batch.rowCount()) {
@@ -82,12 +87,19 @@ final class SortedRunMerger implements BatchCursor {
         : selector.selectRows(staging.build(), stagedRows, 0, staging.getRowCount());
   }
 
-  /** Extends {@code outputRuns} until it is full or a batch ends, and returns its new length. */
+  private boolean isBatchFull(int rowCount) {
+return rowCount == batchRowCount || RowWidths.exceedsBatchLimit(selectedBytes);
+}
+
+/** Extends {@code outputRuns} until it is full or a batch ends, and returns its new length. */
   private int selectRuns(int startIndex) {
     int outputCount = startIndex;
-    while (outputCount < batchRowCount) {
+    while (!isBatchFull(outputCount)) {
       Run first = heap[0];
       outputRuns[outputCount++] = first;
+if (measuresRows) {
+selectedBytes += RowWidths.measureRowBytes(first.batch, first.row);
+}
       if (++first.row == first.batch.rowCount()) {
         break;
       }

@@ -1,5 +1,6 @@
 package dev.waybill.execution.window;
 
+import dev.waybill.common.thread.Cancellation;
 import static dev.waybill.execution.window.SortedRows.MAX_BLOCK_SIZE;
 
 import dev.waybill.common.type.Type;
@@ -120,7 +121,7 @@ final class GroupedAggregateEvaluator implements WindowEvaluator {
       for (long rowIndex = frames.getStarts(range)[row]; rowIndex < end; rowIndex++) {
         pendingRows[pendingCount] = rowIndex;
         pendingGroupIds[pendingCount] = groupId;
-        if (++pendingCount == MAX_BLOCK_SIZE) {
+        if (++pendingCount == rows.getBlockSize()) {
           flushPendingRows(rows);
         }
       }
@@ -128,6 +129,7 @@ final class GroupedAggregateEvaluator implements WindowEvaluator {
   }
 
   private void flushPendingRows(SortedRows rows) {
+Cancellation.checkCurrent();
     var columns = new Vector[operands.size() + 1];
     for (int index = 0; index < operands.size(); index++) {
       columns[index] = operands.get(index).readRows(rows, pendingRows, pendingCount);

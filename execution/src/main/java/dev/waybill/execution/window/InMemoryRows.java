@@ -25,7 +25,7 @@ final class InMemoryRows implements SortedRows {
       WindowOrder order,
       boolean marksPeers) {
     rows = buffer.getBufferedRows();
-    blockSize = buffer.getBatchRowCount();
+    blockSize = buffer.getBlockSize();
     RowSorter sorter = buffer.getRowSorter();
     if (partitionCount > 1) {
       sorter.startGroupedSort(rows, partitionIds, partitionCount, order.getPeerKeys());

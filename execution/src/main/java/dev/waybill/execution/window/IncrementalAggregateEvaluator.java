@@ -1,5 +1,6 @@
 package dev.waybill.execution.window;
 
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.vector.LongVector;
@@ -109,8 +110,10 @@ final class IncrementalAggregateEvaluator implements WindowEvaluator {
   public Vector evaluateBlock(WindowBlock block) {
     frames.computeFrames(block);
     encodeFramedRows(block);
-    results.reset();
+    Cancellation cancellation = Cancellation.getCurrent();
+results.reset();
     for (int row = 0; row < block.getRowCount(); row++) {
+cancellation.checkCanceled();
       for (int range = 0; range < frames.getRangeCount(); range++) {
         moveRange(range, frames.getStarts(range)[row], frames.getEnds(range)[row]);
       }

@@ -77,7 +77,7 @@ final class WindowOperator implements Operator {
   @Override
   public void finishSlice(boolean mustFlush) {
     if (sorter.hasSpilled()) {
-      try (var rows = new SpilledRows(context, types, order, sorter.getBatchRowCount())) {
+      try (var rows = new SpilledRows(context, types, order, sorter.getBlockSize())) {
         BatchCursor sortedRows = sorter.finishInput();
         rows.writeRows(
             order.removesTies() ? new DistinctCursor(sortedRows, order.totalOrder()) : sortedRows);

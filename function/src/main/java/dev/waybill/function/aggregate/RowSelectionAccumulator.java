@@ -1,5 +1,8 @@
 package dev.waybill.function.aggregate;
 
+import dev.waybill.common.vector.StringVector;
+import dev.waybill.common.vector.BytesVectorBuilder;
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.NullVectors;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class RowSelectionAccumulator extends ArrayAccumulator {
   /** The stored row, NULL in every column, that empty groups refer to. */
   private static final int NULL_ROW = 0;
+
+/** A larger string column is compacted when it is full, instead of doubled. */
+private static final int MAX_DOUBLED_BYTES = 1 << 20;
 
   private final RowOrder order;
   private final int[] nonNullIndexes;
@@ -114,6 +120,11 @@ final class RowSelectionAccumulator extends ArrayAccumulator {
   }
 
   @Override
+public int limitOutputCount(int startGroupId, int count) {
+return RowWidths.limitRowCount(getStoredRows(), groupRows, startGroupId, count);
+}
+
+@Override
   public void clearGroups(int startGroupId, int endGroupId) {
     Arrays.fill(groupRows, startGroupId, endGroupId, NULL_ROW);
     Arrays.fill(groupPrefixes, startGroupId, endGroupId, Long.MAX_VALUE);
@@ -130,7 +141,8 @@ final class RowSelectionAccumulator extends ArrayAccumulator {
   public long getRetainedBytes() {
     long bytes = (long) (Integer.BYTES + Long.BYTES) * groupRows.length;
     for (VectorBuilder builder : builders) {
-      bytes += builder.getRetainedBytes();
+      // Replacements require a second array even if the groups do not grow.
+bytes += (isLargeStringColumn(builder) ? 2 : 1) * builder.getRetainedBytes();
     }
     return bytes;
   }
@@ -206,28 +218,62 @@ final class RowSelectionAccumulator extends ArrayAccumulator {
   }
 
   private void storeSelectedRows(Vector[] input, int changedCount) {
-    int storedCount = builders[0].getRowCount();
     for (int index = 0; index < changedCount; index++) {
-      selectedRows[index] = ~groupRows[changedGroupIds[index]];
-      groupRows[changedGroupIds[index]] = storedCount + index;
-    }
-    appendRows(input, selectedRows, changedCount);
+selectedRows[index] = ~groupRows[changedGroupIds[index]];
+}
+if (hasFullStringColumn(input, changedCount)) {
+compactRows(input, changedCount);
+}
+int storedCount = builders[0].getRowCount();
+for (int index = 0; index < changedCount; index++) {
+groupRows[changedGroupIds[index]] = storedCount + index;
+}
+appendRows(input, selectedRows, changedCount);
     if (storedCount + changedCount > 2L * groupRows.length + 16) {
       compactRows();
     }
   }
 
-  private void compactRows() {
+  /** A compaction visits every group, so it is worthwhile only for more bytes than groups. */
+private boolean isLargeStringColumn(VectorBuilder builder) {
+return builder instanceof BytesVectorBuilder strings && strings.getStringBytes() > Math.max(MAX_DOUBLED_BYTES, groupRows.length);
+}
+
+private boolean hasFullStringColumn(Vector[] input, int addedCount) {
+for (int column = 0; column < builders.length; column++) {
+if (isLargeStringColumn(builders[column]) && !((BytesVectorBuilder) builders[column]).hasCapacity(sumLengths(input[column], selectedRows, addedCount))) {
+return true;
+}
+}
+return false;
+}
+
+private static long sumLengths(Vector strings, int[] rows, int count) {
+return Arrays.stream(rows, 0, count).mapToLong(((StringVector) strings)::getLength).sum();
+}
+
+private void compactRows() {
+compactRows(storedColumns, 0);
+}
+
+/** Leaves capacity for the first {@code addedCount} selected rows of {@code input}. */
+private void compactRows(Vector[] input, int addedCount) {
     int[] liveRows = new int[getGroupCount()];
     int liveCount = 0;
     for (int groupId = 0; groupId < liveRows.length; groupId++) {
-      if (groupRows[groupId] != NULL_ROW) {
-        liveRows[liveCount++] = groupRows[groupId];
+      if (groupRows[groupId] > NULL_ROW) {
+liveRows[liveCount++] = groupRows[groupId];
         groupRows[groupId] = liveCount;
       }
     }
     builders = createBuilders();
-    appendRows(storedColumns, liveRows, liveCount);
+    for (int column = 0; column < builders.length; column++) {
+if (builders[column] instanceof BytesVectorBuilder strings) {
+long byteCount = sumLengths(storedColumns[column], liveRows, liveCount) + sumLengths(input[column], selectedRows, addedCount);
+strings.reserveStringBytes(byteCount + byteCount / 2);
+}
+}
+appendRows(storedColumns, liveRows, liveCount);
   }
 
   /** Removes all stored rows and keeps the arrays. */

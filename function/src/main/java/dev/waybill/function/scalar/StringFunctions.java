@@ -1,5 +1,6 @@
 package dev.waybill.function.scalar;
 
+import dev.waybill.function.kernel.TextSearch;
 import static dev.waybill.common.type.Type.BIGINT;
 import static dev.waybill.common.type.Type.INTEGER;
 import static dev.waybill.common.type.Type.VARBINARY;
@@ -269,7 +270,7 @@ final class StringFunctions {
   private static boolean isTrimmed(int codePoint, @Nullable String characters) {
     return characters == null
         ? Character.getType(codePoint) == Character.SPACE_SEPARATOR
-        : characters.indexOf(codePoint) >= 0;
+        : TextSearch.findCodePoint(characters, codePoint) >= 0;
   }
 
   private static void definePadding(ScalarFunction function, boolean padsStart) {
@@ -349,9 +350,9 @@ final class StringFunctions {
     String replacement = row.getString(2);
     var result = new StringBuilder();
     int position = 0;
-    for (int index = target.isEmpty() ? -1 : text.indexOf(target);
+    for (int index = target.isEmpty() ? -1 : TextSearch.findPart(text, target, 0);
         index >= 0;
-        index = text.indexOf(target, position)) {
+        index = TextSearch.findPart(text, target, position)) {
       result.append(text, position, index).append(replacement);
       row.checkResultLength(result.length());
       position = index + target.length();
@@ -364,7 +365,7 @@ final class StringFunctions {
     int[] target = row.getString(2).codePoints().toArray();
     var result = new StringBuilder();
     for (int codePoint : row.getString(0).codePoints().toArray()) {
-      int offset = source.indexOf(codePoint);
+      int offset = TextSearch.findCodePoint(source, codePoint);
       if (offset < 0) {
         result.appendCodePoint(codePoint);
       } else if (source.codePointCount(0, offset) < target.length) {

@@ -1,5 +1,6 @@
 package dev.waybill.function.scalar;
 
+import dev.waybill.function.kernel.TextSearch;
 import static dev.waybill.common.type.Type.BIGINT;
 import static dev.waybill.common.type.Type.BOOLEAN;
 import static dev.waybill.common.type.Type.VARCHAR;
@@ -62,7 +63,7 @@ final class StringSearchFunctions {
                 arguments -> resolveCall("map_contains", arguments)),
         "%",
         "%",
-        String::contains);
+        (text, part) -> TextSearch.findPart(text, part, 0) >= 0);
     defineContainment(
         functions.define(
             "starts_with prefix ^@", "Whether the first string starts with the second."),
@@ -84,7 +85,7 @@ final class StringSearchFunctions {
             BIGINT,
             row -> {
               String text = row.getString(0);
-              int index = text.indexOf(row.getString(1));
+              int index = TextSearch.findPart(text, row.getString(1), 0);
               row.setLong(index < 0 ? 0 : text.codePointCount(0, index) + 1L);
             });
     functions
@@ -215,7 +216,7 @@ final class StringSearchFunctions {
       text.codePoints().forEach(codePoint -> fields.add(Character.toString(codePoint)));
     } else {
       int start = 0;
-      for (int end = text.indexOf(separator); end >= 0; end = text.indexOf(separator, start)) {
+      for (int end = TextSearch.findPart(text, separator, 0); end >= 0; end = TextSearch.findPart(text, separator, start)) {
         fields.add(text.substring(start, end));
         start = end + separator.length();
       }

@@ -126,7 +126,7 @@ public final class BatchAssembler {
 
   private void appendRows(byte[] data, int rowsOffset, int rowStart, int rowEnd, BatchSink sink) {
     while (rowStart < rowEnd) {
-      int count = Math.min(rowEnd - rowStart, Batch.MAX_ROW_COUNT - decoder.getRowCount());
+      int count = Math.min(rowEnd - rowStart, decoder.getRemainingRowCount());
       if (isTrackingPartitions()) {
         System.arraycopy(pagePartitions, rowStart, batchPartitions, decoder.getRowCount(), count);
       }

@@ -1,5 +1,9 @@
 package dev.waybill.shuffle.write;
 
+import java.util.Arrays;
+import dev.waybill.common.vector.Selections;
+import dev.waybill.common.vector.BatchSelector;
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -11,7 +15,7 @@ import java.util.function.Consumer;
 
 /** Buffers rows in bounded memory, and passes them on sorted by partition. Not thread-safe. */
 public final class PartitionBuffer implements AutoCloseable {
-  private static final int MIN_RUN_ROWS = 2 * Batch.MAX_ROW_COUNT;
+  private static final int MIN_RUN_ROWS = 256;
   private static final int MAX_RUN_ROWS = 256 * 1024;
 
   /** Larger blocks gain little, while a smaller buffer stays in the processor cache. */
@@ -26,7 +30,8 @@ public final class PartitionBuffer implements AutoCloseable {
   /** The rows of a full buffer. They are valid only while the destination receives them. */
   public record SortedRows(Vector[] columns, BlockSizes blocks, int rowCount, long stringBytes) {}
 
-  private final int partitionCount;
+  private final List<Type> types;
+private final int partitionCount;
   private final Consumer<SortedRows> destination;
   private final ArrayPool pool;
   private final int capacity;
@@ -42,7 +47,8 @@ public final class PartitionBuffer implements AutoCloseable {
       Consumer<SortedRows> destination,
       ArrayPool pool,
       long bufferBytes) {
-    this.partitionCount = partitionCount;
+    this.types = types;
+this.partitionCount = partitionCount;
     this.destination = destination;
     this.pool = pool;
     capacity = computeCapacity(types, partitionCount, bufferBytes);
@@ -67,9 +73,10 @@ public final class PartitionBuffer implements AutoCloseable {
     int preferredRows =
         Math.clamp(
             (long) partitionCount * TARGET_BLOCK_ROWS, CACHE_RESIDENT_RUN_ROWS, MAX_RUN_ROWS);
-    // String offsets require one more element than there are rows.
+    int minRows = Math.max(MIN_RUN_ROWS, 2 * RowWidths.computeRowLimitForColumns(types.size()));
+// String offsets require one more element than there are rows.
     return ArrayPool.roundLengthDown(
-            Math.clamp(bufferBytes / rowBytes, MIN_RUN_ROWS, preferredRows))
+            Math.clamp(bufferBytes / rowBytes, minRows, preferredRows))
         - 1;
   }
 
@@ -85,7 +92,15 @@ public final class PartitionBuffer implements AutoCloseable {
   /** Adds row {@code i} of {@code batch} to the partition {@code partitionIndexes[i]}. */
   public void writeBatch(Batch batch, int[] partitionIndexes) {
     int count = batch.rowCount();
-    if (count > capacity - rowCount) {
+    if (count > capacity) {
+var selector = new BatchSelector(types);
+for (int start = 0; start < count; start += capacity) {
+int end = Math.min(count, start + capacity);
+writeBatch(selector.selectRows(batch, Selections.getAllRows(), start, end - start), Arrays.copyOfRange(partitionIndexes, start, end));
+}
+return;
+}
+if (count > capacity - rowCount) {
       flushRun();
     }
     System.arraycopy(partitionIndexes, 0, partitions, rowCount, count);

@@ -33,6 +33,9 @@ class KernelCancellationTest {
           default; list_filter(range(1000), x -> list_contains(range(1000), x + 1))
           default; list_reduce(range(1000), (a, b) -> b)
           default; repeat('a', 1000) LIKE '%' || repeat('a_', 100) || 'b'
+          default; contains(repeat('a', 2000), repeat('a', 500) || 'ba')
+          default; replace(repeat('a', 2000), repeat('a', 500) || 'b', '')
+          default; translate(repeat('a', 2000), repeat('b', 2000), '')
           default; regexp_matches(repeat('a', 2000), '(a|b)*c')
           spark; 'a' RLIKE repeat('(|)', 26) || '(?!)'
           spark; '' RLIKE repeat('^?', 26) || '(?!)'

@@ -44,6 +44,7 @@ final class StringDecoder extends ValueDecoder {
 
   @Override
   void startChunk(int valueWidth) {
+flatRowCount = 0;
     dictionary = EMPTY_STRING;
     entryCount = 0;
   }
@@ -139,7 +140,12 @@ final class StringDecoder extends ValueDecoder {
     return new BytesVector(data, offsets, nulls);
   }
 
-  @Override
+  /** Returns the length of the strings that the unfinished batch has copied. */
+int getBatchBytes() {
+return offsets[flatRowCount];
+}
+
+@Override
   long getRetainedBytes() {
     return (long) data.length
         + dictionary.data().length

@@ -29,6 +29,7 @@ final class CachingColumnReader implements AutoCloseable {
 
   private enum State {
     UNOPENED,
+UNOPENED_PARQUET,
     TRANSCODED,
     PARQUET
   }
@@ -52,7 +53,9 @@ final class CachingColumnReader implements AutoCloseable {
     try {
       if (state == State.UNOPENED) {
         openChunk(chunk);
-      }
+      } else if (state == State.UNOPENED_PARQUET) {
+openParquetChunk(chunk);
+}
       if (state == State.TRANSCODED) {
         int blockIndex = (int) (firstRow / chunk.batchRowCount());
         return decoder.readRows(blockIndex, chunk.getBatchRowCount(firstRow), rows, count);
@@ -60,7 +63,7 @@ final class CachingColumnReader implements AutoCloseable {
     } catch (CacheReadException _) {
       openParquetChunk(chunk);
     }
-    return Objects.requireNonNull(parquetReader).readRows(firstRow, rows, count);
+    return Objects.requireNonNull(parquetReader).readRows(firstRow, rows, count, options.maxStringBytes());
   }
 
   /** Prepares for another chunk. */
@@ -69,7 +72,12 @@ final class CachingColumnReader implements AutoCloseable {
     decoder.finishChunk();
   }
 
-  long getRetainedBytes() {
+  /** Reads the next chunk from Parquet, which allows batches of any size. */
+void bypassTranscodedChunk() {
+state = State.UNOPENED_PARQUET;
+}
+
+long getRetainedBytes() {
     return decoder.getRetainedBytes()
         + (parquetReader == null ? 0 : parquetReader.getRetainedBytes());
   }

@@ -56,7 +56,11 @@ final class ColumnSource implements AutoCloseable {
     reader.finishChunk();
   }
 
-  Vector readRows(long firstRow, int[] rows, int count) {
+  void bypassTranscodedChunk() {
+reader.bypassTranscodedChunk();
+}
+
+Vector readRows(long firstRow, int[] rows, int count) {
     return switch (binding) {
       case ColumnBinding.Stored _ ->
           reader.readRows(Objects.requireNonNull(chunk), firstRow, rows, count);

@@ -1,5 +1,6 @@
 package dev.waybill.storage.scan;
 
+import dev.waybill.storage.decoder.OversizedBatchException;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.vector.Batch;
@@ -23,12 +24,15 @@ public final class ScanCursor implements TableReader {
 
   static final int[] ALL_ROWS = IntStream.range(0, Batch.MAX_ROW_COUNT).toArray();
 
-  private final ReadAhead readAhead;
+  private static final int BATCH_REDUCTION_FACTOR = 8;
+
+private final ReadAhead readAhead;
   private final SplitOpener splits;
   private final List<ColumnSource> columns = new ArrayList<>();
   private final boolean[] isColumnRead;
   private @Nullable OpenSplit split;
-  private long closedFilesReadBytes;
+  private OpenSplit.@Nullable SelectedRowGroup rowGroup;
+private long closedFilesReadBytes;
   private long rowGroupRowCount;
   private long batchStartRow;
   private int batchRowCount;
@@ -107,7 +111,13 @@ public final class ScanCursor implements TableReader {
     isColumnRead[columnIndex] = true;
     try {
       return columns.get(columnIndex).readRows(batchStartRow, selectedRows, count);
-    } catch (RuntimeException e) {
+    } catch (OversizedBatchException e) {
+maxBatchRowCount = Math.ceilDiv(batchRowCount, BATCH_REDUCTION_FACTOR);
+batchRowCount = 0;
+startColumns(Objects.requireNonNull(split), Objects.requireNonNull(rowGroup));
+columns.forEach(ColumnSource::bypassTranscodedChunk);
+throw e;
+} catch (RuntimeException e) {
       throw translateFailure(e);
     }
   }
@@ -144,22 +154,19 @@ public final class ScanCursor implements TableReader {
         return false;
       }
     }
-    OpenSplit.SelectedRowGroup next = split.nextRowGroup();
-    for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-      columns
-          .get(columnIndex)
-          .startRowGroup(
-              split.getBinding(columnIndex),
-              split.getFile(),
-              next.rowGroup(),
-              next.chunks().get(columnIndex),
-              next.firstRowPosition());
-    }
-    rowGroupRowCount = next.rowGroup().getNum_rows();
-    batchStartRow = 0;
-    maxBatchRowCount = next.batchRowCount();
-    return true;
-  }
+    rowGroup = split.nextRowGroup();
+startColumns(split, rowGroup);
+rowGroupRowCount = rowGroup.rowGroup().getNum_rows();
+batchStartRow = 0;
+maxBatchRowCount = rowGroup.batchRowCount();
+return true;
+}
+
+private void startColumns(OpenSplit openSplit, OpenSplit.SelectedRowGroup next) {
+for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+columns.get(columnIndex).startRowGroup(openSplit.getBinding(columnIndex), openSplit.getFile(), next.rowGroup(), next.chunks().get(columnIndex), next.firstRowPosition());
+}
+}
 
   private void closeFile() {
     if (split != null) {

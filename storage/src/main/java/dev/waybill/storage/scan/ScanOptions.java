@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
  *     instead of failing the scan
  * @param cache null if the scan neither reads nor stores cached table data
  * @param queryId the query whose reads of a chunk count as one, or empty if every read counts
+ * @param maxStringBytes see {@link TableReader#readColumn(int)}
  */
 public record ScanOptions(
     boolean truncatesNanoseconds,
     @Nullable ContentCache cache,
     ReadCounters counters,
-    String queryId) {
+    String queryId, long maxStringBytes) {
+public ScanOptions(boolean truncatesNanoseconds, @Nullable ContentCache cache, ReadCounters counters, String queryId) {
+this(truncatesNanoseconds, cache, counters, queryId, Long.MAX_VALUE);
+}
+
   public ScanOptions(
       boolean truncatesNanoseconds, @Nullable ContentCache cache, ReadCounters counters) {
     this(truncatesNanoseconds, cache, counters, "");

@@ -1,5 +1,6 @@
 package dev.waybill.storage.scan;
 
+import dev.waybill.storage.decoder.OversizedBatchException;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Vector;
 import java.util.Arrays;
@@ -23,6 +24,9 @@ public interface TableReader extends AutoCloseable {
   /**
    * Returns all rows of a column of the current batch, valid until {@link #nextBatch}. A column can
    * be read at most once per batch, with either method.
+   *
+   * <p>Both may throw {@link OversizedBatchException} beyond {@link ScanOptions#maxStringBytes}.
+   * The following batches are then shorter, and start with the same row.
    */
   Vector readColumn(int columnIndex);
 

@@ -1,5 +1,10 @@
 package dev.waybill.testing.fault;
 
+import dev.waybill.testing.TestRuns;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.List;
+import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.RunRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.benchmark.reference.DuckDb;
@@ -193,7 +198,29 @@ class CoordinatorSurvivalTest {
     runQuery("DROP TABLE wide").requireResult();
   }
 
-  private static String repeatTerm(String template, String delimiter) {
+  @Test
+void refusesALongChainOfTemporaryViews() {
+String script = IntStream.range(0, 6000).mapToObj(index -> "CREATE TEMPORARY VIEW u%d AS FROM u%d;".formatted(index + 1, index)).collect(Collectors.joining());
+assertThatThrownBy(() -> runScript(script)).hasMessageContaining("references to tables and views");
+}
+
+@Test
+void boundsTheViewTextsThatARunRecords() {
+runQuery("CREATE VIEW kept AS SELECT 1 /* " + "x".repeat(3_900_000) + " */ AS i").requireResult();
+RunInfo run = runScript("CREATE VIEW IF NOT EXISTS kept AS SELECT 2;".repeat(12));
+runQuery("DROP VIEW kept").requireResult();
+assertThat(run.statements().get(10).error()).hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+}
+
+private static RunInfo runScript(String sql) {
+RunInfo run = client.submitRun(TestRuns.createRequest(null, "script: " + sql));
+while (!run.state().isTerminal()) {
+run = client.pollRun(run.submissionId(), RunRequest.MAX_STATEMENT_COUNT);
+}
+return client.getRun(run.submissionId());
+}
+
+private static String repeatTerm(String template, String delimiter) {
     return IntStream.range(0, 30)
         .mapToObj(template::formatted)
         .collect(Collectors.joining(delimiter));

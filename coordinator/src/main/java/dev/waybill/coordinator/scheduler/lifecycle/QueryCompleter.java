@@ -1,5 +1,10 @@
 package dev.waybill.coordinator.scheduler.lifecycle;
 
+import dev.waybill.coordinator.record.CatalogVersion;
+import dev.waybill.coordinator.record.StatementOutcome;
+import dev.waybill.coordinator.record.Submission;
+import dev.waybill.common.id.SubmissionId;
+import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.planning.ExecutablePlan;
@@ -20,6 +25,9 @@ record QueryCompleter(
     SchedulerContext context, QueryManager queries, ResultVerifier resultVerifier) {
   /** Views get a sixteenth of the heap, because the log holds several copies of the state. */
   private static final int METADATA_BYTES_PER_VIEW_BYTE = 8;
+
+/** Above the size of a run, so that all of its statements can create views. */
+private static final long MAX_RUN_VIEW_BYTES = 40 << 20;
 
   void updateQuery(ActiveQuery query, QueryExecution execution) {
     QuerySummary outcome = null;
@@ -77,9 +85,21 @@ record QueryCompleter(
         && context.state.getCatalog().validateChange(plan.getCatalogChange(), query.submission)) {
       checkViewLimit(plan.getCatalogChange());
       outcome.setCatalogChange(plan.getCatalogChange());
-    }
-    return outcome.build();
-  }
+}
+checkRunViewLimit(query.submission, outcome.getCatalogChange());
+return outcome.build();
+}
+
+/** A run records the text of a view for each statement that creates, renames or keeps it. */
+private void checkRunViewLimit(Submission submission, CatalogChange change) {
+String name = change.getSourceName().isEmpty() ? submission.getWrite().getName() : change.getSourceName();
+boolean keepsText = change.getName().isEmpty() || !change.getSourceName().isEmpty();
+long byteCount = (keepsText ? context.state.getCatalog().getVersion(name).getViewTextBytes() : change.getViewTextBytes()).size();
+LoggedRun run = byteCount == 0 || submission.getSubmissionId().isEmpty() ? null : context.state.getLoggedRuns().getRuns().get(new SubmissionId(submission.getSubmissionId()));
+if (run != null && byteCount + run.getOutcomes().stream().map(StatementOutcome::getWrittenVersion).filter(CatalogVersion::hasViewText).mapToLong(CatalogVersion::getSerializedSize).sum() > MAX_RUN_VIEW_BYTES) {
+throw new WaybillException(ErrorCode.LIMIT_EXCEEDED, "With %s, the views that the run creates, renames or keeps exceed %d bytes, counting each statement. Divide the run".formatted(name, MAX_RUN_VIEW_BYTES));
+}
+}
 
   /** A store that exceeds the limit still accepts every change that does not enlarge its views. */
   private void checkViewLimit(CatalogChange change) {

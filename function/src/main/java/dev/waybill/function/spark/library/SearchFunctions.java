@@ -1,5 +1,6 @@
 package dev.waybill.function.spark.library;
 
+import dev.waybill.function.kernel.TextSearch;
 import static dev.waybill.common.type.Type.BOOLEAN;
 import static dev.waybill.common.type.Type.INTEGER;
 import static dev.waybill.common.type.Type.VARCHAR;
@@ -151,7 +152,7 @@ final class SearchFunctions {
     int step = Long.signum(start);
     int index = text.offsetByCodePoints(0, (int) (start > 0 ? start - 1 : length + start)) - step;
     for (long count = 0; count < occurrence; count++) {
-      index = start > 0 ? text.indexOf(part, index + step) : text.lastIndexOf(part, index + step);
+      index = start > 0 ? TextSearch.findPart(text, part, index + step) : TextSearch.findLastPart(text, part, index + step);
       if (index < 0) {
         return 0;
       }
