@@ -1,0 +1,9 @@
+# Sorting made long rows adjacent and exhausted the heap
+
+- **Found by** the independent tester of encodings (a model). Script: `bugs/encodings/sort_of_uneven_rows_exhausts_heap.py`.
+- **Symptom.** A window over rows of which every 400th had 130 KB failed with OUT_OF_MEMORY.
+- **Cause.** Sorts sized their batches by the mean row width.
+- **Fix.** Sorts and merges count the actual bytes of uneven rows. Window blocks are sized by the longest row, because a function can repeat it.
+- **Failed attempts.** None.
+- **Cost.** One very long row makes all blocks of its window short, which is slower, above all after a spill; not measured.
+- **Test.** `WorkerHeapTest`.
