@@ -80,14 +80,14 @@ maxRowBytes = Math.max(maxRowBytes, RowWidths.measureMaxRowBytes(batch));
     }
   }
 
-  /** Returns a number of rows, a power of two, that fit in one batch in any combination. */
+  /** Returns a number of rows, a power of two, of which any fill at most half of a batch. */
 public int getBlockSize() {
-return Math.min(getBatchRowCount(), Integer.highestOneBit(RowWidths.computeRowLimit(maxRowBytes)));
+return Math.min(getBatchRowCount(), Integer.highestOneBit(RowWidths.computeRowLimit(2 * maxRowBytes)));
 }
 
 /** Returns whether {@link #getBatchRowCount} rows can exceed the bytes of a batch. */
 private boolean hasUnevenRows() {
-return getBlockSize() < getBatchRowCount();
+return RowWidths.computeRowLimit(maxRowBytes) < getBatchRowCount();
 }
 
 /** Returns the most rows, a power of two, that an output batch should hold. */
@@ -186,7 +186,7 @@ nextIndex += count;
   private void spillBuffer() {
     // Reading a run requires an encoded and a decoded batch.
     long readerBytes =
-        2 * Math.max(getBlockSize() * maxRowBytes, getBatchRowCount() * (buffer.getRetainedBytes() / buffer.getRowCount() + Long.BYTES));
+        2 * Math.max(Math.min(getBatchRowCount(), RowWidths.computeRowLimit(maxRowBytes)) * maxRowBytes, getBatchRowCount() * (buffer.getRetainedBytes() / buffer.getRowCount() + Long.BYTES));
     mergeWidth =
         Math.clamp(
             Math.max(reservation.getBytes(), MIN_BUFFER_BYTES) / readerBytes, 2, MAX_MERGE_WIDTH);

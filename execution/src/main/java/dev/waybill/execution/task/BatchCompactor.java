@@ -29,7 +29,7 @@ final class BatchCompactor implements Operator {
   @Override
   public void addBatch(Batch batch) {
     if (batch.rowCount() >= MIN_FORWARDED_ROW_COUNT
-        || RowWidths.measureMaxRowBytes(batch) > MAX_RETAINED_BYTES) {
+        || batch.rowCount() * RowWidths.measureMaxRowBytes(batch) > MAX_RETAINED_BYTES) {
       flushRows();
       output.addBatch(batch);
       return;

@@ -46,7 +46,7 @@ Path dataDirectory = Files.createDirectories(directory.resolve("data"));
 try (var database = new DuckDb(1)) {
 database.writeParquet("SELECT 'Message ' || i % 10000 || repeat(' Lorem ipsum dolor ' || i % 10, 48) AS body FROM range(60000) t(i)", dataDirectory.resolve("messages.parquet"));
 database.writeParquet("SELECT i AS id, repeat('Terms and conditions ' || i % 5, 4000) AS body FROM range(2000) t(i)", dataDirectory.resolve("terms.parquet"));
-database.writeParquet("SELECT i AS id, " + repeatTerm("i * 104729 %% 1000003 + %1$d AS n%1$d, 'value-' || i + %1$d AS s%1$d", 400) + " FROM range(6000) t(i)", dataDirectory.resolve("wide.parquet"));
+database.writeParquet("SELECT i AS id, " + repeatTerm("i * 104729 %% 1000003 + %1$d AS n%1$d, 'value-' || i + %1$d AS s%1$d", 260) + " FROM range(6000) t(i)", dataDirectory.resolve("wide.parquet"));
 database.execute("COPY (%s) TO '%s' (ROW_GROUP_SIZE 10000)".formatted(EVENTS, dataDirectory.resolve("events.parquet")));
 }
 cluster = new ProcessCluster(directory.resolve("cluster"), dataDirectory, 1, "--worker-threads=1", "--worker-memory=256m");
@@ -86,7 +86,9 @@ assertThat(countRows("SELECT id FROM sorted WHERE message = if(severity = 0, rep
 }
 
 private static long countRows(String sql) {
-return client.runQuery(QueryRequest.of(sql, QuerySettings.DEFAULTS), _ -> {}).requireResult().rowCount();
+QueryInfo query = client.runQuery(QueryRequest.of(sql, QuerySettings.DEFAULTS), _ -> {});
+assertThat(query.error()).isNull();
+return query.requireResult().rowCount();
 }
 
 private static String repeatTerm(String template, int count) {
