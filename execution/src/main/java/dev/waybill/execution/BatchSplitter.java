@@ -1,91 +1,98 @@
 package dev.waybill.execution;
 
-import org.jspecify.annotations.Nullable;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BatchSink;
+import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.RowWidths;
+import dev.waybill.common.vector.Selections;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.common.vector.ViewSelector;
 import java.util.Arrays;
 import java.util.List;
-import dev.waybill.common.vector.Selections;
-import dev.waybill.common.vector.ViewSelector;
-import dev.waybill.common.vector.DictionaryVector;
-import dev.waybill.common.vector.BytesVector;
-import dev.waybill.common.vector.BatchSink;
-import dev.waybill.common.type.Type;
-import dev.waybill.common.vector.Vector;
-import dev.waybill.common.vector.Batch;
-import dev.waybill.common.vector.RowWidths;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the batches whose copies would be too large: those that repeat long strings through a
  * dictionary, and those with very many columns.
  */
 public final class BatchSplitter implements BatchSink {
-/** Producers aim at the limit of a batch, so only a multiple of it is worth a copy. */
-private static final int TOLERANCE_FACTOR = 2;
+  /** Producers aim at the limit of a batch, so only a multiple of it is worth a copy. */
+  private static final int TOLERANCE_FACTOR = 2;
 
-/** The longest entry of a larger dictionary is not determined; its rows are measured instead. */
-private static final int MAX_MEASURED_ENTRY_COUNT = 1 << 16;
+  /** The longest entry of a larger dictionary is not determined; its rows are measured instead. */
+  private static final int MAX_MEASURED_ENTRY_COUNT = 1 << 16;
 
-private final List<Type> types;
-private final int maxRowCount;
-private final BatchSink output;
-private final @Nullable BytesVector[] dictionaries;
-private final long[] maxEntryLengths;
-private List<ViewSelector> selectors = List.of();
+  private final List<Type> types;
+  private final int maxRowCount;
+  private final BatchSink output;
+  private final @Nullable BytesVector[] dictionaries;
+  private final long[] maxEntryLengths;
+  private List<ViewSelector> selectors = List.of();
 
-/** {@code output} holds {@code columnCount} values for each row that it receives. */
-public BatchSplitter(List<Type> types, int columnCount, BatchSink output) {
-this.types = types;
-this.output = output;
-maxRowCount = RowWidths.computeRowLimitForColumns(columnCount);
-dictionaries = new BytesVector[types.size()];
-maxEntryLengths = new long[types.size()];
-}
+  /** {@code output} holds {@code columnCount} values for each row that it receives. */
+  public BatchSplitter(List<Type> types, int columnCount, BatchSink output) {
+    this.types = types;
+    this.output = output;
+    maxRowCount = RowWidths.computeRowLimitForColumns(columnCount);
+    dictionaries = new BytesVector[types.size()];
+    maxEntryLengths = new long[types.size()];
+  }
 
-@Override
-public void addBatch(Batch batch) {
-int rowCount = batch.rowCount();
-long stringBytes = 0;
-long nestedRowBytes = 0;
-for (int index = 0; index < types.size(); index++) {
-Vector column = batch.getColumn(index);
-if (BytesVector.findColumns(column) != null) {
-nestedRowBytes += RowWidths.measureMaxRowBytes(new Batch(rowCount, column));
-} else if (column instanceof BytesVector strings) {
-stringBytes += strings.offsets()[rowCount] - strings.offsets()[0];
-} else if (column instanceof DictionaryVector strings) {
-stringBytes += rowCount * findMaxLength(index, strings, rowCount);
-}
-}
-int rowLimit = Math.min(maxRowCount, RowWidths.computeRowLimit(nestedRowBytes / TOLERANCE_FACTOR));
-boolean measuresRows = RowWidths.exceedsBatchLimit(stringBytes / TOLERANCE_FACTOR);
-int start = 0;
-do {
-int count = Math.min(rowLimit, rowCount - start);
-if (measuresRows) {
-count = RowWidths.limitRowCount(batch, Selections.getAllRows(), start, count);
-}
-output.addBatch(count == rowCount ? batch : selectRows(batch, start, count));
-start += count;
-} while (start < rowCount);
-}
+  @Override
+  public void addBatch(Batch batch) {
+    int rowCount = batch.rowCount();
+    long stringBytes = 0;
+    long nestedRowBytes = 0;
+    for (int index = 0; index < types.size(); index++) {
+      Vector column = batch.getColumn(index);
+      if (BytesVector.findColumns(column) != null) {
+        nestedRowBytes += RowWidths.measureMaxRowBytes(new Batch(rowCount, column));
+      } else if (column instanceof BytesVector strings) {
+        stringBytes += strings.offsets()[rowCount] - strings.offsets()[0];
+      } else if (column instanceof DictionaryVector strings) {
+        stringBytes += rowCount * findMaxLength(index, strings, rowCount);
+      }
+    }
+    int rowLimit =
+        Math.min(maxRowCount, RowWidths.computeRowLimit(nestedRowBytes / TOLERANCE_FACTOR));
+    boolean measuresRows = RowWidths.exceedsBatchLimit(stringBytes / TOLERANCE_FACTOR);
+    int start = 0;
+    do {
+      int count = Math.min(rowLimit, rowCount - start);
+      if (measuresRows) {
+        count = RowWidths.limitRowCount(batch, Selections.getAllRows(), start, count);
+      }
+      output.addBatch(count == rowCount ? batch : selectRows(batch, start, count));
+      start += count;
+    } while (start < rowCount);
+  }
 
-@SuppressWarnings("ReferenceEquality") // Dictionaries are immutable and compared by identity.
-private long findMaxLength(int columnIndex, DictionaryVector strings, int rowCount) {
-if (strings.entryCount() > MAX_MEASURED_ENTRY_COUNT) {
-return RowWidths.measureMaxRowBytes(new Batch(rowCount, strings));
-}
-if (strings.dictionary() != dictionaries[columnIndex]) {
-dictionaries[columnIndex] = strings.dictionary();
-maxEntryLengths[columnIndex] = RowWidths.measureMaxRowBytes(new Batch(strings.entryCount(), strings.dictionary()));
-}
-return maxEntryLengths[columnIndex];
-}
+  @SuppressWarnings("ReferenceEquality") // Dictionaries are immutable and compared by identity.
+  private long findMaxLength(int columnIndex, DictionaryVector strings, int rowCount) {
+    if (strings.entryCount() > MAX_MEASURED_ENTRY_COUNT) {
+      return RowWidths.measureMaxRowBytes(new Batch(rowCount, strings));
+    }
+    if (strings.dictionary() != dictionaries[columnIndex]) {
+      dictionaries[columnIndex] = strings.dictionary();
+      maxEntryLengths[columnIndex] =
+          RowWidths.measureMaxRowBytes(new Batch(strings.entryCount(), strings.dictionary()));
+    }
+    return maxEntryLengths[columnIndex];
+  }
 
-private Batch selectRows(Batch batch, int start, int count) {
-if (selectors.isEmpty()) {
-selectors = types.stream().map(ViewSelector::new).toList();
-}
-var columns = new Vector[types.size()];
-Arrays.setAll(columns, index -> selectors.get(index).selectRows(batch.getColumn(index), Selections.getAllRows(), start, count));
-return new Batch(count, columns);
-}
+  private Batch selectRows(Batch batch, int start, int count) {
+    if (selectors.isEmpty()) {
+      selectors = types.stream().map(ViewSelector::new).toList();
+    }
+    var columns = new Vector[types.size()];
+    Arrays.setAll(
+        columns,
+        index ->
+            selectors
+                .get(index)
+                .selectRows(batch.getColumn(index), Selections.getAllRows(), start, count));
+    return new Batch(count, columns);
+  }
 }

@@ -17,6 +17,9 @@ public final class Projections {
   public static BatchSink createSink(
       List<Expression> expressions, List<Column> inputs, BatchSink output) {
     Projector projector = ExpressionCompiler.compileProjector(expressions, inputs);
-    return new BatchSplitter(Column.getTypes(inputs), expressions.size(), batch -> output.addBatch(projector.projectBatch(batch)));
+    return new BatchSplitter(
+        Column.getTypes(inputs),
+        expressions.size(),
+        batch -> output.addBatch(projector.projectBatch(batch)));
   }
 }

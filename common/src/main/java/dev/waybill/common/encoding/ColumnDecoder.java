@@ -23,7 +23,7 @@ abstract class ColumnDecoder {
   int stringBytes;
 
   private int capacity;
-private int nullsOffset;
+  private int nullsOffset;
   private boolean[] nulls = {};
   private boolean hasNulls;
 
@@ -51,11 +51,11 @@ private int nullsOffset;
   /** Decodes rows of the selected column. A {@code targetIndex} of 0 starts a new vector. */
   final void decodeRows(int start, int count, int targetIndex) {
     if (targetIndex + count > capacity) {
-capacity = Batch.getScratchLength(targetIndex + count);
-nulls = Arrays.copyOf(nulls, capacity);
-resizeArrays(capacity);
-}
-if (targetIndex == 0 && hasNulls) {
+      capacity = Batch.getScratchLength(targetIndex + count);
+      nulls = Arrays.copyOf(nulls, capacity);
+      resizeArrays(capacity);
+    }
+    if (targetIndex == 0 && hasNulls) {
       Arrays.fill(nulls, false);
       hasNulls = false;
     }
@@ -67,7 +67,7 @@ if (targetIndex == 0 && hasNulls) {
 
   abstract void resizeArrays(int rowCount);
 
-abstract void decodeValues(int start, int count, int targetIndex);
+  abstract void decodeValues(int start, int count, int targetIndex);
 
   abstract Vector buildVector();
 
@@ -76,7 +76,7 @@ abstract void decodeValues(int start, int count, int targetIndex);
   }
 
   private void decodeNulls(int start, int end, int indexShift) {
-    
+
     for (int firstIndex = start & -Long.SIZE; firstIndex < end; firstIndex += Long.SIZE) {
       long word = LittleEndian.getLong(data, nullsOffset + (firstIndex >>> 3));
       word &= -1L << Math.max(0, start - firstIndex);
@@ -95,10 +95,10 @@ abstract void decodeValues(int start, int count, int targetIndex);
   private static final class LongDecoder extends ColumnDecoder {
     private long[] values = {};
 
-@Override
-void resizeArrays(int rowCount) {
-values = Arrays.copyOf(values, rowCount);
-}
+    @Override
+    void resizeArrays(int rowCount) {
+      values = Arrays.copyOf(values, rowCount);
+    }
 
     @Override
     void decodeValues(int start, int count, int targetIndex) {
@@ -126,11 +126,11 @@ values = Arrays.copyOf(values, rowCount);
     private long[] high = {};
     private boolean hasHighWords;
 
-@Override
-void resizeArrays(int rowCount) {
-low = Arrays.copyOf(low, rowCount);
-high = high.length == 0 ? high : Arrays.copyOf(high, rowCount);
-}
+    @Override
+    void resizeArrays(int rowCount) {
+      low = Arrays.copyOf(low, rowCount);
+      high = high.length == 0 ? high : Arrays.copyOf(high, rowCount);
+    }
 
     @Override
     void decodeValues(int start, int count, int targetIndex) {

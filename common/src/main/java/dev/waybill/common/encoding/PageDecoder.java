@@ -1,9 +1,9 @@
 package dev.waybill.common.encoding;
 
-import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.vector.Vector;
 import java.util.List;
 import java.util.Objects;
@@ -63,14 +63,13 @@ public final class PageDecoder {
   }
 
   /** Returns how many more rows the current batch should receive. */
-public int getRemainingRowCount() {
-return RowWidths.computeRowLimitForColumns(columnDecoders.length) - rowCount;
-}
+  public int getRemainingRowCount() {
+    return RowWidths.computeRowLimitForColumns(columnDecoders.length) - rowCount;
+  }
 
-/** Returns whether the current batch has reached its limit of rows or of string bytes. */
+  /** Returns whether the current batch has reached its limit of rows or of string bytes. */
   public boolean isBatchFull() {
-    return getRemainingRowCount() <= 0
-        || (rowCount > 0 && stringBytes >= MAX_BATCH_STRING_BYTES);
+    return getRemainingRowCount() <= 0 || (rowCount > 0 && stringBytes >= MAX_BATCH_STRING_BYTES);
   }
 
   /**

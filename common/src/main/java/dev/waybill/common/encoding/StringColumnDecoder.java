@@ -20,8 +20,8 @@ final class StringColumnDecoder extends ColumnDecoder {
   private final StringDictionary dictionary =
       new StringDictionary(MAX_DICTIONARY_ENTRIES, MAX_DICTIONARY_BYTES);
   private long[] scratchValues = {};
-private int[] ids = {};
-private int[] offsets = new int[1];
+  private int[] ids = {};
+  private int[] offsets = new int[1];
   private final ByteOutput bytes = new ByteOutput();
   private final StringPacking stringPacking = new StringPacking();
   private boolean isPlain;
@@ -34,16 +34,16 @@ private int[] offsets = new int[1];
   private int[] pageEntryOffsets = {};
 
   @Override
-void resizeArrays(int rowCount) {
-ids = Arrays.copyOf(ids, rowCount);
-offsets = Arrays.copyOf(offsets, rowCount + 1);
-}
+  void resizeArrays(int rowCount) {
+    ids = Arrays.copyOf(ids, rowCount);
+    offsets = Arrays.copyOf(offsets, rowCount + 1);
+  }
 
-@Override
+  @Override
   void decodeValues(int start, int count, int targetIndex) {
-if (scratchValues.length < pageRowCount) {
-scratchValues = new long[Batch.getScratchLength(pageRowCount)];
-}
+    if (scratchValues.length < pageRowCount) {
+      scratchValues = new long[Batch.getScratchLength(pageRowCount)];
+    }
     isPlain &= targetIndex > 0;
     int blockEnd = BitPacking.skipBlock(data, valuesOffset, pageRowCount);
     Objects.checkFromToIndex(blockEnd, endOffset, data.length);

@@ -25,16 +25,16 @@ public final class BytesVectorBuilder extends VectorBuilder {
   }
 
   /** Returns whether strings of {@code byteCount} more bytes fit in the current array. */
-public boolean hasCapacity(long byteCount) {
-return getStringBytes() + byteCount + SHORT_STRING_BYTES <= data.length;
-}
+  public boolean hasCapacity(long byteCount) {
+    return getStringBytes() + byteCount + SHORT_STRING_BYTES <= data.length;
+  }
 
-/** Ensures capacity for strings of {@code byteCount} more bytes. */
-public void reserveStringBytes(long byteCount) {
-reserveBytes(getStringBytes() + byteCount + SHORT_STRING_BYTES);
-}
+  /** Ensures capacity for strings of {@code byteCount} more bytes. */
+  public void reserveStringBytes(long byteCount) {
+    reserveBytes(getStringBytes() + byteCount + SHORT_STRING_BYTES);
+  }
 
-public void appendString(String value) {
+  public void appendString(String value) {
     byte[] bytes = value.getBytes(UTF_8);
     appendBytes(bytes, 0, bytes.length);
   }

@@ -1,19 +1,19 @@
 package dev.waybill.common.vector;
 
-import java.util.function.IntToLongFunction;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /** Bounds the bytes of a batch for operators that repeat or regroup rows with long strings. */
 public final class RowWidths {
   private static final long MAX_BATCH_BYTES = 4 << 20;
   private static final int MEAN_WIDTH_MARGIN = 4;
 
-/** With more columns, arrays of {@link Batch#MAX_ROW_COUNT} rows would exceed 8 MiB per batch. */
-private static final int MAX_FULL_LENGTH_COLUMN_COUNT = 512;
+  /** With more columns, arrays of {@link Batch#MAX_ROW_COUNT} rows would exceed 8 MiB per batch. */
+  private static final int MAX_FULL_LENGTH_COLUMN_COUNT = 512;
 
-private static final int MAX_WIDE_BATCH_VALUE_COUNT = 128 << 10;
+  private static final int MAX_WIDE_BATCH_VALUE_COUNT = 128 << 10;
 
   private RowWidths() {}
 
@@ -37,48 +37,52 @@ private static final int MAX_WIDE_BATCH_VALUE_COUNT = 128 << 10;
   }
 
   /** Returns how many rows of {@code columnCount} values one batch should hold. */
-public static int computeRowLimitForColumns(int columnCount) {
-return columnCount <= MAX_FULL_LENGTH_COLUMN_COUNT ? Batch.MAX_ROW_COUNT : Math.ceilDiv(MAX_WIDE_BATCH_VALUE_COUNT, columnCount);
-}
+  public static int computeRowLimitForColumns(int columnCount) {
+    return columnCount <= MAX_FULL_LENGTH_COLUMN_COUNT
+        ? Batch.MAX_ROW_COUNT
+        : Math.ceilDiv(MAX_WIDE_BATCH_VALUE_COUNT, columnCount);
+  }
 
-/** Returns how many of the rows {@code indexes[offset, offset + count)} one batch should hold. */
-public static int limitRowCount(Batch batch, int[] indexes, int offset, int count) {
-List<StringVector> strings = new ArrayList<>();
-for (Vector column : batch.columns()) {
-if (column instanceof StringVector string && BytesVector.findColumns(column) == null) {
-strings.add(string);
-}
-}
-var stringBatch = new Batch(batch.rowCount(), strings.toArray(Vector[]::new));
-return strings.isEmpty() ? count : limitRowCount(count, index -> measureRowBytes(stringBatch, indexes[offset + index]));
-}
+  /** Returns how many of the rows {@code indexes[offset, offset + count)} one batch should hold. */
+  public static int limitRowCount(Batch batch, int[] indexes, int offset, int count) {
+    List<StringVector> strings = new ArrayList<>();
+    for (Vector column : batch.columns()) {
+      if (column instanceof StringVector string && BytesVector.findColumns(column) == null) {
+        strings.add(string);
+      }
+    }
+    var stringBatch = new Batch(batch.rowCount(), strings.toArray(Vector[]::new));
+    return strings.isEmpty()
+        ? count
+        : limitRowCount(count, index -> measureRowBytes(stringBatch, indexes[offset + index]));
+  }
 
-/** Returns how many of the first {@code count} rows, at least one, one batch should hold. */
-public static int limitRowCount(int count, IntToLongFunction rowBytes) {
-long byteCount = 0;
-for (int index = 0; index < count; index++) {
-byteCount += rowBytes.applyAsLong(index);
-if (exceedsBatchLimit(byteCount)) {
-return Math.max(1, index);
-}
-}
-return count;
-}
+  /** Returns how many of the first {@code count} rows, at least one, one batch should hold. */
+  public static int limitRowCount(int count, IntToLongFunction rowBytes) {
+    long byteCount = 0;
+    for (int index = 0; index < count; index++) {
+      byteCount += rowBytes.applyAsLong(index);
+      if (exceedsBatchLimit(byteCount)) {
+        return Math.max(1, index);
+      }
+    }
+    return count;
+  }
 
-public static boolean exceedsBatchLimit(long byteCount) {
-return byteCount > MAX_BATCH_BYTES;
-}
+  public static boolean exceedsBatchLimit(long byteCount) {
+    return byteCount > MAX_BATCH_BYTES;
+  }
 
-/** Returns the total length of the strings of one row. */
-public static long measureRowBytes(Batch batch, int rowIndex) {
-long byteCount = 0;
-for (Vector column : batch.columns()) {
-byteCount += column instanceof StringVector strings ? strings.getLength(rowIndex) : 0;
-}
-return byteCount;
-}
+  /** Returns the total length of the strings of one row. */
+  public static long measureRowBytes(Batch batch, int rowIndex) {
+    long byteCount = 0;
+    for (Vector column : batch.columns()) {
+      byteCount += column instanceof StringVector strings ? strings.getLength(rowIndex) : 0;
+    }
+    return byteCount;
+  }
 
-/** Returns an estimate for {@link NestedColumns}, which it does not encode. */
+  /** Returns an estimate for {@link NestedColumns}, which it does not encode. */
   private static long measureMaxBytes(Vector column, int rowCount) {
     return switch (BytesVector.findColumns(column)) {
       case NestedColumns.Structs structs ->

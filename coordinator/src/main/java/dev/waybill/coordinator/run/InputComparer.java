@@ -1,9 +1,9 @@
 package dev.waybill.coordinator.run;
 
-import dev.waybill.common.thread.Cancellation;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.SubmissionId;
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.InputContentIds;
 import dev.waybill.coordinator.record.CatalogChange;
@@ -131,10 +131,17 @@ final class InputComparer {
         .resolveTables(statement.record.getReadNamesList())
         .thenApplyAsync(
             _ ->
-                Cancellation.runCancelable(() -> statement.isPlanningCanceled, () -> context
-                    .planner()
-                    .planQuery(
-                        statement.submission, sources.snapshotSet, catalog, shape, List.of())),
+                Cancellation.runCancelable(
+                    () -> statement.isPlanningCanceled,
+                    () ->
+                        context
+                            .planner()
+                            .planQuery(
+                                statement.submission,
+                                sources.snapshotSet,
+                                catalog,
+                                shape,
+                                List.of())),
             context.plannerPool());
   }
 

@@ -1,7 +1,5 @@
 package dev.waybill.coordinator.run;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.record.CatalogEntry;
@@ -18,8 +16,10 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** The temporary tables and views of one run. They hide other objects with their names. */
@@ -34,18 +34,24 @@ final class TemporaryScope {
   private final Map<String, String> catalogNames = new HashMap<>();
 
   /** For each statement of a script, the temporary names that its file has defined before it. */
-private final IdentityHashMap<StatementNames, ScriptPosition> scriptPositions = new IdentityHashMap<>();
+  private final IdentityHashMap<StatementNames, ScriptPosition> scriptPositions =
+      new IdentityHashMap<>();
 
-/** {@code changesByName} has the catalog name after each index of the script that changes it. */
-private record ScriptPosition(Map<String, NavigableMap<Integer, Optional<String>>> changesByName, int index) {
-Optional<String> findCatalogName(String name) {
-return Optional.ofNullable(changesByName.get(StatementNames.qualifyTemporaryName(name))).map(changes -> changes.floorEntry(index)).flatMap(Map.Entry::getValue);
-}
+  /** {@code changesByName} has the catalog name after each index of the script that changes it. */
+  private record ScriptPosition(
+      Map<String, NavigableMap<Integer, Optional<String>>> changesByName, int index) {
+    Optional<String> findCatalogName(String name) {
+      return Optional.ofNullable(changesByName.get(StatementNames.qualifyTemporaryName(name)))
+          .map(changes -> changes.floorEntry(index))
+          .flatMap(Map.Entry::getValue);
+    }
 
-void setCatalogName(String name, Optional<String> catalogName) {
-changesByName.computeIfAbsent(StatementNames.qualifyTemporaryName(name), _ -> new TreeMap<>()).put(index, catalogName);
-}
-}
+    void setCatalogName(String name, Optional<String> catalogName) {
+      changesByName
+          .computeIfAbsent(StatementNames.qualifyTemporaryName(name), _ -> new TreeMap<>())
+          .put(index, catalogName);
+    }
+  }
 
   /** The catalog name of what each CREATE TEMPORARY of a script defines. */
   private final IdentityHashMap<StatementNames, String> scriptCreations = new IdentityHashMap<>();
@@ -89,9 +95,9 @@ changesByName.computeIfAbsent(StatementNames.qualifyTemporaryName(name), _ -> ne
     int definitionCount = 0;
     for (StatementNames names : statements) {
       scriptPositions.put(names, position);
-position = new ScriptPosition(position.changesByName(), position.index() + 1);
-if (names.droppedName() != null) {
-position.setCatalogName(names.droppedName(), Optional.empty());
+      position = new ScriptPosition(position.changesByName(), position.index() + 1);
+      if (names.droppedName() != null) {
+        position.setCatalogName(names.droppedName(), Optional.empty());
       }
       if (!names.isTemporary()
           && names.createdName() != null
@@ -106,9 +112,10 @@ position.setCatalogName(names.droppedName(), Optional.empty());
                     name.substring(name.indexOf('.') + 1),
                     Syntax.foldCase(fileName).replace('.', '/'),
                     ++definitionCount);
-        String visibleName = position.findCatalogName(name).filter(_ -> names.keepsExisting()).orElse(catalogName);
-position.setCatalogName(name, Optional.of(visibleName));
-scriptCreations.put(names, visibleName);
+        String visibleName =
+            position.findCatalogName(name).filter(_ -> names.keepsExisting()).orElse(catalogName);
+        position.setCatalogName(name, Optional.of(visibleName));
+        scriptCreations.put(names, visibleName);
       }
     }
   }
@@ -141,7 +148,9 @@ scriptCreations.put(names, visibleName);
                     StatementNames.qualifyTemporaryName(
                         Objects.requireNonNull(statement.createdName())))
             ? scriptCreations.get(statement)
-            : Optional.ofNullable(scriptPositions.get(statement)).flatMap(position -> position.findCatalogName(name)).orElse(null);
+            : Optional.ofNullable(scriptPositions.get(statement))
+                .flatMap(position -> position.findCatalogName(name))
+                .orElse(null);
     if (scriptName != null) {
       return Optional.of(scriptName);
     }

@@ -87,11 +87,11 @@ final class DirectAggregator implements Aggregator {
   }
 
   @Override
-public int limitOutputCount(int startGroupId, int count) {
-return accumulator.limitOutputCount(startGroupId, count);
-}
+  public int limitOutputCount(int startGroupId, int count) {
+    return accumulator.limitOutputCount(startGroupId, count);
+  }
 
-@Override
+  @Override
   public void reset() {
     accumulator.setGroupCount(0);
   }

@@ -117,12 +117,14 @@ final class GroupTable implements AutoCloseable {
       return;
     }
     int rowLimit = RowWidths.computeRowLimitForColumns(outputCount);
-boolean hasLongKeys = RowWidths.computeRowLimit(keys.measureMaxKeyBytes()) < rowLimit;
+    boolean hasLongKeys = RowWidths.computeRowLimit(keys.measureMaxKeyBytes()) < rowLimit;
     aggregators.finishInput(groupCount);
     for (int startId = 0; newRowSelector == null && startId < groupCount; ) {
       context.checkCanceled();
       int count = Math.min(rowLimit, groupCount - startId);
-count = aggregators.limitOutputCount(startId, hasLongKeys ? keys.limitKeyCount(startId, count) : count);
+      count =
+          aggregators.limitOutputCount(
+              startId, hasLongKeys ? keys.limitKeyCount(startId, count) : count);
       Vector[] columns =
           keyIndexes.length == 0
               ? new Vector[outputCount]

@@ -1,6 +1,5 @@
 package dev.waybill.execution.filter;
 
-import org.jspecify.annotations.Nullable;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.ColumnIndexes;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the conditions of a {@link FilterChain}, those with the lowest cost per removed row
@@ -77,20 +77,20 @@ public final class AdaptiveFilter implements BatchSink {
   @Override
   public void addBatch(Batch batch) {
     columns.startBatch(batch);
-emitBatch(filterBatch());
+    emitBatch(filterBatch());
   }
 
   /** Returns the accepted rows for {@link #emitBatch}, or null if there are none. */
-@Nullable Batch filterScannedBatch(TableReader cursor, int rowCount) {
-columns.startBatch(cursor, rowCount);
-return filterBatch();
-}
+  @Nullable Batch filterScannedBatch(TableReader cursor, int rowCount) {
+    columns.startBatch(cursor, rowCount);
+    return filterBatch();
+  }
 
-void emitBatch(@Nullable Batch batch) {
-if (batch != null) {
-output.addBatch(batch);
-}
-}
+  void emitBatch(@Nullable Batch batch) {
+    if (batch != null) {
+      output.addBatch(batch);
+    }
+  }
 
   List<Expression> getConjuncts() {
     return chain.conjuncts();
@@ -117,7 +117,10 @@ output.addBatch(batch);
     List<Column> arguments = List.copyOf(Expressions.findColumns(condition));
     RowFilter filter = ExpressionCompiler.compileFilter(condition, arguments);
     steps.add(
-        new FilterStep(new SplittingCondition(Column.getTypes(arguments), filter), ColumnIndexes.findIndexes(arguments, inputs), false));
+        new FilterStep(
+            new SplittingCondition(Column.getTypes(arguments), filter),
+            ColumnIndexes.findIndexes(arguments, inputs),
+            false));
   }
 
   private void addRuntimeFilters() {
@@ -134,7 +137,7 @@ output.addBatch(batch);
     for (FilterStep step : steps) {
       step.filterRows(columns, scratchRows);
       if (columns.getRowCount() == 0) {
-return null;
+        return null;
       }
     }
     return columns.readColumns(outputIndexes);

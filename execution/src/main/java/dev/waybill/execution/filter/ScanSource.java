@@ -1,11 +1,10 @@
 package dev.waybill.execution.filter;
 
-import dev.waybill.common.vector.Batch;
-import dev.waybill.storage.decoder.OversizedBatchException;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.memory.MemoryReservation;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.Field;
+import dev.waybill.common.vector.Batch;
 import dev.waybill.execution.ColumnIndexes;
 import dev.waybill.execution.RowSource;
 import dev.waybill.execution.TaskContext;
@@ -13,6 +12,7 @@ import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.PruningRanges;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Scan;
+import dev.waybill.storage.decoder.OversizedBatchException;
 import dev.waybill.storage.scan.ColumnRange;
 import dev.waybill.storage.scan.ScanOptions;
 import dev.waybill.storage.scan.TableReader;
@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads the task's splits through a filter, which decodes the columns as it requires them. */
 public final class ScanSource implements RowSource {
   /** The strings of one column of a batch, without those of its last page. */
-private static final long MAX_STRING_BYTES = 8 << 20;
+  private static final long MAX_STRING_BYTES = 8 << 20;
 
-private final Scan scan;
+  private final Scan scan;
   private final AdaptiveFilter filter;
   private final TaskContext context;
 
@@ -67,28 +67,28 @@ private final Scan scan;
         cursor.narrowRanges(ranges);
       }
       while (scanBatch(cursor, reservation)) {
-context.checkCanceled();
-}
-}
-}
+        context.checkCanceled();
+      }
+    }
+  }
 
-/** Returns false after the last batch. */
-private boolean scanBatch(TableReader cursor, MemoryReservation reservation) {
-Batch batch;
-try {
-int rowCount = cursor.nextBatch();
-if (rowCount == 0) {
-return false;
-}
-reservation.forceResize(cursor.getRetainedBytes());
-batch = filter.filterScannedBatch(cursor, rowCount);
-} catch (OversizedBatchException _) {
-// The cursor repeats these rows in shorter batches.
-return true;
-}
-filter.emitBatch(batch);
-return true;
-}
+  /** Returns false after the last batch. */
+  private boolean scanBatch(TableReader cursor, MemoryReservation reservation) {
+    Batch batch;
+    try {
+      int rowCount = cursor.nextBatch();
+      if (rowCount == 0) {
+        return false;
+      }
+      reservation.forceResize(cursor.getRetainedBytes());
+      batch = filter.filterScannedBatch(cursor, rowCount);
+    } catch (OversizedBatchException _) {
+      // The cursor repeats these rows in shorter batches.
+      return true;
+    }
+    filter.emitBatch(batch);
+    return true;
+  }
 
   private static TableReader openCursor(Scan scan, List<ColumnRange> ranges, TaskContext context) {
     return openCursor(scan, ranges, context.getSplits(), context);
@@ -107,7 +107,8 @@ return true;
             settings.get(QuerySettings.SCAN_TRUNCATE_NANOSECONDS),
             context.getCache(),
             context.getReadCounters(),
-            context.getQueryId(), MAX_STRING_BYTES);
+            context.getQueryId(),
+            MAX_STRING_BYTES);
     return TableFormats.getFormat(scan.table())
         .createReader(
             scan.table(),

@@ -72,26 +72,26 @@ final class KeyDecoder {
   }
 
   /** Returns the length of the strings that a row of the last {@link #readFields} refers to. */
-long measureStringBytes(int row) {
-long byteCount = 0;
-for (int columnIndex = 0; columnIndex < keyTypes.length; columnIndex++) {
-StringTable strings = stringTables[columnIndex];
-boolean[] columnNulls = getNulls(columnIndex);
-if (strings == null || (columnNulls != null && columnNulls[row])) {
-continue;
-}
-long[] codes = fields.values[columnIndex * KeyFields.FIELDS_PER_COLUMN];
-long code = codes == null ? 0 : codes[row];
-if (!strings.inlinesShortStrings()) {
-byteCount += strings.getStrings().getLength((int) code);
-} else if ((code & StringWords.REFERENCE_MARKER) == StringWords.REFERENCE_MARKER) {
-byteCount += strings.getStrings().getLength((int) (code >> Byte.SIZE));
-}
-}
-return byteCount;
-}
+  long measureStringBytes(int row) {
+    long byteCount = 0;
+    for (int columnIndex = 0; columnIndex < keyTypes.length; columnIndex++) {
+      StringTable strings = stringTables[columnIndex];
+      boolean[] columnNulls = getNulls(columnIndex);
+      if (strings == null || (columnNulls != null && columnNulls[row])) {
+        continue;
+      }
+      long[] codes = fields.values[columnIndex * KeyFields.FIELDS_PER_COLUMN];
+      long code = codes == null ? 0 : codes[row];
+      if (!strings.inlinesShortStrings()) {
+        byteCount += strings.getStrings().getLength((int) code);
+      } else if ((code & StringWords.REFERENCE_MARKER) == StringWords.REFERENCE_MARKER) {
+        byteCount += strings.getStrings().getLength((int) (code >> Byte.SIZE));
+      }
+    }
+    return byteCount;
+  }
 
-private boolean @Nullable [] decodeNulls(int columnIndex, long[] flags, int count) {
+  private boolean @Nullable [] decodeNulls(int columnIndex, long[] flags, int count) {
     if (nulls[columnIndex].length < count) {
       nulls[columnIndex] = new boolean[Batch.getScratchLength(count)];
     }

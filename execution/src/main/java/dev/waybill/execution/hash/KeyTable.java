@@ -1,10 +1,10 @@
 package dev.waybill.execution.hash;
 
-import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.function.order.ValueOrder;
@@ -124,12 +124,12 @@ public final class KeyTable {
   }
 
   /** Returns how many of the {@code count} keys from {@code startId} one batch should hold. */
-public int limitKeyCount(int startId, int count) {
-decoder.readFields(store, layout, startId, count);
-return RowWidths.limitRowCount(count, decoder::measureStringBytes);
-}
+  public int limitKeyCount(int startId, int count) {
+    decoder.readFields(store, layout, startId, count);
+    return RowWidths.limitRowCount(count, decoder::measureStringBytes);
+  }
 
-/** Removes all keys. */
+  /** Removes all keys. */
   public void reset() {
     modificationCount++;
     index.reset();
@@ -142,10 +142,14 @@ return RowWidths.limitRowCount(count, decoder::measureStringBytes);
   }
 
   /** Returns the sum of each column's longest string that is stored outside the packed keys. */
-public long measureMaxKeyBytes() {
-long bytes = 0;
-for (StringTable strings : stringTables) {
-bytes += strings == null ? 0 : RowWidths.measureMaxRowBytes(new Batch(strings.getStringCount(), strings.getStrings()));
+  public long measureMaxKeyBytes() {
+    long bytes = 0;
+    for (StringTable strings : stringTables) {
+      bytes +=
+          strings == null
+              ? 0
+              : RowWidths.measureMaxRowBytes(
+                  new Batch(strings.getStringCount(), strings.getStrings()));
     }
     return bytes;
   }

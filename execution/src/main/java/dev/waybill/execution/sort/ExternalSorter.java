@@ -44,7 +44,7 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
   private RowSorter sorter = new RowSorter();
   private long inputRowCount;
   private long inputStringBytes;
-private long maxRowBytes;
+  private long maxRowBytes;
   private int mergeWidth = MAX_MERGE_WIDTH;
 
   /** Creates a sorter of which only the first {@code rowLimit} rows will be read. */
@@ -67,7 +67,7 @@ private long maxRowBytes;
     long previousBytes = buffer.getStringBytes();
     buffer.addBatch(batch);
     inputRowCount += batch.rowCount();
-maxRowBytes = Math.max(maxRowBytes, RowWidths.measureMaxRowBytes(batch));
+    maxRowBytes = Math.max(maxRowBytes, RowWidths.measureMaxRowBytes(batch));
     inputStringBytes += buffer.getStringBytes() - previousBytes;
     // Arrays double before the sort starts, so growth and sorting can share one margin.
     long retainedBytes = buffer.getRetainedBytes() + callerBytes;
@@ -81,17 +81,18 @@ maxRowBytes = Math.max(maxRowBytes, RowWidths.measureMaxRowBytes(batch));
   }
 
   /** Returns a number of rows, a power of two, of which any fill at most half of a batch. */
-public int getBlockSize() {
-return Math.min(getBatchRowCount(), Integer.highestOneBit(RowWidths.computeRowLimit(2 * maxRowBytes)));
-}
+  public int getBlockSize() {
+    return Math.min(
+        getBatchRowCount(), Integer.highestOneBit(RowWidths.computeRowLimit(2 * maxRowBytes)));
+  }
 
-/** Returns whether {@link #getBatchRowCount} rows can exceed the bytes of a batch. */
-private boolean hasUnevenRows() {
-return RowWidths.computeRowLimit(maxRowBytes) < getBatchRowCount();
-}
+  /** Returns whether {@link #getBatchRowCount} rows can exceed the bytes of a batch. */
+  private boolean hasUnevenRows() {
+    return RowWidths.computeRowLimit(maxRowBytes) < getBatchRowCount();
+  }
 
-/** Returns the most rows, a power of two, that an output batch should hold. */
-private int getBatchRowCount() {
+  /** Returns the most rows, a power of two, that an output batch should hold. */
+  private int getBatchRowCount() {
     return Integer.highestOneBit(
         Math.min(
             RowWidths.computeMeanRowLimit(inputStringBytes, inputRowCount),
@@ -137,7 +138,7 @@ private int getBatchRowCount() {
     buffer.reset();
     inputRowCount = 0;
     inputStringBytes = 0;
-maxRowBytes = 0;
+    maxRowBytes = 0;
     if (reservation.getBytes() > MAX_REUSED_BYTES) {
       releaseBuffer();
       reservation.close();
@@ -174,9 +175,9 @@ maxRowBytes = 0;
         context.checkCanceled();
         int count = Math.min(getBatchRowCount(), rows.rowCount() - nextIndex);
         if (hasUnevenRows()) {
-count = RowWidths.limitRowCount(rows, sortedRows, nextIndex, count);
-}
-nextIndex += count;
+          count = RowWidths.limitRowCount(rows, sortedRows, nextIndex, count);
+        }
+        nextIndex += count;
         return count == 0 ? null : selector.selectRows(rows, sortedRows, nextIndex - count, count);
       }
     };
@@ -186,7 +187,11 @@ nextIndex += count;
   private void spillBuffer() {
     // Reading a run requires an encoded and a decoded batch.
     long readerBytes =
-        2 * Math.max(Math.min(getBatchRowCount(), RowWidths.computeRowLimit(maxRowBytes)) * maxRowBytes, getBatchRowCount() * (buffer.getRetainedBytes() / buffer.getRowCount() + Long.BYTES));
+        2
+            * Math.max(
+                Math.min(getBatchRowCount(), RowWidths.computeRowLimit(maxRowBytes)) * maxRowBytes,
+                getBatchRowCount()
+                    * (buffer.getRetainedBytes() / buffer.getRowCount() + Long.BYTES));
     mergeWidth =
         Math.clamp(
             Math.max(reservation.getBytes(), MIN_BUFFER_BYTES) / readerBytes, 2, MAX_MERGE_WIDTH);
@@ -219,7 +224,11 @@ nextIndex += count;
 
   private BatchCursor openMerger(List<Run> inputs) {
     return new SortedRunMerger(
-        context, order, inputs.stream().map(Run::file).toList(), getBatchRowCount(), hasUnevenRows());
+        context,
+        order,
+        inputs.stream().map(Run::file).toList(),
+        getBatchRowCount(),
+        hasUnevenRows());
   }
 
   private static void deleteRuns(List<Run> obsoleteRuns) {

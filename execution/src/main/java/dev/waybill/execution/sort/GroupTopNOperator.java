@@ -1,12 +1,12 @@
 package dev.waybill.execution.sort;
 
-import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.memory.MemoryReservation;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchBuilder;
 import dev.waybill.common.vector.BatchSelector;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.execution.BypassPolicy;
 import dev.waybill.execution.ColumnIndexes;
 import dev.waybill.execution.Operator;
@@ -172,11 +172,13 @@ final class GroupTopNOperator implements Operator {
   private void flushBuffer(int retainedCount) {
     Batch rows = buffer.build();
     int rowLimit = RowWidths.computeRowLimitForColumns(rows.columns().length);
-for (int start = 0; start < retainedCount; ) {
-int count = RowWidths.limitRowCount(rows, selectedRows, start, Math.min(rowLimit, retainedCount - start));
-output.addBatch(selector.selectRows(rows, selectedRows, start, count));
-start += count;
-}
+    for (int start = 0; start < retainedCount; ) {
+      int count =
+          RowWidths.limitRowCount(
+              rows, selectedRows, start, Math.min(rowLimit, retainedCount - start));
+      output.addBatch(selector.selectRows(rows, selectedRows, start, count));
+      start += count;
+    }
     bypassPolicy.recordAttempt(
         inputRowCount, retainedCount <= (1 - MIN_DROPPED_FRACTION) * inputRowCount);
     buffer.reset();

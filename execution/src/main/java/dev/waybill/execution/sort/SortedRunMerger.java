@@ -1,9 +1,9 @@
 package dev.waybill.execution.sort;
 
-import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchBuilder;
 import dev.waybill.common.vector.BatchSelector;
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.spill.SpillFile;
 import dev.waybill.function.order.RowOrder;
@@ -40,14 +40,19 @@ final class SortedRunMerger implements BatchCursor {
   private final BatchBuilder staging;
   private final BatchSelector selector;
   private final boolean measuresRows;
-private long selectedBytes;
-private int heapSize;
+  private long selectedBytes;
+  private int heapSize;
 
   /** The order without the leading keys that are equal in all loaded rows. */
   private RowOrder activeOrder;
 
-  SortedRunMerger(TaskContext context, RowOrder order, List<SpillFile> files, int batchRowCount, boolean measuresRows) {
-this.measuresRows = measuresRows;
+  SortedRunMerger(
+      TaskContext context,
+      RowOrder order,
+      List<SpillFile> files,
+      int batchRowCount,
+      boolean measuresRows) {
+    this.measuresRows = measuresRows;
     this.batchRowCount = batchRowCount;
     this.context = context;
     this.order = order;
@@ -70,7 +75,7 @@ this.measuresRows = measuresRows;
   public @Nullable Batch nextBatch() {
     context.checkCanceled();
     staging.reset();
-selectedBytes = 0;
+    selectedBytes = 0;
     while (heapSize > 0 && !isBatchFull(staging.getRowCount())) {
       stageRows(selectRuns(staging.getRowCount()));
       Run first = heap[0];
@@ -88,18 +93,18 @@ selectedBytes = 0;
   }
 
   private boolean isBatchFull(int rowCount) {
-return rowCount == batchRowCount || RowWidths.exceedsBatchLimit(selectedBytes);
-}
+    return rowCount == batchRowCount || RowWidths.exceedsBatchLimit(selectedBytes);
+  }
 
-/** Extends {@code outputRuns} until it is full or a batch ends, and returns its new length. */
+  /** Extends {@code outputRuns} until it is full or a batch ends, and returns its new length. */
   private int selectRuns(int startIndex) {
     int outputCount = startIndex;
     while (!isBatchFull(outputCount)) {
       Run first = heap[0];
       outputRuns[outputCount++] = first;
-if (measuresRows) {
-selectedBytes += RowWidths.measureRowBytes(first.batch, first.row);
-}
+      if (measuresRows) {
+        selectedBytes += RowWidths.measureRowBytes(first.batch, first.row);
+      }
       if (++first.row == first.batch.rowCount()) {
         break;
       }

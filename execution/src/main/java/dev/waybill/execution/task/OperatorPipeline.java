@@ -1,12 +1,12 @@
 package dev.waybill.execution.task;
 
-import dev.waybill.execution.BatchSplitter;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorBuilder;
+import dev.waybill.execution.BatchSplitter;
 import dev.waybill.execution.Operator;
 import dev.waybill.execution.OperatorProfile;
 import dev.waybill.execution.Projections;
@@ -95,7 +95,7 @@ final class OperatorPipeline implements AutoCloseable {
    * Returns a source of the {@code columns} that {@link #selectOutputs} returned for {@code node}.
    */
   private RowSource createSource(PlanNode node, List<Column> columns, BatchSink consumer) {
-var output = new BatchSplitter(Column.getTypes(columns), columns.size(), consumer);
+    var output = new BatchSplitter(Column.getTypes(columns), columns.size(), consumer);
     OperatorProfile profile = context.getProfile();
     if (profile == null) {
       return createOperator(node, columns, output);
@@ -131,7 +131,8 @@ var output = new BatchSplitter(Column.getTypes(columns), columns.size(), consume
       case Unnest unnest ->
           createSource(unnest.input(), new UnnestOperator(unnest, context, output));
       case Expand expand -> createExpand(expand, output);
-      case Window window -> compactBatches(columns, output, sink -> createWindow(window, columns, sink));
+      case Window window ->
+          compactBatches(columns, output, sink -> createWindow(window, columns, sink));
       case Sort sort -> createSort(sort, Limit.UNLIMITED, output);
       case GroupTopN topN ->
           connectOperator(

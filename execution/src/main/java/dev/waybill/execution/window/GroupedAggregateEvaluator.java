@@ -1,8 +1,8 @@
 package dev.waybill.execution.window;
 
-import dev.waybill.common.thread.Cancellation;
 import static dev.waybill.execution.window.SortedRows.MAX_BLOCK_SIZE;
 
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVectorBuilder;
@@ -129,7 +129,7 @@ final class GroupedAggregateEvaluator implements WindowEvaluator {
   }
 
   private void flushPendingRows(SortedRows rows) {
-Cancellation.checkCurrent();
+    Cancellation.checkCurrent();
     var columns = new Vector[operands.size() + 1];
     for (int index = 0; index < operands.size(); index++) {
       columns[index] = operands.get(index).readRows(rows, pendingRows, pendingCount);

@@ -1,8 +1,8 @@
 package dev.waybill.execution.window;
 
-import dev.waybill.common.thread.Cancellation;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorBuilder;
@@ -111,9 +111,9 @@ final class IncrementalAggregateEvaluator implements WindowEvaluator {
     frames.computeFrames(block);
     encodeFramedRows(block);
     Cancellation cancellation = Cancellation.getCurrent();
-results.reset();
+    results.reset();
     for (int row = 0; row < block.getRowCount(); row++) {
-cancellation.checkCanceled();
+      cancellation.checkCanceled();
       for (int range = 0; range < frames.getRangeCount(); range++) {
         moveRange(range, frames.getStarts(range)[row], frames.getEnds(range)[row]);
       }

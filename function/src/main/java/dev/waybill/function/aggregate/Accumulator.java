@@ -39,10 +39,12 @@ public abstract class Accumulator {
 
   public abstract Vector getResults(int startGroupId, int count);
 
-/** Returns how many of the {@code count} groups from {@code startGroupId} one batch should hold. */
-public int limitOutputCount(int startGroupId, int count) {
-return count;
-}
+  /**
+   * Returns how many of the {@code count} groups from {@code startGroupId} one batch should hold.
+   */
+  public int limitOutputCount(int startGroupId, int count) {
+    return count;
+  }
 
   /** Empties the groups in {@code [startGroupId, endGroupId)}. */
   public abstract void clearGroups(int startGroupId, int endGroupId);

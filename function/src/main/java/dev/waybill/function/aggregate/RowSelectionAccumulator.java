@@ -1,12 +1,12 @@
 package dev.waybill.function.aggregate;
 
-import dev.waybill.common.vector.StringVector;
-import dev.waybill.common.vector.BytesVectorBuilder;
-import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BytesVectorBuilder;
 import dev.waybill.common.vector.NullVectors;
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.vector.Selections;
+import dev.waybill.common.vector.StringVector;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorBuilder;
 import dev.waybill.function.order.RowOrder;
@@ -24,8 +24,8 @@ final class RowSelectionAccumulator extends ArrayAccumulator {
   /** The stored row, NULL in every column, that empty groups refer to. */
   private static final int NULL_ROW = 0;
 
-/** A larger string column is compacted when it is full, instead of doubled. */
-private static final int MAX_DOUBLED_BYTES = 1 << 20;
+  /** A larger string column is compacted when it is full, instead of doubled. */
+  private static final int MAX_DOUBLED_BYTES = 1 << 20;
 
   private final RowOrder order;
   private final int[] nonNullIndexes;
@@ -120,11 +120,11 @@ private static final int MAX_DOUBLED_BYTES = 1 << 20;
   }
 
   @Override
-public int limitOutputCount(int startGroupId, int count) {
-return RowWidths.limitRowCount(getStoredRows(), groupRows, startGroupId, count);
-}
+  public int limitOutputCount(int startGroupId, int count) {
+    return RowWidths.limitRowCount(getStoredRows(), groupRows, startGroupId, count);
+  }
 
-@Override
+  @Override
   public void clearGroups(int startGroupId, int endGroupId) {
     Arrays.fill(groupRows, startGroupId, endGroupId, NULL_ROW);
     Arrays.fill(groupPrefixes, startGroupId, endGroupId, Long.MAX_VALUE);
@@ -142,7 +142,7 @@ return RowWidths.limitRowCount(getStoredRows(), groupRows, startGroupId, count);
     long bytes = (long) (Integer.BYTES + Long.BYTES) * groupRows.length;
     for (VectorBuilder builder : builders) {
       // Replacements require a second array even if the groups do not grow.
-bytes += (isLargeStringColumn(builder) ? 2 : 1) * builder.getRetainedBytes();
+      bytes += (isLargeStringColumn(builder) ? 2 : 1) * builder.getRetainedBytes();
     }
     return bytes;
   }
@@ -219,61 +219,66 @@ bytes += (isLargeStringColumn(builder) ? 2 : 1) * builder.getRetainedBytes();
 
   private void storeSelectedRows(Vector[] input, int changedCount) {
     for (int index = 0; index < changedCount; index++) {
-selectedRows[index] = ~groupRows[changedGroupIds[index]];
-}
-if (hasFullStringColumn(input, changedCount)) {
-compactRows(input, changedCount);
-}
-int storedCount = builders[0].getRowCount();
-for (int index = 0; index < changedCount; index++) {
-groupRows[changedGroupIds[index]] = storedCount + index;
-}
-appendRows(input, selectedRows, changedCount);
+      selectedRows[index] = ~groupRows[changedGroupIds[index]];
+    }
+    if (hasFullStringColumn(input, changedCount)) {
+      compactRows(input, changedCount);
+    }
+    int storedCount = builders[0].getRowCount();
+    for (int index = 0; index < changedCount; index++) {
+      groupRows[changedGroupIds[index]] = storedCount + index;
+    }
+    appendRows(input, selectedRows, changedCount);
     if (storedCount + changedCount > 2L * groupRows.length + 16) {
       compactRows();
     }
   }
 
   /** A compaction visits every group, so it is worthwhile only for more bytes than groups. */
-private boolean isLargeStringColumn(VectorBuilder builder) {
-return builder instanceof BytesVectorBuilder strings && strings.getStringBytes() > Math.max(MAX_DOUBLED_BYTES, groupRows.length);
-}
+  private boolean isLargeStringColumn(VectorBuilder builder) {
+    return builder instanceof BytesVectorBuilder strings
+        && strings.getStringBytes() > Math.max(MAX_DOUBLED_BYTES, groupRows.length);
+  }
 
-private boolean hasFullStringColumn(Vector[] input, int addedCount) {
-for (int column = 0; column < builders.length; column++) {
-if (isLargeStringColumn(builders[column]) && !((BytesVectorBuilder) builders[column]).hasCapacity(sumLengths(input[column], selectedRows, addedCount))) {
-return true;
-}
-}
-return false;
-}
+  private boolean hasFullStringColumn(Vector[] input, int addedCount) {
+    for (int column = 0; column < builders.length; column++) {
+      if (isLargeStringColumn(builders[column])
+          && !((BytesVectorBuilder) builders[column])
+              .hasCapacity(sumLengths(input[column], selectedRows, addedCount))) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-private static long sumLengths(Vector strings, int[] rows, int count) {
-return Arrays.stream(rows, 0, count).mapToLong(((StringVector) strings)::getLength).sum();
-}
+  private static long sumLengths(Vector strings, int[] rows, int count) {
+    return Arrays.stream(rows, 0, count).mapToLong(((StringVector) strings)::getLength).sum();
+  }
 
-private void compactRows() {
-compactRows(storedColumns, 0);
-}
+  private void compactRows() {
+    compactRows(storedColumns, 0);
+  }
 
-/** Leaves capacity for the first {@code addedCount} selected rows of {@code input}. */
-private void compactRows(Vector[] input, int addedCount) {
+  /** Leaves capacity for the first {@code addedCount} selected rows of {@code input}. */
+  private void compactRows(Vector[] input, int addedCount) {
     int[] liveRows = new int[getGroupCount()];
     int liveCount = 0;
     for (int groupId = 0; groupId < liveRows.length; groupId++) {
       if (groupRows[groupId] > NULL_ROW) {
-liveRows[liveCount++] = groupRows[groupId];
+        liveRows[liveCount++] = groupRows[groupId];
         groupRows[groupId] = liveCount;
       }
     }
     builders = createBuilders();
     for (int column = 0; column < builders.length; column++) {
-if (builders[column] instanceof BytesVectorBuilder strings) {
-long byteCount = sumLengths(storedColumns[column], liveRows, liveCount) + sumLengths(input[column], selectedRows, addedCount);
-strings.reserveStringBytes(byteCount + byteCount / 2);
-}
-}
-appendRows(storedColumns, liveRows, liveCount);
+      if (builders[column] instanceof BytesVectorBuilder strings) {
+        long byteCount =
+            sumLengths(storedColumns[column], liveRows, liveCount)
+                + sumLengths(input[column], selectedRows, addedCount);
+        strings.reserveStringBytes(byteCount + byteCount / 2);
+      }
+    }
+    appendRows(storedColumns, liveRows, liveCount);
   }
 
   /** Removes all stored rows and keeps the arrays. */

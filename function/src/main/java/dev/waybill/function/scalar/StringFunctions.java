@@ -1,6 +1,5 @@
 package dev.waybill.function.scalar;
 
-import dev.waybill.function.kernel.TextSearch;
 import static dev.waybill.common.type.Type.BIGINT;
 import static dev.waybill.common.type.Type.INTEGER;
 import static dev.waybill.common.type.Type.VARBINARY;
@@ -19,6 +18,7 @@ import dev.waybill.function.kernel.Row;
 import dev.waybill.function.kernel.RowFunction;
 import dev.waybill.function.kernel.RowKernel;
 import dev.waybill.function.kernel.SubstringKernel;
+import dev.waybill.function.kernel.TextSearch;
 import dev.waybill.function.kernel.Utf8;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.CoreFunction;

@@ -1,6 +1,5 @@
 package dev.waybill.function.scalar;
 
-import dev.waybill.function.kernel.TextSearch;
 import static dev.waybill.common.type.Type.BIGINT;
 import static dev.waybill.common.type.Type.BOOLEAN;
 import static dev.waybill.common.type.Type.VARCHAR;
@@ -19,6 +18,7 @@ import dev.waybill.function.kernel.LikePattern;
 import dev.waybill.function.kernel.LikePredicate;
 import dev.waybill.function.kernel.Row;
 import dev.waybill.function.kernel.RowKernel;
+import dev.waybill.function.kernel.TextSearch;
 import dev.waybill.function.kernel.Utf8;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Expression;
@@ -216,7 +216,9 @@ final class StringSearchFunctions {
       text.codePoints().forEach(codePoint -> fields.add(Character.toString(codePoint)));
     } else {
       int start = 0;
-      for (int end = TextSearch.findPart(text, separator, 0); end >= 0; end = TextSearch.findPart(text, separator, start)) {
+      for (int end = TextSearch.findPart(text, separator, 0);
+          end >= 0;
+          end = TextSearch.findPart(text, separator, start)) {
         fields.add(text.substring(start, end));
         start = end + separator.length();
       }

@@ -1,15 +1,15 @@
 package dev.waybill.shuffle.write;
 
-import java.util.Arrays;
-import dev.waybill.common.vector.Selections;
-import dev.waybill.common.vector.BatchSelector;
-import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.BatchSelector;
+import dev.waybill.common.vector.RowWidths;
+import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.shuffle.page.ArrayPool;
 import dev.waybill.shuffle.run.BlockSizes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -31,7 +31,7 @@ public final class PartitionBuffer implements AutoCloseable {
   public record SortedRows(Vector[] columns, BlockSizes blocks, int rowCount, long stringBytes) {}
 
   private final List<Type> types;
-private final int partitionCount;
+  private final int partitionCount;
   private final Consumer<SortedRows> destination;
   private final ArrayPool pool;
   private final int capacity;
@@ -48,7 +48,7 @@ private final int partitionCount;
       ArrayPool pool,
       long bufferBytes) {
     this.types = types;
-this.partitionCount = partitionCount;
+    this.partitionCount = partitionCount;
     this.destination = destination;
     this.pool = pool;
     capacity = computeCapacity(types, partitionCount, bufferBytes);
@@ -74,9 +74,8 @@ this.partitionCount = partitionCount;
         Math.clamp(
             (long) partitionCount * TARGET_BLOCK_ROWS, CACHE_RESIDENT_RUN_ROWS, MAX_RUN_ROWS);
     int minRows = Math.max(MIN_RUN_ROWS, 2 * RowWidths.computeRowLimitForColumns(types.size()));
-// String offsets require one more element than there are rows.
-    return ArrayPool.roundLengthDown(
-            Math.clamp(bufferBytes / rowBytes, minRows, preferredRows))
+    // String offsets require one more element than there are rows.
+    return ArrayPool.roundLengthDown(Math.clamp(bufferBytes / rowBytes, minRows, preferredRows))
         - 1;
   }
 
@@ -93,14 +92,16 @@ this.partitionCount = partitionCount;
   public void writeBatch(Batch batch, int[] partitionIndexes) {
     int count = batch.rowCount();
     if (count > capacity) {
-var selector = new BatchSelector(types);
-for (int start = 0; start < count; start += capacity) {
-int end = Math.min(count, start + capacity);
-writeBatch(selector.selectRows(batch, Selections.getAllRows(), start, end - start), Arrays.copyOfRange(partitionIndexes, start, end));
-}
-return;
-}
-if (count > capacity - rowCount) {
+      var selector = new BatchSelector(types);
+      for (int start = 0; start < count; start += capacity) {
+        int end = Math.min(count, start + capacity);
+        writeBatch(
+            selector.selectRows(batch, Selections.getAllRows(), start, end - start),
+            Arrays.copyOfRange(partitionIndexes, start, end));
+      }
+      return;
+    }
+    if (count > capacity - rowCount) {
       flushRun();
     }
     System.arraycopy(partitionIndexes, 0, partitions, rowCount, count);

@@ -62,23 +62,23 @@ public final class ColumnReader implements AutoCloseable {
    * element of {@code rows} is less than {@code maxRowCount}.
    */
   public Vector readRows(long firstRow, int[] rows, int count) {
-return readRows(firstRow, rows, count, Long.MAX_VALUE);
-}
+    return readRows(firstRow, rows, count, Long.MAX_VALUE);
+  }
 
-/**
- * Throws {@link OversizedBatchException} instead of adding another page to more than {@code
- * maxStringBytes}. The chunk must then be started again.
- */
-public Vector readRows(long firstRow, int[] rows, int count, long maxStringBytes) {
+  /**
+   * Throws {@link OversizedBatchException} instead of adding another page to more than {@code
+   * maxStringBytes}. The chunk must then be started again.
+   */
+  public Vector readRows(long firstRow, int[] rows, int count, long maxStringBytes) {
     if (hasNulls) {
       Arrays.fill(nulls, false);
       hasNulls = false;
     }
     int start = 0;
     while (start < count) {
-if (decoder instanceof StringDecoder strings && strings.getBatchBytes() > maxStringBytes) {
-throw new OversizedBatchException(maxStringBytes);
-}
+      if (decoder instanceof StringDecoder strings && strings.getBatchBytes() > maxStringBytes) {
+        throw new OversizedBatchException(maxStringBytes);
+      }
       long pageEnd = seekRow(firstRow + rows[start]) - firstRow;
       int end = count;
       if (rows[count - 1] >= pageEnd) {

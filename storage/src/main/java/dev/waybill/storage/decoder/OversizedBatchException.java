@@ -5,9 +5,9 @@ import dev.waybill.common.error.WaybillException;
 
 /** The strings of one batch are far longer than the mean of their row group. */
 public final class OversizedBatchException extends WaybillException {
-private static final long serialVersionUID = 1;
+  private static final long serialVersionUID = 1;
 
-OversizedBatchException(long maxStringBytes) {
-super(ErrorCode.LIMIT_EXCEEDED, "The strings of one batch exceed " + maxStringBytes + " bytes");
-}
+  OversizedBatchException(long maxStringBytes) {
+    super(ErrorCode.LIMIT_EXCEEDED, "The strings of one batch exceed " + maxStringBytes + " bytes");
+  }
 }

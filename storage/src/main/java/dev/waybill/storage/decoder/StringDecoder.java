@@ -44,7 +44,7 @@ final class StringDecoder extends ValueDecoder {
 
   @Override
   void startChunk(int valueWidth) {
-flatRowCount = 0;
+    flatRowCount = 0;
     dictionary = EMPTY_STRING;
     entryCount = 0;
   }
@@ -141,11 +141,11 @@ flatRowCount = 0;
   }
 
   /** Returns the length of the strings that the unfinished batch has copied. */
-int getBatchBytes() {
-return offsets[flatRowCount];
-}
+  int getBatchBytes() {
+    return offsets[flatRowCount];
+  }
 
-@Override
+  @Override
   long getRetainedBytes() {
     return (long) data.length
         + dictionary.data().length

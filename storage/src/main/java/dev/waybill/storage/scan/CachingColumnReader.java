@@ -29,7 +29,7 @@ final class CachingColumnReader implements AutoCloseable {
 
   private enum State {
     UNOPENED,
-UNOPENED_PARQUET,
+    UNOPENED_PARQUET,
     TRANSCODED,
     PARQUET
   }
@@ -54,8 +54,8 @@ UNOPENED_PARQUET,
       if (state == State.UNOPENED) {
         openChunk(chunk);
       } else if (state == State.UNOPENED_PARQUET) {
-openParquetChunk(chunk);
-}
+        openParquetChunk(chunk);
+      }
       if (state == State.TRANSCODED) {
         int blockIndex = (int) (firstRow / chunk.batchRowCount());
         return decoder.readRows(blockIndex, chunk.getBatchRowCount(firstRow), rows, count);
@@ -63,7 +63,8 @@ openParquetChunk(chunk);
     } catch (CacheReadException _) {
       openParquetChunk(chunk);
     }
-    return Objects.requireNonNull(parquetReader).readRows(firstRow, rows, count, options.maxStringBytes());
+    return Objects.requireNonNull(parquetReader)
+        .readRows(firstRow, rows, count, options.maxStringBytes());
   }
 
   /** Prepares for another chunk. */
@@ -73,11 +74,11 @@ openParquetChunk(chunk);
   }
 
   /** Reads the next chunk from Parquet, which allows batches of any size. */
-void bypassTranscodedChunk() {
-state = State.UNOPENED_PARQUET;
-}
+  void bypassTranscodedChunk() {
+    state = State.UNOPENED_PARQUET;
+  }
 
-long getRetainedBytes() {
+  long getRetainedBytes() {
     return decoder.getRetainedBytes()
         + (parquetReader == null ? 0 : parquetReader.getRetainedBytes());
   }

@@ -57,10 +57,10 @@ final class ColumnSource implements AutoCloseable {
   }
 
   void bypassTranscodedChunk() {
-reader.bypassTranscodedChunk();
-}
+    reader.bypassTranscodedChunk();
+  }
 
-Vector readRows(long firstRow, int[] rows, int count) {
+  Vector readRows(long firstRow, int[] rows, int count) {
     return switch (binding) {
       case ColumnBinding.Stored _ ->
           reader.readRows(Objects.requireNonNull(chunk), firstRow, rows, count);

@@ -1,10 +1,10 @@
 package dev.waybill.storage.scan;
 
-import dev.waybill.storage.decoder.OversizedBatchException;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Vector;
+import dev.waybill.storage.decoder.OversizedBatchException;
 import dev.waybill.storage.parquet.ParquetFile;
 import dev.waybill.storage.store.ReadAhead;
 import java.util.ArrayList;
@@ -26,13 +26,13 @@ public final class ScanCursor implements TableReader {
 
   private static final int BATCH_REDUCTION_FACTOR = 8;
 
-private final ReadAhead readAhead;
+  private final ReadAhead readAhead;
   private final SplitOpener splits;
   private final List<ColumnSource> columns = new ArrayList<>();
   private final boolean[] isColumnRead;
   private @Nullable OpenSplit split;
   private OpenSplit.@Nullable SelectedRowGroup rowGroup;
-private long closedFilesReadBytes;
+  private long closedFilesReadBytes;
   private long rowGroupRowCount;
   private long batchStartRow;
   private int batchRowCount;
@@ -112,12 +112,12 @@ private long closedFilesReadBytes;
     try {
       return columns.get(columnIndex).readRows(batchStartRow, selectedRows, count);
     } catch (OversizedBatchException e) {
-maxBatchRowCount = Math.ceilDiv(batchRowCount, BATCH_REDUCTION_FACTOR);
-batchRowCount = 0;
-startColumns(Objects.requireNonNull(split), Objects.requireNonNull(rowGroup));
-columns.forEach(ColumnSource::bypassTranscodedChunk);
-throw e;
-} catch (RuntimeException e) {
+      maxBatchRowCount = Math.ceilDiv(batchRowCount, BATCH_REDUCTION_FACTOR);
+      batchRowCount = 0;
+      startColumns(Objects.requireNonNull(split), Objects.requireNonNull(rowGroup));
+      columns.forEach(ColumnSource::bypassTranscodedChunk);
+      throw e;
+    } catch (RuntimeException e) {
       throw translateFailure(e);
     }
   }
@@ -155,18 +155,25 @@ throw e;
       }
     }
     rowGroup = split.nextRowGroup();
-startColumns(split, rowGroup);
-rowGroupRowCount = rowGroup.rowGroup().getNum_rows();
-batchStartRow = 0;
-maxBatchRowCount = rowGroup.batchRowCount();
-return true;
-}
+    startColumns(split, rowGroup);
+    rowGroupRowCount = rowGroup.rowGroup().getNum_rows();
+    batchStartRow = 0;
+    maxBatchRowCount = rowGroup.batchRowCount();
+    return true;
+  }
 
-private void startColumns(OpenSplit openSplit, OpenSplit.SelectedRowGroup next) {
-for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-columns.get(columnIndex).startRowGroup(openSplit.getBinding(columnIndex), openSplit.getFile(), next.rowGroup(), next.chunks().get(columnIndex), next.firstRowPosition());
-}
-}
+  private void startColumns(OpenSplit openSplit, OpenSplit.SelectedRowGroup next) {
+    for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+      columns
+          .get(columnIndex)
+          .startRowGroup(
+              openSplit.getBinding(columnIndex),
+              openSplit.getFile(),
+              next.rowGroup(),
+              next.chunks().get(columnIndex),
+              next.firstRowPosition());
+    }
+  }
 
   private void closeFile() {
     if (split != null) {

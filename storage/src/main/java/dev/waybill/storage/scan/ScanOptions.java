@@ -17,10 +17,15 @@ public record ScanOptions(
     boolean truncatesNanoseconds,
     @Nullable ContentCache cache,
     ReadCounters counters,
-    String queryId, long maxStringBytes) {
-public ScanOptions(boolean truncatesNanoseconds, @Nullable ContentCache cache, ReadCounters counters, String queryId) {
-this(truncatesNanoseconds, cache, counters, queryId, Long.MAX_VALUE);
-}
+    String queryId,
+    long maxStringBytes) {
+  public ScanOptions(
+      boolean truncatesNanoseconds,
+      @Nullable ContentCache cache,
+      ReadCounters counters,
+      String queryId) {
+    this(truncatesNanoseconds, cache, counters, queryId, Long.MAX_VALUE);
+  }
 
   public ScanOptions(
       boolean truncatesNanoseconds, @Nullable ContentCache cache, ReadCounters counters) {

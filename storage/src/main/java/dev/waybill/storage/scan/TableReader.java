@@ -1,8 +1,8 @@
 package dev.waybill.storage.scan;
 
-import dev.waybill.storage.decoder.OversizedBatchException;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Vector;
+import dev.waybill.storage.decoder.OversizedBatchException;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,11 +1,7 @@
 package dev.waybill.testing.fault;
 
-import dev.waybill.testing.TestRuns;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.List;
-import dev.waybill.coordinator.query.RunInfo;
-import dev.waybill.coordinator.query.RunRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.benchmark.reference.DuckDb;
 import dev.waybill.cli.client.WaybillClient;
@@ -14,7 +10,10 @@ import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.ParameterValue;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.testing.ProcessCluster;
+import dev.waybill.testing.TestRuns;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -199,28 +198,48 @@ class CoordinatorSurvivalTest {
   }
 
   @Test
-void refusesALongChainOfTemporaryViews() {
-String script = IntStream.range(0, 6000).mapToObj(index -> "CREATE TEMPORARY VIEW u%d AS FROM u%d;".formatted(index + 1, index)).collect(Collectors.joining());
-assertThatThrownBy(() -> runScript(script)).hasMessageContaining("references to tables and views");
-}
+  void refusesALongChainOfTemporaryViews() {
+    String script =
+        IntStream.range(0, 6000)
+            .mapToObj(index -> "CREATE TEMPORARY VIEW u%d AS FROM u%d;".formatted(index + 1, index))
+            .collect(Collectors.joining());
+    assertThatThrownBy(() -> runScript(script))
+        .hasMessageContaining("references to tables and views");
+  }
 
-@Test
-void boundsTheViewTextsThatARunRecords() {
-runQuery("CREATE VIEW kept AS SELECT 1 /* " + "x".repeat(3_900_000) + " */ AS i").requireResult();
-RunInfo run = runScript("CREATE VIEW IF NOT EXISTS kept AS SELECT 2;".repeat(12));
-runQuery("DROP VIEW kept").requireResult();
-assertThat(run.statements().get(10).error()).hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
-}
+  @Test
+  void boundsTheViewTextsThatARunRecords() {
+    runQuery("CREATE VIEW kept AS SELECT 1 /* " + "x".repeat(3_900_000) + " */ AS i")
+        .requireResult();
+    RunInfo run = runScript("CREATE VIEW IF NOT EXISTS kept AS SELECT 2;".repeat(12));
+    runQuery("DROP VIEW kept").requireResult();
+    assertThat(run.statements().get(10).error())
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+  }
 
-private static RunInfo runScript(String sql) {
-RunInfo run = client.submitRun(TestRuns.createRequest(null, "script: " + sql));
-while (!run.state().isTerminal()) {
-run = client.pollRun(run.submissionId(), RunRequest.MAX_STATEMENT_COUNT);
-}
-return client.getRun(run.submissionId());
-}
+  @Test
+  void scansEachRowOnceWhenABatchIsShortened() {
+    String message = "if(id % 400 = 0, repeat(md5(id::VARCHAR), 2000), 'ok')";
+    runQuery(
+            "CREATE TABLE sorted AS SELECT id, "
+                + message
+                + " AS s FROM range(160000) r(id) ORDER BY (id + 20) % 400")
+        .requireResult();
+    QueryInfo query =
+        runQuery("SELECT id FROM sorted WHERE s = " + message + " GROUP BY id HAVING count(*) = 1");
+    assertThat(query.error()).isNull();
+    assertThat(query.requireResult().rowCount()).isEqualTo(160_000);
+  }
 
-private static String repeatTerm(String template, String delimiter) {
+  private static RunInfo runScript(String sql) {
+    RunInfo run = client.submitRun(TestRuns.createRequest(null, "script: " + sql));
+    while (!run.state().isTerminal()) {
+      run = client.pollRun(run.submissionId(), RunRequest.MAX_STATEMENT_COUNT);
+    }
+    return client.getRun(run.submissionId());
+  }
+
+  private static String repeatTerm(String template, String delimiter) {
     return IntStream.range(0, 30)
         .mapToObj(template::formatted)
         .collect(Collectors.joining(delimiter));

@@ -1,21 +1,21 @@
 package dev.waybill.coordinator.scheduler.lifecycle;
 
-import dev.waybill.coordinator.record.CatalogVersion;
-import dev.waybill.coordinator.record.StatementOutcome;
-import dev.waybill.coordinator.record.Submission;
-import dev.waybill.common.id.SubmissionId;
-import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.id.SubmissionId;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
+import dev.waybill.coordinator.record.CatalogVersion;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.SavedResult;
+import dev.waybill.coordinator.record.StatementOutcome;
+import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.execution.QueryExecution;
 import dev.waybill.coordinator.scheduler.stage.ColumnCastException;
+import dev.waybill.coordinator.state.LoggedRun;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -26,8 +26,8 @@ record QueryCompleter(
   /** Views get a sixteenth of the heap, because the log holds several copies of the state. */
   private static final int METADATA_BYTES_PER_VIEW_BYTE = 8;
 
-/** Above the size of a run, so that all of its statements can create views. */
-private static final long MAX_RUN_VIEW_BYTES = 40 << 20;
+  /** Above the size of a run, so that all of its statements can create views. */
+  private static final long MAX_RUN_VIEW_BYTES = 40 << 20;
 
   void updateQuery(ActiveQuery query, QueryExecution execution) {
     QuerySummary outcome = null;
@@ -85,21 +85,43 @@ private static final long MAX_RUN_VIEW_BYTES = 40 << 20;
         && context.state.getCatalog().validateChange(plan.getCatalogChange(), query.submission)) {
       checkViewLimit(plan.getCatalogChange());
       outcome.setCatalogChange(plan.getCatalogChange());
-}
-checkRunViewLimit(query.submission, outcome.getCatalogChange());
-return outcome.build();
-}
+    }
+    checkRunViewLimit(query.submission, outcome.getCatalogChange());
+    return outcome.build();
+  }
 
-/** A run records the text of a view for each statement that creates, renames or keeps it. */
-private void checkRunViewLimit(Submission submission, CatalogChange change) {
-String name = change.getSourceName().isEmpty() ? submission.getWrite().getName() : change.getSourceName();
-boolean keepsText = change.getName().isEmpty() || !change.getSourceName().isEmpty();
-long byteCount = (keepsText ? context.state.getCatalog().getVersion(name).getViewTextBytes() : change.getViewTextBytes()).size();
-LoggedRun run = byteCount == 0 || submission.getSubmissionId().isEmpty() ? null : context.state.getLoggedRuns().getRuns().get(new SubmissionId(submission.getSubmissionId()));
-if (run != null && byteCount + run.getOutcomes().stream().map(StatementOutcome::getWrittenVersion).filter(CatalogVersion::hasViewText).mapToLong(CatalogVersion::getSerializedSize).sum() > MAX_RUN_VIEW_BYTES) {
-throw new WaybillException(ErrorCode.LIMIT_EXCEEDED, "With %s, the views that the run creates, renames or keeps exceed %d bytes, counting each statement. Divide the run".formatted(name, MAX_RUN_VIEW_BYTES));
-}
-}
+  /** A run records the text of a view for each statement that creates, renames or keeps it. */
+  private void checkRunViewLimit(Submission submission, CatalogChange change) {
+    String name =
+        change.getSourceName().isEmpty() ? submission.getWrite().getName() : change.getSourceName();
+    boolean keepsText = change.getName().isEmpty() || !change.getSourceName().isEmpty();
+    long byteCount =
+        (keepsText
+                ? context.state.getCatalog().getVersion(name).getViewTextBytes()
+                : change.getViewTextBytes())
+            .size();
+    LoggedRun run =
+        byteCount == 0 || submission.getSubmissionId().isEmpty()
+            ? null
+            : context
+                .state
+                .getLoggedRuns()
+                .getRuns()
+                .get(new SubmissionId(submission.getSubmissionId()));
+    if (run != null
+        && byteCount
+                + run.getOutcomes().stream()
+                    .map(StatementOutcome::getWrittenVersion)
+                    .filter(CatalogVersion::hasViewText)
+                    .mapToLong(CatalogVersion::getSerializedSize)
+                    .sum()
+            > MAX_RUN_VIEW_BYTES) {
+      throw new WaybillException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "With %s, the views that the run creates, renames or keeps exceed %d bytes, counting each statement. Divide the run"
+              .formatted(name, MAX_RUN_VIEW_BYTES));
+    }
+  }
 
   /** A store that exceeds the limit still accepts every change that does not enlarge its views. */
   private void checkViewLimit(CatalogChange change) {

@@ -1,6 +1,5 @@
 package dev.waybill.function.spark.library;
 
-import dev.waybill.function.kernel.TextSearch;
 import static dev.waybill.common.type.Type.BOOLEAN;
 import static dev.waybill.common.type.Type.INTEGER;
 import static dev.waybill.common.type.Type.VARCHAR;
@@ -11,6 +10,7 @@ import static dev.waybill.function.spark.library.CallSite.createText;
 import static dev.waybill.function.spark.library.CallSite.foldIfConstant;
 
 import dev.waybill.function.kernel.Row;
+import dev.waybill.function.kernel.TextSearch;
 import dev.waybill.plan.expression.Literal;
 import java.util.Arrays;
 import java.util.List;
@@ -152,7 +152,10 @@ final class SearchFunctions {
     int step = Long.signum(start);
     int index = text.offsetByCodePoints(0, (int) (start > 0 ? start - 1 : length + start)) - step;
     for (long count = 0; count < occurrence; count++) {
-      index = start > 0 ? TextSearch.findPart(text, part, index + step) : TextSearch.findLastPart(text, part, index + step);
+      index =
+          start > 0
+              ? TextSearch.findPart(text, part, index + step)
+              : TextSearch.findLastPart(text, part, index + step);
       if (index < 0) {
         return 0;
       }
