@@ -8,8 +8,10 @@ own `--data`.
 **Cause.** Only temporary clusters checked for another leader.
 
 **Fix.** Every local cluster checks, and stops its processes. It is still a standby for the three lease timeouts that
-the check takes, and a cluster that starts while the other is stopped is not detected.
+the check takes. A stopped cluster has no leader to detect, so `StoreSources` also records each local cluster's data roots
+and catalogs in the store. If those differ, `cluster start` reads the log before it starts a process, and refuses
+unfinished statements.
 
-**Cost.** None.
+**Cost.** One more object in the store. A store of an earlier release has it only after its first start.
 
-**Test.** `ClusterDirectoryTest.refusesAStoreThatAnotherClusterLeads`.
+**Test.** `ClusterDirectoryTest.refusesAStoreThatAnotherClusterLeads` and `refusesAStoreWithUnfinishedStatementsOnOtherData`.

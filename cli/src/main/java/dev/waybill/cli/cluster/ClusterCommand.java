@@ -112,9 +112,11 @@ public final class ClusterCommand {
         ClusterConfig config =
             isNew ? createConfig() : updateConfig(LocalCluster.open(directory).getConfig());
         LocalCluster cluster = LocalCluster.create(directory, config, false);
+        StoreSources.verifySources(cluster);
         try {
           cluster.startMissingProcesses();
           cluster.waitUntilReady();
+          StoreSources.saveSources(cluster);
         } catch (WaybillException e) {
           if (isNew) {
             cluster.stopProcesses();

@@ -54,6 +54,9 @@ public final class TemporaryCluster implements AutoCloseable {
       }
       temporary.cluster.startMissingProcesses();
       temporary.cluster.waitUntilReady();
+      if (storeUri != null) {
+        StoreSources.saveSources(temporary.cluster);
+      }
       var _ =
           temporary.supervisor.scheduleWithFixedDelay(
               temporary.cluster::startMissingProcesses, 1, 1, TimeUnit.SECONDS);

@@ -98,6 +98,13 @@ public final class LogRepair {
     return Collections.unmodifiableList(findings);
   }
 
+  /** Returns whether the next leader would resume a query or a run. */
+  public boolean hasUnfinishedStatements() {
+    DurableState recovered = DurableState.replayLog(repairedState.toByteArray(), List.of());
+    return !recovered.getUnfinishedQueries().isEmpty()
+        || !recovered.getLoggedRuns().getRuns().values().stream().allMatch(LoggedRun::isFinished);
+  }
+
   /** Stores the rebuilt state. No coordinator may be leading. */
   public void applyRepair() {
     log.replaceState(repairedState.toByteArray());

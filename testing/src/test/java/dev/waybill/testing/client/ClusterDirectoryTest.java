@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.gson.JsonObject;
 import dev.waybill.cli.cluster.ClusterConfig;
 import dev.waybill.cli.cluster.LocalCluster;
+import dev.waybill.common.id.QueryId;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.server.api.ApiJson;
 import dev.waybill.testing.CommandProcess;
+import dev.waybill.testing.EmbeddedCluster;
 import dev.waybill.testing.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +85,36 @@ class ClusterDirectoryTest {
           .hasMessageContaining("is in use by the cluster");
       assertThat(LocalCluster.open(second).getStatus().coordinators().getFirst().pid()).isNull();
     }
+  }
+
+  @Test
+  void refusesAStoreWithUnfinishedStatementsOnOtherData() throws IOException {
+    Path first = copyOriginal("stopped", 3);
+    Path second = directory.resolve("other");
+    Path otherData = Files.createDirectory(directory.resolve("other-data"));
+    String storeOption = "--store=" + first + "/store";
+    QueryId queryId;
+    try (var cluster = new EmbeddedCluster(first, directory.resolve("data"), 0, 0, 0)) {
+      var request =
+          new QueryRequest(
+              "create",
+              "",
+              "CREATE TABLE t AS FROM range(3)",
+              Map.of(),
+              QuerySettings.DEFAULTS,
+              Map.of(),
+              "");
+      queryId = cluster.getService().submitQuery(request).queryId();
+    }
+
+    assertThatThrownBy(() -> new ProcessCluster(second, otherData, 1, storeOption).close())
+        .hasMessageContaining("has unfinished statements");
+
+    try (var cluster = new EmbeddedCluster(first, directory.resolve("data"), 0, 0, 0)) {
+      assertThat(cluster.getService().getQuery(queryId).state().isTerminal()).isFalse();
+      cluster.getService().cancelQuery(queryId);
+    }
+    new ProcessCluster(second, otherData, 1, storeOption).close();
   }
 
   private static Path copyOriginal(String name, int formatVersion) throws IOException {
