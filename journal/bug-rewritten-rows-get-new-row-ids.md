@@ -10,6 +10,7 @@ Found by the independent tester of caveats (a model). Script: `bugs/caveats/rewr
 computes both stored columns. Other snapshots lack them, so their content ids do not change.
 
 **Cost.** Two more columns in such files. A write's scans of its own format 3 table share no cached manifests or buckets
-with queries. Tables with a column named like a lineage column still get new ids.
+with queries. If the table has a column with the name of a lineage column, the stored one gets further leading
+underscores. Readers find it by its field id.
 
-**Test.** `TableIdentityTest.keepsTheLineageOfRewrittenRows`.
+**Test.** `TableIdentityTest.keepsTheLineageOfRewrittenRows` and `keepsTheLineageBesideColumnsWithItsNames`.

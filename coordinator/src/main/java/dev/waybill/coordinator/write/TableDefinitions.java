@@ -165,7 +165,7 @@ public final class TableDefinitions {
         && (change instanceof TableChange.ChangeRows || change instanceof TableChange.Compact)) {
       columns.addAll(TargetTable.ROW_LINEAGE_FIELDS);
       TargetTable.ROW_LINEAGE_FIELDS.forEach(
-          field -> sqlFields.add(new Field(field.name(), Type.BIGINT)));
+          field -> sqlFields.add(new Field(table.getStoredName(field), Type.BIGINT)));
     }
     List<NestedField> fields = columns.stream().flatMap(TableDefinitions::streamFields).toList();
     return new FileSchema(

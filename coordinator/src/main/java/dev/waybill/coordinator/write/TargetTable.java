@@ -43,12 +43,20 @@ public record TargetTable(TableMetadata metadata, String rootUri) {
         name, metadata, ObjectStores.open(rootUri).getUri(), snapshotId, index);
   }
 
-  /** Returns whether rewritten rows keep their ids, which a column of the same name prevents. */
+  /** Returns whether rewritten rows keep their ids. */
   public boolean hasRowLineage() {
-    return metadata.formatVersion() >= FIRST_ROW_LINEAGE_VERSION
-        && ROW_LINEAGE_FIELDS.stream()
-            .allMatch(
-                field -> metadata.schema().asStruct().caseInsensitiveField(field.name()) == null);
+    return metadata.formatVersion() >= FIRST_ROW_LINEAGE_VERSION;
+  }
+
+  /**
+   * Returns a name for {@code lineageField} that no column has. Readers find it by its field id.
+   */
+  String getStoredName(Types.NestedField lineageField) {
+    String name = lineageField.name();
+    while (metadata.schema().asStruct().caseInsensitiveField(name) != null) {
+      name = "_" + name;
+    }
+    return name;
   }
 
   long getTargetFileBytes() {

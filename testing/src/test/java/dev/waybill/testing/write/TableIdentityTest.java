@@ -96,6 +96,26 @@ class TableIdentityTest extends CommitFixture {
             .map(sql -> sql.replace("@", name))
             .toArray(String[]::new));
 
+    // The row 50 is either row of the file of the MERGE.
+    assertThat(readLatestFiles(name).replaceFirst("50, 3, ([6-9]|\\d\\d),", "50, 3, new,"))
+        .isEqualTo(
+            "[[1, 1, 1, 3], [2, 0, 2, 1], [3, 0, 3, 2], [4, 2, 4, 4], [5, 0, 5, 2], [50, 3, new, 4]]");
+  }
+
+  @Test
+  void keepsTheLineageBesideColumnsWithItsNames() throws IOException {
+    runSql(
+        "CREATE TABLE t WITH ('format-version' = 3) AS SELECT k, 'a' AS _row_id, 8 AS __ROW_ID, 9 AS _last_updated_sequence_number FROM range(3) r(k) ORDER BY k",
+        "UPDATE t SET _row_id = 'b' WHERE k = 1",
+        "OPTIMIZE t");
+
+    assertThat(runSql("FROM t WHERE _row_id = 'b'")).isEqualTo("[[1, b, 8, 9]]");
+    assertThat(readLatestFiles("t"))
+        .isEqualTo("[[0, a, 8, 9, 0, 1], [1, b, 8, 9, 1, 2], [2, a, 8, 9, 2, 1]]");
+  }
+
+  /** Moves the data files of the current snapshot's statement, and returns all their columns. */
+  private String readLatestFiles(String name) throws IOException {
     TableMetadata table = loadMetadata(name);
     Path writeId =
         Path.of(table.currentSnapshot().manifestListLocation()).getParent().getFileName();
@@ -113,12 +133,7 @@ class TableIdentityTest extends CommitFixture {
                         directory.resolve("files"))
                     .toString()),
             "");
-    // The row 50 is either row of the file of the MERGE.
-    assertThat(
-            awaitRows(cluster.getService().submitQuery(request).queryId())
-                .replaceFirst("50, 3, ([6-9]|\\d\\d),", "50, 3, new,"))
-        .isEqualTo(
-            "[[1, 1, 1, 3], [2, 0, 2, 1], [3, 0, 3, 2], [4, 2, 4, 4], [5, 0, 5, 2], [50, 3, new, 4]]");
+    return awaitRows(cluster.getService().submitQuery(request).queryId());
   }
 
   @Test
