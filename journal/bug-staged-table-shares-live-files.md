@@ -6,9 +6,10 @@ Found by the independent tester of caveats (a model). Script: `bugs/caveats/stag
 
 **Cause.** Every staging table of a statement had the same data files.
 
-**Fix.** After an abandoned staging request, the statement runs again in new directories.
+**Fix.** After an abandoned staging request, the statement runs again in new directories. It first creates an empty
+table under the abandoned name, in that name's default location. The delayed request then fails, so it leaves no table in
+the location of the real one.
 
-**Cost.** One more execution after such a lost request. Both tables still have one location, which matters for a catalog
-that purges whole locations.
+**Cost.** One more execution after such a lost request. The empty table stays in the catalog.
 
-**Test.** `CommitOutcomeTest.sharesNoFileWithAnAbandonedStagingTable`.
+**Test.** `CommitOutcomeTest.sharesNoFileWithAnAbandonedStagingTable` and `sharesNoLocationWithAnAbandonedStagingTable`.

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.planning;
 
+import dev.waybill.coordinator.access.Privilege;
 import dev.waybill.coordinator.access.Rights;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.Submission;
@@ -22,7 +23,8 @@ record ExternalLocations(
     TableLoader loader, Submission submission, Rights rights, boolean isConfined) {
   TableSnapshot confineSnapshot(String name, TableSnapshot snapshot) {
     return appliesToTable(name)
-        ? IcebergSnapshots.confineFiles(snapshot, listLocations(snapshot.uri()))
+        ? IcebergSnapshots.confineFiles(
+            snapshot, listLocations(name, snapshot.uri(), Privilege.READ))
         : snapshot;
   }
 
@@ -30,7 +32,8 @@ record ExternalLocations(
   void checkWrite(PlanRecord plan) {
     if (plan.hasWrite() && appliesToTable(plan.getCatalogChange().getName())) {
       String rootUri = normalizeUri(plan.getWrite().getRootUri());
-      List<String> locations = listLocations(rootUri);
+      List<String> locations =
+          listLocations(plan.getCatalogChange().getName(), rootUri, Privilege.WRITE);
       for (String uri : plan.getWrite().getDirectoryUrisList()) {
         ExternalFiles.verifyInsideLocations(rootUri, normalizeUri(uri), locations);
       }
@@ -44,8 +47,11 @@ record ExternalLocations(
         && !QueryRecords.isAddedTable(submission, name);
   }
 
-  private List<String> listLocations(String rootUri) {
-    boolean isShared = loader.findProtectedLocations(submission).overlapsUri(rootUri);
+  private List<String> listLocations(String name, String rootUri, Privilege privilege) {
+    boolean isShared =
+        loader.findProtectedLocations(submission).overlapsUri(rootUri)
+            || loader.overlapsOtherTable(
+                name, rootUri, other -> !rights.hasPrivilege(privilege, other));
     return Stream.concat(
             isShared ? Stream.empty() : Stream.of(rootUri), rights.listLocations().stream())
         .map(ExternalLocations::normalizeUri)

@@ -66,12 +66,7 @@ final class ExternalCreation {
       if (attempt.getIsStaged()) {
         return renameStagingTable();
       } else if (mayHaveBeenSent) {
-        // In a restored store, even the rename may have been applied.
-        long snapshotId = attempt.getOutcome().getCatalogChange().getState().getSnapshotId();
-        return staging.loadMetadata().isPresent()
-                || table.loadMetadata().map(metadata -> metadata.snapshot(snapshotId)).isPresent()
-            ? AttemptStatus.APPLIED
-            : AttemptStatus.ABANDONED;
+        return decideSentCreation();
       }
       createStagingTable();
       return AttemptStatus.APPLIED;
@@ -84,6 +79,24 @@ final class ExternalCreation {
           ? new WaybillException(ErrorCode.COMMIT_STATE_UNKNOWN, error.getMessage(), e)
           : error;
     }
+  }
+
+  /**
+   * Fences a creating request that has not arrived. It would leave a staging table in the location
+   * of the real table, whose files a purge of the staging table could then delete.
+   */
+  private AttemptStatus decideSentCreation() {
+    if (staging.loadMetadata().isEmpty()) {
+      // In a restored store, even the rename may have been applied.
+      long snapshotId = attempt.getOutcome().getCatalogChange().getState().getSnapshotId();
+      if (table.loadMetadata().map(metadata -> metadata.snapshot(snapshotId)).isPresent()) {
+        return AttemptStatus.APPLIED;
+      }
+      FenceTables.createFence(staging);
+    }
+    return staging.loadMetadata().filter(metadata -> !FenceTables.isFence(metadata)).isPresent()
+        ? AttemptStatus.APPLIED
+        : AttemptStatus.ABANDONED;
   }
 
   private void createStagingTable() {

@@ -9,12 +9,10 @@ import dev.waybill.storage.iceberg.CatalogTable;
 import dev.waybill.storage.iceberg.IcebergErrors;
 import java.util.List;
 import java.util.Optional;
-import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
-import org.apache.iceberg.types.Types;
 
 /**
  * Drops a table of a REST catalog, so that no delayed request affects a later table of that name.
@@ -25,8 +23,6 @@ import org.apache.iceberg.types.Types;
  */
 final class ExternalDrop {
   private static final String TOMBSTONE_PREFIX = "waybill_dropped_";
-  private static final Schema EMPTY_TOMBSTONE_SCHEMA =
-      new Schema(Types.NestedField.optional(1, "unused", Types.BooleanType.get()));
 
   private final CatalogTable table;
   private final CatalogTable tombstone;
@@ -84,22 +80,14 @@ final class ExternalDrop {
 
   /** Creates an empty tombstone unless one exists. */
   void createTombstone() {
-    try {
-      table.catalog().createTable(tombstone.identifier(), EMPTY_TOMBSTONE_SCHEMA);
-    } catch (AlreadyExistsException _) {
-      // A copy of the rename has been applied.
-    } catch (RuntimeException e) {
-      throw IcebergErrors.translateFailure("Cannot create " + tombstone.identifier(), e);
-    }
+    FenceTables.createFence(tombstone);
   }
 
   /** Reverts the rename of a table that another engine created while the request was in flight. */
   private void restoreOtherTable() {
     if (tombstone
         .loadMetadata()
-        .filter(renamed ->
-            !renamed.uuid().equals(tableUuid)
-                && !renamed.schema().sameSchema(EMPTY_TOMBSTONE_SCHEMA))
+        .filter(renamed -> !renamed.uuid().equals(tableUuid) && !FenceTables.isFence(renamed))
         .isPresent()) {
       table.catalog().renameTable(tombstone.identifier(), table.identifier());
       createTombstone();

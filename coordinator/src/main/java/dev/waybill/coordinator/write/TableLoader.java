@@ -24,6 +24,7 @@ import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.writer.WrittenFile;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
@@ -84,6 +85,15 @@ public final class TableLoader {
 
   public ProtectedLocations findProtectedLocations(Submission submission) {
     return new ProtectedLocations(store, dataRoots, submission);
+  }
+
+  /**
+   * Returns whether {@code rootUri}, the location of the external table {@code name}, overlaps that
+   * of another table of its catalog whose name satisfies {@code isProtected}. A location that ends
+   * with the table's namespace and name belongs to it. For any other, this loads those tables.
+   */
+  public boolean overlapsOtherTable(String name, String rootUri, Predicate<String> isProtected) {
+    return SharedLocations.overlapsOtherTable(getExternalTable(name), rootUri, isProtected);
   }
 
   public boolean isExternal(String name) {

@@ -127,6 +127,10 @@ final class WriteCleanup {
     List<String> locations = new ArrayList<>(List.of(directoryUri));
     owner
         .filter(table -> !isExternal || directories.getTableUuid().equals(table.metadata().uuid()))
+        .filter(table ->
+            !isExternal
+                || !tables.overlapsOtherTable(
+                    directories.getExternalTableName(), table.rootUri(), _ -> true))
         .ifPresent(table -> {
           locations.add(table.rootUri());
           if (isExternal) {

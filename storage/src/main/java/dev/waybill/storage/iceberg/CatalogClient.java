@@ -166,7 +166,7 @@ final class CatalogClient {
   }
 
   /** A catalog that refuses listings still has the tables whose names are in lower case. */
-  private static <T> List<T> listCandidates(Supplier<List<T>> listing) {
+  static <T> List<T> listCandidates(Supplier<List<T>> listing) {
     try {
       return listVisible(listing);
     } catch (RESTException | IllegalArgumentException e) {
@@ -183,7 +183,7 @@ final class CatalogClient {
         listTables(client, Namespace.empty()).stream().map(table -> name + "." + table).toList());
   }
 
-  private static List<TableIdentifier> listTables(RESTCatalog client, Namespace parent) {
+  static List<TableIdentifier> listTables(RESTCatalog client, Namespace parent) {
     List<TableIdentifier> tables = new ArrayList<>();
     if (!parent.isEmpty()) {
       tables.addAll(listVisible(() -> client.listTables(parent)));

@@ -1,9 +1,11 @@
 package dev.waybill.storage.iceberg;
 
+import java.util.List;
 import java.util.Optional;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
@@ -26,6 +28,18 @@ public record CatalogTable(RESTCatalog catalog, TableIdentifier identifier) {
             return Optional.empty();
           }
         });
+  }
+
+  /** Returns the other visible tables of the catalog. It blocks. */
+  public List<CatalogTable> listOtherTables() {
+    return IcebergErrors.runRead(
+        "the catalog " + catalog.name(),
+        () ->
+            CatalogClient.listCandidates(() -> CatalogClient.listTables(catalog, Namespace.empty()))
+                .stream()
+                .filter(other -> !other.equals(identifier))
+                .map(other -> new CatalogTable(catalog, other))
+                .toList());
   }
 
   /**

@@ -2,10 +2,12 @@ package dev.waybill.testing.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.storage.iceberg.ObjectStoreFileIo;
+import dev.waybill.testing.ExpectedFailure;
 import dev.waybill.testing.Polling;
 import dev.waybill.testing.write.TestRestCatalog.StatusException;
 import java.io.IOException;
@@ -169,6 +171,7 @@ class CommitOutcomeTest extends CommitFixture {
   void sharesNoFileWithAnAbandonedStagingTable() {
     delayNextRequest(504);
     runSql(CREATE);
+    dropOtherTables();
     var response = (LoadTableResponse) delayedRequest.join().get();
     assertThat(
             Path.of(response.tableMetadata().currentSnapshot().manifestListLocation()).getParent())
@@ -180,6 +183,33 @@ class CommitOutcomeTest extends CommitFixture {
   }
 
   @Test
+  void sharesNoLocationWithAnAbandonedStagingTable() {
+    delayNextRequest(504);
+    runSql(CREATE);
+
+    assertThatThrownBy(delayedRequest.join()::get).hasMessageContaining("already exists");
+    assertThat(server.catalog.listTables(Namespace.of("db")))
+        .map(table -> server.catalog.loadTable(table).location())
+        .doesNotHaveDuplicates();
+    assertThat(runSql(SELECT)).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void keepsANewTableAfterAnotherEngineDropsATombstone() {
+    runSql(CREATE);
+    delayNextRequest(504);
+    runSql("DROP TABLE lake.db.t", CREATE);
+    dropOtherTables();
+
+    var _ = catchThrowable(delayedRequest.join()::get);
+
+    ExpectedFailure.verifyOutcome(
+        server.catalog.tableExists(TableIdentifier.of("db", "t")) ? "kept" : "renamed",
+        "kept",
+        "renamed");
+  }
+
+  @Test
   void createsATableWhoseAppliedRequestIsAnsweredWithStatus503() {
     server.interceptNextCommit(commit -> {
       var _ = commit.get();
@@ -187,6 +217,12 @@ class CommitOutcomeTest extends CommitFixture {
     });
 
     assertThat(runSql(CREATE, SELECT)).isEqualTo("[[1]]");
+  }
+
+  private void dropOtherTables() {
+    server.catalog.listTables(Namespace.of("db")).stream()
+        .filter(table -> !table.name().equals("t"))
+        .forEach(table -> server.catalog.dropTable(table, /* purge= */ false));
   }
 
   private void delayNextRequest(int status) {

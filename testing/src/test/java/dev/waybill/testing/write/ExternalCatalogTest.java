@@ -282,6 +282,12 @@ class ExternalCatalogTest extends RepeatedWriteContract {
     runSql("DROP TABLE @c");
 
     if (requestIndex == 0) {
+      assertThatThrownBy(delayedRequest::get).hasMessageContaining("already exists");
+      // The request is applied once another engine has dropped its fence.
+      server
+          .catalog
+          .listTables(Namespace.of("db"))
+          .forEach(fence -> server.catalog.dropTable(fence, /* purge= */ false));
       var _ = delayedRequest.get();
     } else {
       assertThatThrownBy(delayedRequest::get).isInstanceOf(NoSuchTableException.class);

@@ -12,6 +12,7 @@ import dev.waybill.coordinator.access.Grant;
 import dev.waybill.coordinator.access.Privilege;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.testing.ExpectedFailure;
 import dev.waybill.testing.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -206,6 +207,46 @@ class FileOwnershipTest extends CommitFixture {
 
     users.addGrant("analyst", new Grant(Privilege.READ, directory.toString()));
     assertThat(runAsAnalyst(SELECT)).isEqualTo("[[1], [5]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"db", "db/u", "db/u/data"})
+  void protectsATableFromAnotherOneWithItsLocation(String location) throws IOException {
+    runSql("CREATE TABLE lake.db.u AS SELECT 7 AS v");
+    Path file = directory.resolve(listTableFiles().getFirst());
+    runSql(CREATE);
+    loadTable("t")
+        .updateLocation()
+        .setLocation(directory.resolve("warehouse/" + location).toString())
+        .commit();
+    runSql("CREATE OR REPLACE TABLE lake.db.t AS SELECT 2 AS v");
+    addFile("", file);
+    UserService users = cluster.getService().getAccess().getUsers();
+    users.putUser("analyst", List.of());
+    users.addGrant("analyst", new Grant(Privilege.WRITE, "lake.db.t"));
+
+    assertDenied(SELECT, OVERWRITE, VACUUM);
+    users.addGrant("analyst", new Grant(Privilege.READ, "lake.db.u"));
+    assertThat(runAsAnalyst(SELECT)).isEqualTo("[[2], [7]]");
+    assertDenied(VACUUM);
+
+    runSql("TRUNCATE lake.db.t");
+    vacuumTable();
+    assertThat(file).exists();
+  }
+
+  @Test
+  void protectsARenamedTableFromANewOneWithItsFormerName() throws IOException {
+    runSql("CREATE TABLE lake.db.t AS SELECT 7 AS v");
+    Path file = directory.resolve(listTableFiles().getFirst());
+    server.catalog.renameTable(TableIdentifier.of("db", "t"), TableIdentifier.of("db", "u"));
+    runSql(CREATE);
+    addFile("", file);
+    runSql("TRUNCATE lake.db.t");
+
+    vacuumTable();
+
+    ExpectedFailure.verifyOutcome(Files.exists(file) ? "kept" : "deleted", "kept", "deleted");
   }
 
   @Test
