@@ -36,7 +36,7 @@ public final class QueryPlanner {
       ClusterShape shape,
       List<BucketOffer> offers) {
     var costModel = new CostModel(settings, shape);
-    var buckets = new BucketAssigner(query.tables(), settings, offers);
+    var buckets = new BucketAssigner(query.tables(), settings, shape, offers);
     return PlanningBudget.runWithBudget(() -> {
       LogicalOptimizer.OptimizedPlan optimized =
           LogicalOptimizer.optimizePlan(

@@ -30,6 +30,13 @@ public final class LayoutSelector {
 
   private static final int MAX_BUCKET_COUNT = 1 << 15;
 
+  /**
+   * The largest ratio of a cached layout's bucket count to the preferred one. Another query's
+   * {@code shuffle.partitions} or a larger cluster can leave a layout whose tasks cost more than a
+   * shuffle.
+   */
+  private static final int MAX_BUCKET_COUNT_RATIO = 16;
+
   /** The hash tables of a slice then fit in the processor cache. */
   private static final double SLICE_ROW_COUNT = 256 << 10;
 
@@ -69,14 +76,15 @@ public final class LayoutSelector {
             .max()
             .orElse(0);
     int preferredCount = chooseBucketCount(shape, rowCount);
+    int forcedCount = settings.get(QuerySettings.SHUFFLE_PARTITIONS);
     // Only layouts with equal counts can be joined, so a tolerable count is kept.
     Optional<BucketLayout> existing =
         cachedOffers.stream()
             .map(BucketOffer::layout)
             .filter(
                 layout -> layout.bucketCount() >= preferredCount / 2 && isUsable(layout, settings))
+            .filter(layout -> !hasExcessiveBuckets(layout, settings, shape, rowCount))
             .findFirst();
-    int forcedCount = settings.get(QuerySettings.SHUFFLE_PARTITIONS);
     bucketCount =
         existing
             .map(BucketLayout::bucketCount)
@@ -163,6 +171,18 @@ public final class LayoutSelector {
         && (forcedCount == 0
             || (forcedCount % layout.bucketCount() == 0
                 && layout.getMaxPartitionCount() % forcedCount == 0));
+  }
+
+  /**
+   * Returns whether a task per bucket of {@code layout} is far more than queries on tables of at
+   * most {@code rowCount} rows would run, or than {@code settings} request.
+   */
+  public static boolean hasExcessiveBuckets(
+      BucketLayout layout, QuerySettings settings, ClusterShape shape, double rowCount) {
+    return layout.bucketCount()
+        > Math.max(
+            settings.get(QuerySettings.SHUFFLE_PARTITIONS),
+            MAX_BUCKET_COUNT_RATIO * chooseBucketCount(shape, rowCount));
   }
 
   static int chooseBucketCount(ClusterShape shape, double rowCount) {

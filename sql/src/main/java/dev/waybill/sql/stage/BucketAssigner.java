@@ -10,6 +10,7 @@ import dev.waybill.plan.node.Scan;
 import dev.waybill.sql.bucket.BucketOffer;
 import dev.waybill.sql.bucket.LayoutSelector;
 import dev.waybill.sql.bucket.ScanRequest;
+import dev.waybill.sql.cost.ClusterShape;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.sql.rewrite.PlanningBudget;
@@ -38,10 +39,28 @@ public final class BucketAssigner {
   private record Option(int scanIndex, BucketSource source) {}
 
   public BucketAssigner(
-      Map<String, TableSnapshot> tables, QuerySettings settings, List<BucketOffer> offers) {
+      Map<String, TableSnapshot> tables,
+      QuerySettings settings,
+      ClusterShape shape,
+      List<BucketOffer> offers) {
     this.tables = tables;
     this.settings = settings;
-    this.offers = Lists.filter(offers, offer -> LayoutSelector.isUsable(offer.layout(), settings));
+    double maxRowCount =
+        offers.isEmpty()
+            ? 0
+            : tables.values().stream()
+                .mapToDouble(table -> (double) table.files().getRowCount())
+                .max()
+                .orElse(0);
+    // The bucket count of a pass was chosen for the largest table of all its queries.
+    this.offers =
+        Lists.filter(
+            offers,
+            offer ->
+                LayoutSelector.isUsable(offer.layout(), settings)
+                    && (offer.isForPass()
+                        || !LayoutSelector.hasExcessiveBuckets(
+                            offer.layout(), settings, shape, maxRowCount)));
   }
 
   /**

@@ -3,7 +3,10 @@ package dev.waybill.sql.bucket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.plan.bucket.FileGroup;
+import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.stage.QueryPlan;
+import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.sql.QueryPlanner;
 import dev.waybill.sql.TestPlanner;
 import dev.waybill.sql.cost.ClusterShape;
@@ -14,6 +17,7 @@ import dev.waybill.storage.table.FileList;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,9 +38,74 @@ class LayoutSelectorTest {
   })
   void sharesAKeyUnlessOneValueWouldDominateAPass(
       int workerCount, double nullFraction, double hotFraction, boolean isShared) {
-    var shape =
-        new ClusterShape(
-            workerCount, SLOTS_PER_WORKER * workerCount, 8L << 30, 1L << 50, workerCount);
+    ClusterShape shape = createShape(workerCount);
+    List<BucketDemand> demands =
+        createDemands(shape, createQuery(workerCount, nullFraction, hotFraction));
+
+    LayoutSelection selection =
+        LayoutSelector.selectLayouts(
+            LayoutSelection.EMPTY, demands, List.of(), QuerySettings.DEFAULTS, shape);
+
+    assertThat(selection.listOffers())
+        .hasSize(isShared ? 1 : 0)
+        .allMatch(offer -> offer.layout().bucketCount() >= 2 * shape.slotCount());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2048, 0, true", "20000, 0, false", "20000, 20000, true"})
+  void adoptsACachedBucketCountUnlessItIsExcessive(
+      int cachedCount, int forcedCount, boolean isAdopted) {
+    ClusterShape shape = createShape(16);
+    AnalyzedStatement.Query query = createQuery(16, 0, 0);
+    List<BucketDemand> demands = createDemands(shape, query);
+    BucketOffer created =
+        LayoutSelector.selectLayouts(
+                LayoutSelection.EMPTY, demands, List.of(), forcePartitions(cachedCount), shape)
+            .listOffers()
+            .getFirst();
+    List<BucketOffer> cached =
+        List.of(
+            new BucketOffer(
+                created.layout(),
+                created.shuffledGroups().stream().map(FileGroup::id).collect(Collectors.toSet()),
+                List.of()));
+    QuerySettings settings = forcePartitions(forcedCount);
+
+    assertThat(LayoutSelector.selectCachedLayouts(demands, cached, settings, shape).listOffers())
+        .hasSize(isAdopted ? 1 : 0);
+    assertThat(
+            LayoutSelector.selectLayouts(LayoutSelection.EMPTY, demands, cached, settings, shape)
+                .listOffers())
+        .extracting(offer -> offer.layout().bucketCount())
+        .containsExactly(isAdopted ? cachedCount : 1024);
+    QueryPlan singlePlan =
+        QueryPlanner.planQuery(
+            query,
+            new StageOutput.Result(query.fields()),
+            settings,
+            shape,
+            List.of(cached.getFirst().withoutPass()));
+    assertThat(
+            singlePlan.stages().stream()
+                .flatMap(stage -> stage.root().findNodes(Scan.class).stream())
+                .anyMatch(scan -> scan.buckets() != null))
+        .isEqualTo(isAdopted);
+  }
+
+  private static QuerySettings forcePartitions(int partitionCount) {
+    return partitionCount == 0
+        ? QuerySettings.DEFAULTS
+        : new QuerySettings(
+            Map.of(QuerySettings.SHUFFLE_PARTITIONS.key(), Integer.toString(partitionCount)));
+  }
+
+  private static ClusterShape createShape(int workerCount) {
+    return new ClusterShape(
+        workerCount, SLOTS_PER_WORKER * workerCount, 8L << 30, 1L << 50, workerCount);
+  }
+
+  private static AnalyzedStatement.Query createQuery(
+      int fileCount, double nullFraction, double hotFraction) {
     AnalyzedStatement.Query query =
         TestPlanner.analyzeQuery(
             "SELECT sum(n) FROM (SELECT rank() OVER (PARTITION BY order_id ORDER BY amount) n FROM sales)");
@@ -47,7 +116,7 @@ class LayoutSelectorTest {
             sales.handle(),
             sales.schema(),
             FileList.of(
-                IntStream.range(0, workerCount)
+                IntStream.range(0, fileCount)
                     .mapToObj(index ->
                         new DataFile(
                             "%04d.parquet".formatted(index),
@@ -56,26 +125,19 @@ class LayoutSelectorTest {
                             FILE_ROW_COUNT))
                     .toList()),
             _ -> new ColumnStatistics(1e8, nullFraction, null, null, Long.BYTES, 0, hotFraction));
-    QueryPlan plan =
-        QueryPlanner.planQuery(
-            new AnalyzedStatement.Query(query.root(), query.fields(), Map.of("sales", table)),
-            QuerySettings.DEFAULTS,
-            shape);
-    List<BucketDemand> demands =
-        IntStream.range(0, 20)
-            .boxed()
-            .flatMap(_ ->
-                QueryDemands.analyzePlan(plan, _ -> table, QuerySettings.DEFAULTS, shape)
-                    .demands()
-                    .stream())
-            .toList();
+    return new AnalyzedStatement.Query(query.root(), query.fields(), Map.of("sales", table));
+  }
 
-    LayoutSelection selection =
-        LayoutSelector.selectLayouts(
-            LayoutSelection.EMPTY, demands, List.of(), QuerySettings.DEFAULTS, shape);
-
-    assertThat(selection.listOffers())
-        .hasSize(isShared ? 1 : 0)
-        .allMatch(offer -> offer.layout().bucketCount() >= 2 * shape.slotCount());
+  private static List<BucketDemand> createDemands(
+      ClusterShape shape, AnalyzedStatement.Query query) {
+    TableSnapshot table = query.tables().get("sales");
+    QueryPlan plan = QueryPlanner.planQuery(query, QuerySettings.DEFAULTS, shape);
+    return IntStream.range(0, 20)
+        .boxed()
+        .flatMap(_ ->
+            QueryDemands.analyzePlan(plan, _ -> table, QuerySettings.DEFAULTS, shape)
+                .demands()
+                .stream())
+        .toList();
   }
 }
