@@ -22,6 +22,7 @@ import dev.waybill.coordinator.record.AuditRecord;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.run.CheckTimeout;
 import dev.waybill.coordinator.run.RunAnalyzer;
 import dev.waybill.coordinator.run.RunChecker;
 import dev.waybill.coordinator.run.RunRecords;
@@ -145,12 +146,14 @@ final class LocalQueryService implements QueryService {
   public List<Field> checkQuery(QueryRequest request) {
     Catalog catalog = readCatalog();
     ClusterShape shape = readState(Scheduler::getClusterShape);
-    return runPlanner(() ->
-        planner.checkQuery(
-            createSubmission(request),
-            planner.openSnapshotSet(request.extraTables(), getAccess().getRights()),
-            catalog,
-            shape));
+    return runCheck(
+        request,
+        () ->
+            planner.checkQuery(
+                createSubmission(request),
+                planner.openSnapshotSet(request.extraTables(), getAccess().getRights()),
+                catalog,
+                shape));
   }
 
   @Override
@@ -207,7 +210,7 @@ final class LocalQueryService implements QueryService {
   @Override
   public StatementDescription describeStatement(QueryRequest request) {
     Catalog catalog = readCatalog();
-    return runPlanner(() -> planner.describeStatement(createSubmission(request), catalog));
+    return runCheck(request, () -> planner.describeStatement(createSubmission(request), catalog));
   }
 
   @Override
@@ -265,6 +268,10 @@ final class LocalQueryService implements QueryService {
   /** Gives {@code now()} a value in a run that is only planned. */
   private static RunRecord setCurrentTime(RunRecord run) {
     return run.toBuilder().setTimeMillis(System.currentTimeMillis()).build();
+  }
+
+  private <T> T runCheck(QueryRequest request, Supplier<T> check) {
+    return runPlanner(() -> CheckTimeout.runCheck(request.settings(), check));
   }
 
   private <T> T runPlanner(Supplier<T> work) {

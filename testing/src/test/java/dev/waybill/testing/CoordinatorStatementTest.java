@@ -174,6 +174,16 @@ class CoordinatorStatementTest {
   }
 
   @Test
+  void endsChecksAtTheQueryTimeout() {
+    String sql = "SELECT * FROM (VALUES (1 + 1)" + ", (1 + 1)".repeat(3000) + ") t(n)";
+    var request = QueryRequest.of(sql, new QuerySettings(Map.of("query.timeout", "1ms")));
+
+    assertError(() -> cluster.getService().checkQuery(request), ErrorCode.QUERY_TIMEOUT);
+    assertThat(cluster.getService().checkQuery(QueryRequest.of(sql, QuerySettings.DEFAULTS)))
+        .hasSize(1);
+  }
+
+  @Test
   void checksStatementAgainstPrecedingCreations() {
     RunRequest run =
         TestRuns.createRequest(

@@ -3,6 +3,7 @@ package dev.waybill.coordinator.run;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
+import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.planning.SqlPlanner;
 import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.coordinator.query.StatementCheck;
@@ -35,8 +36,17 @@ public final class RunChecker {
       Submission submission = RunRecords.createSubmission(run, checks.size());
       QueryError error =
           statement.hasFailure() ? QueryRecords.decodeFailure(statement.getFailure()) : null;
+      Catalog precedingCatalog = assumedCatalog;
+      var settings = QuerySettings.ofValidEntries(submission.getSettingsMap());
       try {
-        var _ = planner.checkQuery(submission, snapshots, assumedCatalog, shape);
+        if (statement.hasWrite()) {
+          assumedCatalog =
+              CheckTimeout.runCheck(
+                  settings, () -> planner.assumeStatement(submission, snapshots, precedingCatalog));
+        }
+        var _ =
+            CheckTimeout.runCheck(
+                settings, () -> planner.checkQuery(submission, snapshots, precedingCatalog, shape));
       } catch (RuntimeException e) {
         error = Objects.requireNonNullElse(error, QueryError.of(WaybillException.from(e)));
       }
@@ -45,9 +55,6 @@ public final class RunChecker {
               statement.getName(),
               error,
               error == null ? List.of() : listRefusals(submission, error)));
-      if (statement.hasWrite()) {
-        assumedCatalog = planner.assumeStatement(submission, snapshots, assumedCatalog);
-      }
     }
     return checks;
   }

@@ -3,6 +3,7 @@ package dev.waybill.coordinator.scheduler.execution;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.thread.Cancellation;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.InputTable;
 import dev.waybill.coordinator.planning.PlannedStage;
@@ -79,7 +80,9 @@ public final class QueryExecution implements ConsumingQuery {
   /** The statistics that the latest revision received. */
   private Map<PlanStageId, StageStatistics> revisedStatistics = Map.of();
 
-  private State state = State.RUNNING;
+  /** A planner thread reads it, to abandon the revision of an ended query. */
+  private volatile State state = State.RUNNING;
+
   private ExecutablePlan plan;
   private List<StageExecution> runnableStages = List.of();
   private List<StageExecution> runnableBucketStages = List.of();
@@ -460,10 +463,13 @@ public final class QueryExecution implements ConsumingQuery {
     context.runInBackground(
         context.environment.plannerPool(),
         () ->
-            context
-                .environment
-                .planner()
-                .replanQuery(currentPlan, startedStageIds, statistics, shape),
+            Cancellation.runCancelable(
+                this::hasEnded,
+                () ->
+                    context
+                        .environment
+                        .planner()
+                        .replanQuery(currentPlan, startedStageIds, statistics, shape)),
         this::applyRevision,
         this::fail);
   }
