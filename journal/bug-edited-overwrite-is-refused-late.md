@@ -1,11 +1,13 @@
-# An edited overwrite is refused only after a connected write has repeated
+# An edited overwrite was refused after connected writes had repeated
 
-- **Found by:** The author of the model-based test (a model). Script: none.
-- **Symptom:** With `--rerun` of a `CREATE` and of an edited `INSERT OVERWRITE` that another run's write blocks, the
-  `CREATE` repeats before the overwrite fails. No row is lost.
-- **Cause:** From reading: `RepetitionPreview` plans no edited text, because a crash there would be attributed to no
-  statement.
-- **Fix:** None; the bug is open.
+- **Found by:** `RepetitionModelTest`, seeds 862, 1242 and 1301. Script: none.
+- **Symptom:** The rerun of an edited `INSERT OVERWRITE` that would discard another writer's row was refused only at its commit.
+  The `CREATE` before it had already repeated.
+- **Cause:** `RepetitionPreview` checked a commit in advance only if the comparison of inputs had produced a plan. An edited
+  write and one without inputs need no comparison.
+- **Fix:** The preview plans every write that it expects to repeat. A crash during that planning counts for the statement.
 - **Failed attempts:** None.
-- **Cost:** None.
-- **Test:** None; seed 862 of `RepetitionModelTest` showed it.
+- **Cost:** Such a write is planned once more. One that cannot be planned until its inputs are created again, for example because
+  it reads a new column, is still checked only at its commit.
+- **Test:** `RepetitionDecisionTest.refusesAnEditedOverwriteBeforeAConnectedWriteRepeats`. The remaining case is the expected
+  failure `refusesAnOverwriteOfANewColumnBeforeAConnectedWriteRepeats`.

@@ -228,8 +228,9 @@ final class RepetitionPreview {
           if (statement.record.getWrite().getKind() == TableWrite.Kind.CREATE) {
             repeatedCreations.putIfAbsent(target.getName(), statement);
           }
-          if (hasCurrentTable && inputs.plan() != null && inputs.plan().hasWrite()) {
-            return verifyCommit(statement, repetition, inputs.plan());
+          if (hasCurrentTable) {
+            return planWrite(statement, inputs, committed)
+                .thenCompose(planned -> verifyCommit(statement, repetition, planned.plan()));
           }
         }
       }
@@ -237,9 +238,27 @@ final class RepetitionPreview {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Plans a write whose decision needed no plan, because it was edited or has no inputs. */
+  private CompletableFuture<InputComparison> planWrite(
+      ActiveStatement statement, InputComparison inputs, List<QuerySummary> committed) {
+    if (inputs.plan() != null || inputs.planningError() != null) {
+      return CompletableFuture.completedFuture(inputs);
+    }
+    var comparer = new InputComparer(context, queries, statement, inputs.versions(), committed);
+    // A statement that finishes meanwhile never receives its permit.
+    return statement
+        .run
+        .planner
+        .planWithPermit(statement, comparer::compareInAdvance)
+        .applyToEither(statement.started.thenApply(_ -> inputs), planned -> planned);
+  }
+
   /** Performs the check of the commit in advance, as far as it does not depend on the new rows. */
   private CompletableFuture<Void> verifyCommit(
-      ActiveStatement statement, RepeatedWrite repetition, PlanRecord plan) {
+      ActiveStatement statement, RepeatedWrite repetition, @Nullable PlanRecord plan) {
+    if (plan == null || !plan.hasWrite()) {
+      return CompletableFuture.completedFuture(null);
+    }
     Submission submission =
         statement.createSubmission(queries.getClusterId()).setRepeatedWrite(repetition).build();
     CatalogEntry entry =

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,15 @@ final class StatementPlanner {
     return isolation
         .acquirePermit(statement)
         .thenCompose(_ -> getSnapshots().resolveTables(statement.record.getReadNamesList()));
+  }
+
+  /** Runs {@code planning} so that a crash of the leader counts for {@code statement}. */
+  <T> CompletableFuture<T> planWithPermit(
+      ActiveStatement statement, Supplier<CompletableFuture<T>> planning) {
+    CompletableFuture<T> plan = isolation.acquirePermit(statement).thenCompose(_ -> planning.get());
+    context.addCallbacks(
+        plan, _ -> isolation.onPlanningEnded(statement), _ -> isolation.onPlanningEnded(statement));
+    return plan;
   }
 
   /** Starts to plan {@code statement} once, and retains the plan for {@link #takePlan}. */
@@ -158,25 +168,25 @@ final class StatementPlanner {
     Catalog catalog = InputVersions.of(statement).createCatalog(context.state());
     ClusterShape shape = queries.getClusterShape();
     plannedTables.put(statement, Map.copyOf(run.getTables()));
-    CompletableFuture<ExecutablePlan> plan =
-        resolveTables(statement)
-            .thenApplyAsync(
-                _ ->
-                    Cancellation.runCancelable(
-                        () -> statement.isPlanningCanceled,
-                        () ->
-                            context
-                                .planner()
-                                .planQuery(
-                                    statement.submission,
-                                    sources.snapshotSet,
-                                    catalog,
-                                    shape,
-                                    bucketOffers)),
-                context.plannerPool());
-    context.addCallbacks(
-        plan, _ -> isolation.onPlanningEnded(statement), _ -> isolation.onPlanningEnded(statement));
-    return plan;
+    return planWithPermit(
+        statement,
+        () ->
+            sources
+                .resolveTables(statement.record.getReadNamesList())
+                .thenApplyAsync(
+                    _ ->
+                        Cancellation.runCancelable(
+                            () -> statement.isPlanningCanceled,
+                            () ->
+                                context
+                                    .planner()
+                                    .planQuery(
+                                        statement.submission,
+                                        sources.snapshotSet,
+                                        catalog,
+                                        shape,
+                                        bucketOffers)),
+                    context.plannerPool()));
   }
 
   SourceSnapshots getSnapshots() {

@@ -70,6 +70,7 @@ final class ChangeStager {
       case TableChange.ChangeRows rowChange -> {
         var changes = new RowChanges(staged, files, rowChange, obsoletePaths::add);
         RowDelta update = changes.createUpdate();
+        LaterWrites.verifyRowChanges(table, request.submission(), changes.getChangedPaths());
         affectedRowCount += changes.getDeletedRowCount();
         commitSnapshot(update);
       }

@@ -17,6 +17,7 @@ import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.storage.table.TableVersion;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.util.PartitionSet;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses a repeated overwrite, CREATE or DROP that would discard a later write. */
+/** Refuses a repeated write that would discard a later write. */
 final class LaterWrites {
   /** The entry of a snapshot's summary that names the run id and statement. */
   private static final String RUN_KEY_PROPERTY = "waybill.run-key";
@@ -188,6 +189,62 @@ final class LaterWrites {
         .forEach(file -> earlierPartitions.add(file.specId(), file.partition()));
     if (partitions.size() > earlierPartitions.size()) {
       verifyLaterOverwrites(table, submission, Map.of());
+    }
+  }
+
+  /**
+   * Throws if a repeated DELETE, UPDATE or MERGE may change a row that another writer has written
+   * since its first execution. {@code changedPaths} are the data files from which it deletes rows.
+   */
+  static void verifyRowChanges(Table table, Submission submission, Set<String> changedPaths) {
+    if (!submission.hasRepeatedWrite() || changedPaths.isEmpty()) {
+      return;
+    }
+    RepeatedWrite repetition = submission.getRepeatedWrite();
+    long firstSnapshotId = getFirstSnapshotId(repetition);
+    List<Snapshot> laterSnapshots = listSnapshotsAfter(table, firstSnapshotId);
+    if (findForeignPaths(table, submission, laterSnapshots).stream()
+        .anyMatch(changedPaths::contains)) {
+      throw createError(
+          submission, "it would change rows in a file with another writer's later rows", false);
+    } else if (!repetition.getIsTableRecreated()
+        && !reachesSnapshot(table, laterSnapshots, firstSnapshotId)
+        && !reachesCreation(laterSnapshots)) {
+      throw createMissingHistoryError(submission);
+    }
+  }
+
+  /** Returns the data files that other writers added in {@code history}, and their compactions. */
+  private static Set<String> findForeignPaths(
+      Table table, Submission submission, List<Snapshot> history) {
+    Set<String> paths = new HashSet<>();
+    for (Snapshot snapshot : history.reversed()) {
+      SnapshotChanges changes = SnapshotChanges.builderFor(table).snapshot(snapshot).build();
+      if (isCompaction(snapshot)) {
+        addCompactedPaths(table, changes, paths);
+      } else if (!isOwn(snapshot, submission)) {
+        changes.addedDataFiles().forEach(file -> paths.add(file.location()));
+      }
+    }
+    return paths;
+  }
+
+  /** Adds each output file of {@code compaction} that may contain rows of {@code paths}. */
+  private static void addCompactedPaths(
+      Table table, SnapshotChanges compaction, Set<String> paths) {
+    PartitionSet partitions = PartitionSet.create(table.specs());
+    Set<Integer> specIds = new HashSet<>();
+    for (ContentFile<?> file : compaction.removedDataFiles()) {
+      if (paths.contains(file.location())) {
+        partitions.add(file.specId(), file.partition());
+        specIds.add(file.specId());
+      }
+    }
+    for (ContentFile<?> file : compaction.addedDataFiles()) {
+      if (partitions.contains(file.specId(), file.partition())
+          || specIds.stream().anyMatch(specId -> specId != file.specId())) {
+        paths.add(file.location());
+      }
     }
   }
 

@@ -14,11 +14,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
@@ -54,6 +56,7 @@ final class RowChanges {
   /** The data files that receive a deletion vector, by path. */
   private final Map<String, FileScanTask> vectorTargets = new HashMap<>();
 
+  private final Set<String> changedPaths = new HashSet<>();
   private final DVFileWriter vectorWriter;
   private long deletedRowCount;
 
@@ -108,8 +111,14 @@ final class RowChanges {
     return deletedRowCount;
   }
 
+  /** Returns the paths of the data files from which the update deletes rows. */
+  Set<String> getChangedPaths() {
+    return changedPaths;
+  }
+
   private void deleteRows(FileScanTask task, List<WrittenFile> deletes) {
     DataFile target = task.file();
+    changedPaths.add(target.location());
     List<String> paths = deletes.stream().map(file -> staged.getDataFilePath(file.name())).toList();
     long rowCount = deletes.stream().mapToLong(WrittenFile::rowCount).sum();
     // Positions also repeat if another engine has added the file twice.

@@ -268,9 +268,8 @@ final class ModelScenario {
     outcomes.forEach((index, outcome) -> {
       if (outcome.error() != null && outcome.error().code() != ErrorCode.DEPENDENCY_FAILED) {
         assertThat(outcome.error().code()).as("the error of %s", outcome.name()).isIn(REFUSALS);
-        // The partitions of a dynamic overwrite are unknown before its commit.
         if (model.hasCommit(index)
-            && !(isPartitioned && statements.get(index).kind() == Kind.OVERWRITE)) {
+            && !dependsOnRows(statements.get(index).kind(), outcome.error().message())) {
           collectConnected(index, outcomes.keySet(), connectedIndexes);
         }
       }
@@ -281,6 +280,14 @@ final class ModelScenario {
         .filteredOn(index -> !model.isSkipped(index))
         .as("the repeated writes that are connected to a refused statement")
         .isEmpty();
+  }
+
+  /** Only its commit knows the partitions of a dynamic overwrite, or the files of a row change. */
+  private boolean dependsOnRows(Kind kind, String refusalMessage) {
+    return (isPartitioned && kind == Kind.OVERWRITE)
+        || (kind.isRowChange()
+            && hasForeignWrite
+            && refusalMessage.contains("cannot discard another run's writes"));
   }
 
   private void collectConnected(int index, Set<Integer> indexes, Set<Integer> connectedIndexes) {

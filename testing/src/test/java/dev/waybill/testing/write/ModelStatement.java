@@ -75,6 +75,10 @@ record ModelStatement(
       return this == OVERWRITE || this == OVERWRITE_PARTITION;
     }
 
+    boolean isRowChange() {
+      return this == DELETE || this == UPDATE || this == MERGE;
+    }
+
     boolean isDrop() {
       return template.startsWith("DROP");
     }

@@ -7,6 +7,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementInfo;
+import dev.waybill.testing.ExpectedFailure;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -87,6 +88,74 @@ class RepetitionDecisionTest extends WriteFixture {
 
     assertThat(runNight(1, script)).contains("a#2 WRITE_ALREADY_COMMITTED");
     assertThat(runSql("FROM t ORDER BY p")).isEqualTo("[[10, 1], [10, 2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT v + %d FROM staging", "VALUES (%d)"})
+  void refusesAnEditedOverwriteBeforeAConnectedWriteRepeats(String query) {
+    runSql("CREATE TABLE t (v BIGINT)");
+    String creation = "a: CREATE TABLE staging AS SELECT v FROM feed; INSERT OVERWRITE t ";
+    writeFeed(1, 1);
+    runNight(1, creation + query.formatted(10));
+    runSql("INSERT INTO t VALUES (100)");
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a"), creation + query.formatted(20))))
+        .containsExactly("a#1 DEPENDENCY_FAILED", "a WRITE_ALREADY_COMMITTED");
+    assertThat(runSql("FROM staging")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void refusesAnOverwriteOfANewColumnBeforeAConnectedWriteRepeats() {
+    runSql("CREATE TABLE t (v BIGINT)");
+    runNight(
+        1, "a: CREATE TABLE staging AS SELECT 1 AS v; INSERT OVERWRITE t SELECT v FROM staging");
+    runSql("INSERT INTO t VALUES (100)");
+    String edited =
+        "a: CREATE TABLE staging AS SELECT 2 AS w; INSERT OVERWRITE t SELECT w FROM staging";
+
+    assertThat(describeOutcomes(runNight(1, List.of("a"), edited)))
+        .endsWith("a WRITE_ALREADY_COMMITTED");
+    ExpectedFailure.verifyOutcome(runSql("FROM staging"), "[[1]]", "[[2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "OPTIMIZE t", "OPTIMIZE t; VACUUM t RETAIN 0 DAYS"})
+  void refusesARowChangeOfALaterRunsRows(String maintenance) {
+    runSql("CREATE TABLE t AS SELECT 1 AS id, 0 AS night");
+    List<String> files =
+        List.of(
+            "d: DELETE FROM t WHERE id + 1 IN (SELECT v FROM feed)",
+            "m: MERGE INTO t USING feed ON id = v WHEN MATCHED THEN UPDATE SET night = 1",
+            "u: UPDATE t SET night = 1 WHERE id IN (SELECT v FROM feed)");
+    writeFeed(1, 1);
+    files.forEach(file -> runNight(1, file));
+    runNight(2, "a: UPDATE t SET night = 2; INSERT INTO t VALUES (7, 2); " + maintenance);
+    writeFeed(1, 2);
+
+    for (String file : files) {
+      String name = file.substring(0, 1);
+      assertThat(describeOutcomes(runNight(1, List.of(name), file)))
+          .containsExactly(name + " WRITE_ALREADY_COMMITTED");
+    }
+    assertThat(runSql("FROM t ORDER BY id")).isEqualTo("[[1, 2], [7, 2]]");
+  }
+
+  @Test
+  void repeatsARowChangeBesideALaterRunsRows() {
+    runSql(PARTITIONED);
+    runSql("INSERT INTO t VALUES (1, 1), (2, 1), (3, 1)");
+    String deletion = "a: DELETE FROM t WHERE v IN (SELECT v FROM feed)";
+    writeFeed(1, 1);
+    runNight(1, deletion);
+    runNight(2, "a: INSERT INTO t VALUES (7, 2); INSERT INTO t VALUES (8, 2); OPTIMIZE t");
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a"), deletion))).containsExactly("a executed");
+    writeFeed(1, 7);
+    assertThat(describeOutcomes(runNight(1, List.of("a"), deletion)))
+        .containsExactly("a WRITE_ALREADY_COMMITTED");
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[3], [7], [8]]");
   }
 
   @Test

@@ -50,6 +50,10 @@ final class RepetitionModel {
   private final Map<String, Version> tables = new HashMap<>();
   private final Map<Integer, Commit> commits = new HashMap<>();
   private final Map<List<?>, Commit> resultsByLineage = new HashMap<>();
+
+  /** The sequence number of the foreign write that added each row. */
+  private final Map<Row, Integer> foreignRowSequences = new HashMap<>();
+
   private int sequence;
   private boolean hasForcedWrite;
 
@@ -90,6 +94,9 @@ final class RepetitionModel {
     Version base = tables.getOrDefault(table, EMPTY);
     sequence++;
     Map<Long, Integer> foreignWrites = new HashMap<>(base.foreignWrites);
+    rows.stream()
+        .filter(row -> !base.rows.contains(row))
+        .forEach(row -> foreignRowSequences.put(row, sequence));
     changedPartitions.forEach(partition -> foreignWrites.put(partition, sequence));
     tables.put(
         table,
@@ -160,6 +167,12 @@ final class RepetitionModel {
     assertThat(statement.findReplacedPartitions(input.rows, isPartitioned))
         .as("repeated statement %d discards no foreign write", index)
         .noneMatch(partition -> target.foreignWrites.getOrDefault(partition, 0) > commit.sequence);
+    if (statement.kind().isRowChange()) {
+      assertThat(target.rows)
+          .filteredOn(row -> foreignRowSequences.getOrDefault(row, 0) > commit.sequence)
+          .as("the later foreign rows after repeated statement %d", index)
+          .isSubsetOf(statement.computeRows(target.rows, input.rows, isPartitioned));
+    }
     if (target.writeIndexes.contains(index) && !statement.kind().isPlainCreation()) {
       boolean isEdited = !commit.statement.equals(statement);
       boolean isAutomatic = statement.kind().isOverwrite() && !isEdited && !keepsWrites;
@@ -178,7 +191,7 @@ final class RepetitionModel {
   /** Returns whether a preceding overwrite has repeated since this DELETE, UPDATE or MERGE. */
   private boolean hasOverwrittenTarget(int index) {
     Commit commit = commits.get(index);
-    return Set.of(Kind.DELETE, Kind.UPDATE, Kind.MERGE).contains(commit.statement.kind())
+    return commit.statement.kind().isRowChange()
         && IntStream.range(0, index)
             .filter(this::hasCommit)
             .mapToObj(commits::get)
@@ -215,6 +228,8 @@ final class RepetitionModel {
         .or(() -> writerIndexes.isEmpty() ? current : Optional.empty())
         .filter(version ->
             IntStream.range(index, statements.size())
+                // OPTIMIZE changes no rows.
+                .filter(later -> statements.get(later).kind() != Kind.OPTIMIZE)
                 .noneMatch(later ->
                     submittedIndexes.contains(later) && version.writeIndexes.contains(later)));
   }
