@@ -125,13 +125,20 @@ final class CsvRecordReader implements RecordReader {
     if (!text.isEmpty()) {
       profile.addText(
           text,
-          syntax.delimiter() == ','
-              ? ALL_FORMATS & ~ValueFormat.DECIMAL_COMMA.getMask()
-              : ALL_FORMATS);
+          mayHaveDecimalComma(text)
+              ? ALL_FORMATS
+              : ALL_FORMATS & ~ValueFormat.DECIMAL_COMMA.getMask());
       if (!hasOrdinaryDecimalPoint(text, profile)) {
         profile.recordAmbiguousValue(text, fields.getLineNumber());
       }
     }
+  }
+
+  /** Several dots without a comma mark an address or a version, except between semicolons. */
+  private boolean mayHaveDecimalComma(String text) {
+    return syntax.delimiter() == ';'
+        || (syntax.delimiter() != ','
+            && (text.contains(",") || text.indexOf('.') == text.lastIndexOf('.')));
   }
 
   /**

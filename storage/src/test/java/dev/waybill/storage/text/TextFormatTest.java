@@ -279,6 +279,16 @@ class TextFormatTest {
         .hasToString("[[1234.0], [2.5]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", "|"})
+  void keepsValuesWithSeveralDotsAsText(String delimiter) throws IOException {
+    String content = "part,address\n1.234,192.168.100.200\n1.234.567,10.100.200.250";
+
+    assertThat(ScanFixture.readRows(loadTable("t.csv", content.replace(",", delimiter))))
+        .containsExactly(
+            createRow("1.234", "192.168.100.200"), createRow("1.234.567", "10.100.200.250"));
+  }
+
   @Test
   void distinguishesAFractionFromSpacesBetweenThousands() throws IOException {
     assertThat(loadTable("a.csv", "v,w\n\"1\u202f234,567\",1").getFields().getFirst().type())
