@@ -142,7 +142,12 @@ final class RandomFaults {
     }
     cluster.awaitSuccess(
         cluster.submitQuery(SyntheticQuery.createChain(2, 2, SyntheticQuery.Volume.TINY)));
+    verifyDurabilityAndCleanup();
     cancelBesideReport();
+    verifyDurabilityAndCleanup();
+  }
+
+  private void verifyDurabilityAndCleanup() {
     cluster.clients.forEach(SimulatedClient::verifyOutcomeIsDurable);
     cluster.awaitCleanup();
   }

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Kills or pauses the leader process during a query. */
 class LeaderFailoverTest {
@@ -37,8 +37,8 @@ class LeaderFailoverTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"KILL", "STOP"})
-  void standbyResumesFromSealedStages(String signal) {
+  @CsvSource({"KILL,true", "STOP,true", "KILL,false", "STOP,false"})
+  void standbyResumesFromSealedStages(String signal, boolean flushesLog) {
     try (var cluster =
         new ProcessCluster(
             directory.resolve("cluster"),
@@ -56,8 +56,10 @@ class LeaderFailoverTest {
                   .anyMatch(
                       stage -> stage.taskCount() == 20_000 && stage.completedTaskCount() > 0));
 
-      // Sealed stages are logged asynchronously, but before any later acknowledged record.
-      client.getAccess().putUser("barrier", List.of());
+      if (flushesLog) {
+        // Sealed stages are logged asynchronously, but before any later acknowledged record.
+        client.getAccess().putUser("barrier", List.of());
+      }
       ProcessCluster.sendSignal(signal, leaderPid);
       QueryInfo outcome = client.runQuery(request, _ -> {});
       if (signal.equals("STOP")) {
@@ -68,9 +70,10 @@ class LeaderFailoverTest {
 
       assertThat(outcome.error()).isNull();
       assertThat(client.getQuery(queryId)).isEqualTo(outcome);
-      assertThat(client.getMetrics())
-          .containsEntry(Metric.QUERIES_SUCCEEDED, 1L)
-          .containsEntry(Metric.SCAN_LAUNCH_BYTES, 0L);
+      assertThat(client.getMetrics()).containsEntry(Metric.QUERIES_SUCCEEDED, 1L);
+      if (flushesLog) {
+        assertThat(client.getMetrics()).containsEntry(Metric.SCAN_LAUNCH_BYTES, 0L);
+      }
       Path resultFile = directory.resolve("result.parquet");
       client.downloadResult(queryId, resultFile);
       try (var reference = new DuckDbReference(TestData.WIDE.getDataDirectory(), 2)) {
