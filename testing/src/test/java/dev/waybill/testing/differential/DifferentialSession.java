@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.duckdb.JsonNode;
 
@@ -41,7 +42,9 @@ final class DifferentialSession implements AutoCloseable {
     EQUAL_AND_EMPTY,
     /** Equal only with DuckDB's optimizer off, so DuckDB contradicts itself. */
     EQUAL_TO_UNOPTIMIZED,
-    /** DuckDB rejects the query or fails. */
+    /** A value causes an error in both engines. */
+    EQUAL_ERROR,
+    /** DuckDB does not support the query, or has an internal error. */
     SKIPPED,
     FAILED,
     WRONG_ANSWER,
@@ -59,6 +62,8 @@ final class DifferentialSession implements AutoCloseable {
   private static final int MAX_RESAMPLE_COUNT = 2;
   private static final int RECOMPUTATION_INTERVAL = 8;
   private static final long WORKER_MEMORY_BYTES = 256 << 20;
+  private static final Pattern VALUE_ERROR =
+      Pattern.compile("(Conversion|Out of Range) Error|More than one row");
 
   private final long dataSeed;
   private final EmbeddedCluster cluster;
@@ -66,6 +71,7 @@ final class DifferentialSession implements AutoCloseable {
   private final PlannerFixture recomputingRunner;
   private DuckDbReference reference;
   private Map.Entry<String, List<List<Object>>> lastAnswer = Map.entry("", List.of());
+  private boolean usesLargestTables;
   private int spilledQueryCount;
   private int recomputedQueryCount;
 
@@ -94,7 +100,7 @@ final class DifferentialSession implements AutoCloseable {
     Set<Long> simplifiedSeeds = new HashSet<>();
     long querySeed = findQuerySeed(seed);
     var choices = new Choices(querySeed, simplifiedSeeds);
-    String sql = QueryGenerator.generateStatement(choices);
+    String sql = generateStatement(choices);
     Outcome outcome = checkQuery(sql, settings);
     boolean hasTimedOut = outcome.details().startsWith(ErrorCode.QUERY_TIMEOUT.name());
     int remainingStepCount =
@@ -103,7 +109,7 @@ final class DifferentialSession implements AutoCloseable {
         nodes.hasNext() && remainingStepCount > 0; ) {
       long nodeSeed = nodes.next();
       simplifiedSeeds.add(nodeSeed);
-      String candidate = QueryGenerator.generateStatement(new Choices(querySeed, simplifiedSeeds));
+      String candidate = generateStatement(new Choices(querySeed, simplifiedSeeds));
       if (candidate.length() < sql.length()) {
         remainingStepCount--;
         Outcome candidateOutcome = checkQuery(candidate, settings);
@@ -122,6 +128,15 @@ final class DifferentialSession implements AutoCloseable {
                 seed, outcome.verdict(), outcome.details().replace('\n', ' '), sql, settings));
   }
 
+  /** Makes later queries read the tables that have dictionary pages and several batches. */
+  void selectLargestTables() {
+    usesLargestTables = true;
+  }
+
+  private String generateStatement(Choices choices) {
+    return QueryGenerator.generateStatement(choices, usesLargestTables);
+  }
+
   /** Replaces most queries without result rows, because those hide most defects. */
   private long findQuerySeed(long seed) {
     var alternatives = new Random(seed);
@@ -136,7 +151,7 @@ final class DifferentialSession implements AutoCloseable {
     try {
       return queryReference(
               RegisteredAggregates.translateToDuckDb(
-                  QueryGenerator.generateStatement(new Choices(querySeed, Set.of()))))
+                  generateStatement(new Choices(querySeed, Set.of()))))
           .isEmpty();
     } catch (DuckDb.DuckDbException e) {
       recoverReference(e);
@@ -189,10 +204,26 @@ final class DifferentialSession implements AutoCloseable {
       return new Outcome(Verdict.FAILED, e.getCode() + " " + e.getMessage());
     } catch (DuckDb.DuckDbException e) {
       recoverReference(e);
-      return new Outcome(Verdict.SKIPPED, e.getMessage());
+      return compareErrors(sql, settings, e.getMessage());
     } catch (RuntimeException | AssertionError e) {
       return new Outcome(
           Verdict.FAILED, e + " at " + Arrays.stream(e.getStackTrace()).limit(6).toList());
+    }
+  }
+
+  private Outcome compareErrors(String sql, Map<String, String> settings, String referenceError) {
+    boolean isValueError = VALUE_ERROR.matcher(referenceError).find();
+    try {
+      cluster.runQuery(sql, settings);
+      return new Outcome(
+          isValueError ? Verdict.WRONG_ANSWER : Verdict.SKIPPED,
+          "Only DuckDB fails: " + referenceError);
+    } catch (WaybillException e) {
+      String details = e.getCode() + " " + e.getMessage() + "; DuckDB: " + referenceError;
+      if (e.getCode() == ErrorCode.INTERNAL_ERROR || e.getCode() == ErrorCode.QUERY_TIMEOUT) {
+        return new Outcome(Verdict.FAILED, details);
+      }
+      return new Outcome(isValueError ? Verdict.EQUAL_ERROR : Verdict.SKIPPED, details);
     }
   }
 

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares generated queries with DuckDB. {@code waybill.differential.queries} sets their count and
@@ -28,16 +30,22 @@ class DifferentialTest {
   private final Map<Verdict, Integer> verdictCounts = new EnumMap<>(Verdict.class);
   private final List<String> mismatches = new ArrayList<>();
 
-  @Test
-  void generatedQueriesEqualReference(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void generatedQueriesEqualReference(boolean usesLargestTables, @TempDir Path directory)
+      throws IOException {
+    int queryCount = usesLargestTables ? Math.ceilDiv(QUERY_COUNT, 4) : QUERY_COUNT;
     int spilledQueryCount = 0;
     int recomputedQueryCount = 0;
-    long endSeed = FIRST_SEED + QUERY_COUNT;
+    long endSeed = FIRST_SEED + queryCount;
     for (long dataSeed = FIRST_SEED / SEEDS_PER_SESSION;
         dataSeed * SEEDS_PER_SESSION < endSeed;
         dataSeed++) {
       Path sessionDirectory = directory.resolve("session-" + dataSeed);
       try (var session = new DifferentialSession(sessionDirectory, dataSeed)) {
+        if (usesLargestTables) {
+          session.selectLargestTables();
+        }
         LongStream.range(
                 Math.max(FIRST_SEED, dataSeed * SEEDS_PER_SESSION),
                 Math.min(endSeed, (dataSeed + 1) * SEEDS_PER_SESSION))
@@ -58,7 +66,28 @@ class DifferentialTest {
 
     assertThat(mismatches).isEmpty();
     assertThat(verdictCounts.getOrDefault(Verdict.SKIPPED, 0))
-        .isLessThanOrEqualTo(QUERY_COUNT / 20);
+        .isLessThanOrEqualTo(Math.ceilDiv(queryCount, 50));
+  }
+
+  @Test
+  void onlySelectedRowsCauseErrors(@TempDir Path directory) {
+    Map<String, String> validRowFilters =
+        Map.of(
+            "s::INTEGER", "s = '12'",
+            "n + 9223372036854775000", "n BETWEEN 0 AND 800",
+            "n::TINYINT", "n BETWEEN 0 AND 100",
+            "(g + 126)::TINYINT", "g < 2",
+            "d::DECIMAL(2,2)", "d = 0.25",
+            "list_transform(ls, lambda x: x::INTEGER)", "len(ls) = 0");
+    try (var session = new DifferentialSession(directory, 0)) {
+      validRowFilters.forEach(
+          (expression, filter) -> {
+            String sql = "SELECT " + expression + " FROM large";
+            assertThat(session.checkQuery(sql, Map.of()).verdict()).as(sql).isEqualTo(Verdict.EQUAL_ERROR);
+            assertThat(session.checkQuery(sql + " WHERE " + filter, Map.of()))
+                .as(filter).isEqualTo(new Outcome(Verdict.EQUAL, ""));
+          });
+    }
   }
 
   private void recordOutcome(Outcome outcome) {

@@ -89,7 +89,10 @@ final class FromGenerator {
                       || getRowLimit(outer) < GeneratedTables.TABLES.getFirst().maxRowCount())
               .toList();
     }
-    GeneratedRelation table = choices.createChild().pickElement(candidates);
+    GeneratedRelation table =
+        queries.usesLargestTables()
+            ? candidates.getLast()
+            : choices.createChild().pickElement(candidates);
     return table.createReference(table.sql(), alias);
   }
 

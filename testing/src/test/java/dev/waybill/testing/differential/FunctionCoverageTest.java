@@ -40,7 +40,7 @@ class FunctionCoverageTest {
 
   private final Choices choices = new Choices(SEED, Set.of());
   private final RegisteredAggregates aggregates =
-      new RegisteredAggregates(new QueryGenerator(), SMALL_INPUT);
+      new RegisteredAggregates(new QueryGenerator(false), SMALL_INPUT);
   private final List<String> failures = new ArrayList<>();
 
   @BeforeAll
@@ -60,7 +60,7 @@ class FunctionCoverageTest {
 
   @Test
   void coversEveryScalarFunction() {
-    var scalars = new RegisteredScalars(new QueryGenerator(), SMALL_INPUT.columns());
+    var scalars = new RegisteredScalars(new QueryGenerator(false), SMALL_INPUT.columns());
     checkCalls(
         "SELECT id, %s FROM other t",
         RegisteredScalars.FUNCTIONS.stream()

@@ -15,8 +15,18 @@ final class QueryGenerator {
 
   private int setOperationDepth;
 
-  static String generateStatement(Choices choices) {
-    var generator = new QueryGenerator();
+  private final boolean usesLargestTables;
+
+  QueryGenerator(boolean usesLargestTables) {
+    this.usesLargestTables = usesLargestTables;
+  }
+
+  boolean usesLargestTables() {
+    return usesLargestTables;
+  }
+
+  static String generateStatement(Choices choices, boolean usesLargestTables) {
+    var generator = new QueryGenerator(usesLargestTables);
     var scope = new TermScope(List.of(), List.of(), 1, MAX_QUERY_DEPTH);
     Choices with = choices.createChild();
     List<String> commonTables =

@@ -112,7 +112,7 @@ final class RegisteredScalars {
   private static Optional<String> validateTemplate(DuckDb database, String template) {
     var simplestChoices = new Choices(0, Set.of(0L));
     String call =
-        new RegisteredScalars(new QueryGenerator(), List.of())
+        new RegisteredScalars(new QueryGenerator(false), List.of())
             .expandParameters(simplestChoices, template);
     try {
       Object typeName =
