@@ -229,6 +229,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
+          <!-- A test class may run a cluster that uses several processors. -->
+          <forkCount>0.4C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <waybill.checkout>${maven.multiModuleProjectDirectory}</waybill.checkout>

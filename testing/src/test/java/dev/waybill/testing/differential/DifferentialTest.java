@@ -80,13 +80,15 @@ class DifferentialTest {
             "d::DECIMAL(2,2)", "d = 0.25",
             "list_transform(ls, lambda x: x::INTEGER)", "len(ls) = 0");
     try (var session = new DifferentialSession(directory, 0)) {
-      validRowFilters.forEach(
-          (expression, filter) -> {
-            String sql = "SELECT " + expression + " FROM large";
-            assertThat(session.checkQuery(sql, Map.of()).verdict()).as(sql).isEqualTo(Verdict.EQUAL_ERROR);
-            assertThat(session.checkQuery(sql + " WHERE " + filter, Map.of()))
-                .as(filter).isEqualTo(new Outcome(Verdict.EQUAL, ""));
-          });
+      validRowFilters.forEach((expression, filter) -> {
+        String sql = "SELECT " + expression + " FROM large";
+        assertThat(session.checkQuery(sql, Map.of()).verdict())
+            .as(sql)
+            .isEqualTo(Verdict.EQUAL_ERROR);
+        assertThat(session.checkQuery(sql + " WHERE " + filter, Map.of()))
+            .as(filter)
+            .isEqualTo(new Outcome(Verdict.EQUAL, ""));
+      });
     }
   }
 
