@@ -8,7 +8,6 @@
   clamps the value and makes the last digit of an inexact one nonzero, so the order is exact for any number of digits,
   and an equality is still a join key. A string literal keeps the type of the number where that holds its value. The
   extreme is taken after the conversion.
-  A text column is ordered against a DATE as a TIMESTAMP, which had the same defect.
 - **Failed attempts:** A cast to DOUBLE was rejected because it merges large identifiers, and one to DECIMAL(38, 19)
   because it rounds 1e-30 to zero. The latter remains inside nested values, and for two texts in one `BETWEEN` or `IN`
   with a number.

@@ -61,8 +61,15 @@ SELECT x, x = 'a' FROM (VALUES ('a'), ('A')) v(x) UNION SELECT 'b', false ORDER 
 -- expected: A | false
 -- DuckDB: refuses a sort key that is no select item
 
-SELECT t > DATE '2024-01-01', t BETWEEN DATE '2023-01-01' AND DATE '2024-01-01'
-FROM (VALUES ('2024-01-01'), ('2024-01-01 10:00:00')) v(t) ORDER BY t;
--- expected: false | true
--- expected: true | false
+SELECT t < d, t <= d, t = d, t >= d, t > d, t BETWEEN d AND d, d BETWEEN t AND t, t > ANY (SELECT d), [t] > [d], (t, 1) > (d, 1)
+FROM (VALUES ('2024-01-01 23:00:00'), ('2024-01-02'), ('2024-01-02 08:00:00'), ('2024-01-03')) v(t), (VALUES (DATE '2024-01-02')) w(d)
+ORDER BY t;
+-- expected: true | true | false | false | false | false | false | false | false | false
+-- expected: false | true | true | true | false | true | true | false | false | false
+-- expected: false | true | true | true | false | true | true | false | false | false
+-- expected: false | false | false | true | true | false | false | true | true | true
 -- DuckDB: refuses an ordering of text and a date
+
+SELECT t = d, t <> d, t IN (d, d + 2), t IS DISTINCT FROM d
+FROM (VALUES ('2024-01-02 08:00:00', DATE '2024-01-02')) v(t, d);
+-- expected: true | false | true | false

@@ -33,21 +33,6 @@ public final class TextComparisons {
   }
 
   /**
-   * Returns {@code operands} with each DATE as a TIMESTAMP if one is a computed text, whose time of
-   * day a cast to DATE would drop.
-   */
-  public static List<Expression> widenDates(List<Expression> operands) {
-    boolean hasText =
-        operands.stream().anyMatch(operand -> isText(operand) && !(operand instanceof Literal));
-    return operands.stream()
-        .map(operand ->
-            hasText && operand.type().equals(Type.DATE)
-                ? TypeCoercion.coerce(operand, Type.TIMESTAMP)
-                : operand)
-        .toList();
-  }
-
-  /**
    * Replaces the texts among {@code operands} with numbers, if the other operands are integers or
    * decimals. The first operand is compared with each other one.
    */

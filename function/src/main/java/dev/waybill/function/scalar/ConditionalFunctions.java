@@ -16,7 +16,6 @@ import dev.waybill.function.NumericParameters;
 import dev.waybill.function.ScalarFunction;
 import dev.waybill.function.Signature;
 import dev.waybill.function.SpecialForms;
-import dev.waybill.function.TextComparisons;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.cast.ComparableNumber;
 import dev.waybill.function.kernel.ComparisonPredicate;
@@ -102,13 +101,9 @@ final class ConditionalFunctions {
   }
 
   private static void defineComparison(ScalarFunction operator) {
-    boolean isOrdering = operator.getNames().getFirst().matches("[<>]=?");
     operator.addKernel(
         Signature.ofUntyped(2),
-        arguments ->
-            operator.createCall(
-                coerceForComparison(isOrdering ? TextComparisons.widenDates(arguments) : arguments),
-                BOOLEAN),
+        arguments -> operator.createCall(coerceForComparison(arguments), BOOLEAN),
         call ->
             new ComparisonPredicate(
                 (ComparisonOperator) call.function(), call.arguments().getFirst().type()));
@@ -250,7 +245,7 @@ final class ConditionalFunctions {
               resolveCall(">=", arguments.get(0), arguments.get(1)),
               resolveCall("<=", arguments.get(0), arguments.get(2))));
     }
-    List<Expression> coerced = coerceForComparison(TextComparisons.widenDates(arguments));
+    List<Expression> coerced = coerceForComparison(arguments);
     return SpecialForms.createAnd(
         List.of(
             new Call(
