@@ -9,6 +9,6 @@
 - **Failed attempts:** None.
 - **Cost:** A repetition reads the manifests of each later snapshot. The check is per file, so it can refuse a harmless repetition
   after `OPTIMIZE`. It depends on the changed rows, so connected writes may have repeated before it; the model permits that for
-  this refusal only. Rows that a later `CREATE` of the same run has copied count as the run's own.
+  this refusal only.
 - **Test:** `RepetitionDecisionTest.refusesARowChangeOfALaterRunsRows` and `repeatsARowChangeBesideALaterRunsRows`.
   `RepetitionModel` asserts that later foreign rows survive a repeated row change.

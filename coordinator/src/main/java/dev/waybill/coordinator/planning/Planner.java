@@ -33,6 +33,11 @@ public interface Planner {
       ClusterShape shape,
       List<BucketOffer> offers);
 
+  /** Returns the catalog after {@code submission}, in which a table that it creates is empty. */
+  default Catalog assumeStatement(Submission submission, SnapshotSet snapshots, Catalog catalog) {
+    return catalog;
+  }
+
   /** Returns the buckets that would make {@code plan} cheaper. */
   default QueryDemands findDemands(ExecutablePlan plan, ClusterShape shape) {
     return QueryDemands.NONE;

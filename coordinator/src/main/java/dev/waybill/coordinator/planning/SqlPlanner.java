@@ -314,7 +314,7 @@ public final class SqlPlanner implements Planner {
         DialectOptions.of(submission.getSettingsMap()));
   }
 
-  /** Returns the catalog after {@code submission}, in which a table that it creates is empty. */
+  @Override
   public Catalog assumeStatement(Submission submission, SnapshotSet snapshots, Catalog catalog) {
     QueryCatalog tables = openCatalog(submission, snapshots, catalog);
     try {

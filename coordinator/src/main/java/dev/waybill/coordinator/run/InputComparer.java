@@ -98,6 +98,35 @@ final class InputComparer {
     return comparePlan(planStatement(restoreTarget(catalog).orElse(catalog)));
   }
 
+  /** Plans a statement as if {@code writers} had created empty tables. It compares no input. */
+  CompletableFuture<PlanRecord> planAfterWriters(List<ActiveStatement> writers) {
+    SourceSnapshots sources = statement.run.planner.getSnapshots();
+    Catalog initialCatalog = versions.createCatalog(context.state());
+    return sources
+        .resolveTables(
+            writers.stream()
+                .flatMap(writer -> writer.record.getReadNamesList().stream())
+                .distinct()
+                .toList())
+        .thenApplyAsync(
+            _ ->
+                Cancellation.runCancelable(
+                    () -> statement.isPlanningCanceled,
+                    () -> {
+                      Catalog catalog = initialCatalog;
+                      for (ActiveStatement writer : writers) {
+                        catalog =
+                            context
+                                .planner()
+                                .assumeStatement(writer.submission, sources.snapshotSet, catalog);
+                      }
+                      return catalog;
+                    }),
+            context.plannerPool())
+        .thenComposeAsync(this::planStatement, context.eventLoop())
+        .thenApply(ExecutablePlan::record);
+  }
+
   /**
    * Returns a catalog in which the committed write can be planned as before, if its name is now
    * taken or its table was renamed.

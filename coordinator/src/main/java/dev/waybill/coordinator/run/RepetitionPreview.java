@@ -56,6 +56,9 @@ final class RepetitionPreview {
   private final Map<String, Optional<CatalogEntry>> expectedEntries = new HashMap<>();
   private final Map<String, ActiveStatement> repeatedCreations = new HashMap<>();
 
+  /** The names that a CREATE is expected to compute from their current tables. */
+  private final Set<String> rewrittenNames = new HashSet<>();
+
   private RepetitionPreview(RunContext context, QueryRunner queries, ActiveStatement member) {
     this.context = context;
     this.queries = queries;
@@ -76,12 +79,15 @@ final class RepetitionPreview {
     return preview;
   }
 
-  /** Returns whether {@code writer} has executed, or is expected to commit other rows. */
+  /** Returns whether {@code writer} has executed, is executing, or is expected to commit other rows. */
   boolean expectsChange(ActiveStatement writer) {
+    boolean hasStarted = writer.phase == Phase.RUNNING;
     return (writer.outcome != null
             && !writer.outcome.getIsReused()
             && !writer.outcome.getIsSkipped())
-        || findExpectedVersion(writer).filter(PendingVersions::isChanged).isPresent();
+        || findExpectedVersion(writer)
+            .filter(hasStarted ? PendingVersions::isPending : PendingVersions::isChanged)
+            .isPresent();
   }
 
   private void startEvaluation() {
@@ -89,6 +95,7 @@ final class RepetitionPreview {
     expectedVersions.clear();
     expectedEntries.clear();
     repeatedCreations.clear();
+    rewrittenNames.clear();
     evaluateStatements(0, unrepeatableWrites.size());
   }
 
@@ -221,6 +228,7 @@ final class RepetitionPreview {
       }
       case RepetitionRules.Execute(var repetition, var isChanged) -> {
         boolean hasCurrentTable = !expectedEntries.containsKey(target.getName());
+        boolean followsRewrite = rewrittenNames.contains(target.getName());
         if (repetition == null) {
           expectExecution(statement, !target.isRemovedByStatement(), "");
         } else {
@@ -230,7 +238,8 @@ final class RepetitionPreview {
           }
           if (hasCurrentTable) {
             return planWrite(statement, inputs, committed)
-                .thenCompose(planned -> verifyCommit(statement, repetition, planned.plan()));
+                .thenCompose(planned -> planOverwrite(statement, planned, committed))
+                .thenCompose(plan -> verifyCommit(statement, repetition, plan.orElse(null), followsRewrite));
           }
         }
       }
@@ -253,9 +262,31 @@ final class RepetitionPreview {
         .applyToEither(statement.started.thenApply(_ -> inputs), planned -> planned);
   }
 
+  /** An overwrite that cannot be planned yet may read a column that a preceding write will add. */
+  private CompletableFuture<Optional<PlanRecord>> planOverwrite(
+      ActiveStatement statement, InputComparison inputs, List<QuerySummary> committed) {
+    if (inputs.planningError() == null
+        || !committed.getFirst().getCatalogChange().getIsBlindOverwrite()) {
+      return CompletableFuture.completedFuture(Optional.ofNullable(inputs.plan()));
+    }
+    List<ActiveStatement> writers =
+        statements.stream()
+            .takeWhile(writer -> writer != statement)
+            .filter(writer -> findExpectedVersion(writer).filter(PendingVersions::isPending).isPresent())
+            .toList();
+    var comparer = new InputComparer(context, queries, statement, inputs.versions(), committed);
+    // The statement reports a remaining error when it executes.
+    return statement
+        .run
+        .planner
+        .planWithPermit(statement, () -> comparer.planAfterWriters(writers))
+        .handleAsync((plan, _) -> Optional.ofNullable(plan), context.eventLoop())
+        .applyToEither(statement.started.thenApply(_ -> Optional.empty()), plan -> plan);
+  }
+
   /** Performs the check of the commit in advance, as far as it does not depend on the new rows. */
   private CompletableFuture<Void> verifyCommit(
-      ActiveStatement statement, RepeatedWrite repetition, @Nullable PlanRecord plan) {
+      ActiveStatement statement, RepeatedWrite repetition, @Nullable PlanRecord plan, boolean followsRewrite) {
     if (plan == null || !plan.hasWrite()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -264,7 +295,7 @@ final class RepetitionPreview {
     CatalogEntry entry =
         context.state().getCatalog().entries().get(submission.getWrite().getName());
     return CompletableFuture.runAsync(
-            () -> context.planner().getCommitter().verifyRepetition(submission, plan, entry),
+            () -> context.planner().getCommitter().verifyRepetition(submission, plan, entry, followsRewrite),
             context.plannerPool())
         .handleAsync(
             (_, failure) -> {
@@ -309,6 +340,8 @@ final class RepetitionPreview {
     } else if (write.getKind() == TableWrite.Kind.CREATE) {
       hasChangedBase = false;
       expectedEntries.put(write.getName(), Optional.of(createExpectedEntry(statement)));
+    } else if (write.getKind() == TableWrite.Kind.MODIFY) {
+      rewrittenNames.add(write.getName());
     }
     expectedVersions.put(
         statement,

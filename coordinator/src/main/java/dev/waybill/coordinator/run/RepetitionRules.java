@@ -250,6 +250,7 @@ final class RepetitionRules {
     RepeatedWrite.Builder repetition =
         RepeatedWrite.newBuilder()
             .setSnapshotId(committed.getCatalogChange().getState().getSnapshotId())
+            .setWriteSeriesId(committed.getCatalogChange().getState().getWriteSeriesId())
             .setIsTableRecreated(isUndone)
             .setDiscardsOwnWrites(isNamedForRerun())
             .putAllContentIdsByInput(Catalog.getDefiningInputIds(committed));
@@ -259,6 +260,10 @@ final class RepetitionRules {
         && !previous.getIsTableRecreated()) {
       repetition.setFirstSnapshotId(
           previous.hasFirstSnapshotId() ? previous.getFirstSnapshotId() : previous.getSnapshotId());
+      repetition.setWriteSeriesId(previous.getWriteSeriesId());
+    }
+    if (committed.getCatalogChange().getIsBlindOverwrite() && !isUndone && !isNamedForRerun()) {
+      repetition.addAllPrecedingRunKeys(target.listPrecedingRunKeysSince(committed));
     }
     return repetition.build();
   }

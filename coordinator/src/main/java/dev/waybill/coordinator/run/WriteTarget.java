@@ -179,6 +179,16 @@ final class WriteTarget {
                         > write.getCatalogChange().getState().getSequenceNumber());
   }
 
+  /** Returns the run keys of the preceding writers that have committed since {@code write}. */
+  List<String> listPrecedingRunKeysSince(QuerySummary write) {
+    return statement.run.getWriters(getName()).stream()
+        .takeWhile(writer -> writer.index < statement.index)
+        .filter(writer ->
+            writer.lastCommit != null && getOrderKey(writer.lastCommit) > getOrderKey(write))
+        .map(writer -> writer.record.getRunKey())
+        .toList();
+  }
+
   private Stream<ActiveStatement> streamLaterWrites() {
     return CommittedWrites.streamLaterWrites(statement, getName());
   }

@@ -70,7 +70,7 @@ final class ChangeStager {
       case TableChange.ChangeRows rowChange -> {
         var changes = new RowChanges(staged, files, rowChange, obsoletePaths::add);
         RowDelta update = changes.createUpdate();
-        LaterWrites.verifyRowChanges(table, request.submission(), changes.getChangedPaths());
+        LaterWrites.verifyRowChanges(table, request.submission(), request.entry(), changes.getChangedPaths());
         affectedRowCount += changes.getDeletedRowCount();
         commitSnapshot(update);
       }
@@ -153,7 +153,7 @@ final class ChangeStager {
   }
 
   private void overwriteRows(List<TableChange.PartitionValue> values) {
-    LaterWrites.verifyOverwrite(table, request.submission(), values);
+    LaterWrites.verifyOverwrite(table, request.submission(), request.entry(), values);
     OverwriteFiles overwrite =
         table.newOverwrite().overwriteByRowFilter(PartitionFilters.createFilter(values));
     LaterWrites.recordPartition(overwrite, request.submission(), values);
@@ -181,7 +181,7 @@ final class ChangeStager {
       replacement.addFile(file);
       partitions.add(file.specId(), file.partition());
     }
-    LaterWrites.verifyReplacedPartitions(table, request.submission(), partitions);
+    LaterWrites.verifyReplacedPartitions(table, request.submission(), request.entry(), partitions);
     commitSnapshot(partitions.isEmpty() ? table.newFastAppend() : replacement);
   }
 

@@ -81,8 +81,11 @@ public final class IcebergCommitter implements TableCommitter {
 
   @Override
   public void verifyRepetition(
-      Submission submission, PlanRecord plan, @Nullable CatalogEntry entry) {
-    LaterWrites.verifyPlan(tables.addCatalogs(submission), submission, plan, entry);
+      Submission submission,
+      PlanRecord plan,
+      @Nullable CatalogEntry entry,
+      boolean followsRewrite) {
+    LaterWrites.verifyPlan(tables.addCatalogs(submission), submission, plan, entry, followsRewrite);
   }
 
   @Override
@@ -270,6 +273,7 @@ public final class IcebergCommitter implements TableCommitter {
       tables.cacheMetadata(
           staged.getBase().rootUri(), staged.getBase().resolvePath(path), metadata);
       state.setMetadataPath(staged.getBase().relativizePath(path));
+      LaterWrites.recordSeries(state, getEntryState(request), request.submission());
     }
     return state.build();
   }

@@ -54,6 +54,9 @@ final class LaterWrites {
   /** The digests of the column names and values of an overwritten partition. */
   private static final String PARTITION_PROPERTY = "waybill.partition";
 
+  private static final String MISSING_HISTORY_CAUSE =
+      "the table no longer has the history since that write";
+
   private LaterWrites() {}
 
   /** Names the run of {@code submission} in the summary of the new snapshot. */
@@ -61,6 +64,19 @@ final class LaterWrites {
     if (!submission.getRunKey().isEmpty()) {
       update.set(RUN_KEY_PROPERTY, submission.getRunKey());
       update.set(RUN_OWNER_PROPERTY, submission.getRunOwnerId());
+    }
+  }
+
+  /** Continues the series of the {@code previous} version if the same run wrote that. */
+  static void recordSeries(TableState.Builder state, TableState previous, Submission submission) {
+    String ownerId = submission.getRunOwnerId();
+    if (!ownerId.isEmpty()) {
+      state
+          .setRunOwnerId(ownerId)
+          .setWriteSeriesId(
+              ownerId.equals(previous.getRunOwnerId())
+                  ? previous.getWriteSeriesId()
+                  : CommitIds.getCommitId(submission));
     }
   }
 
@@ -106,7 +122,11 @@ final class LaterWrites {
 
   /** Performs the checks that do not depend on the rows of {@code plan}. */
   static void verifyPlan(
-      TableLoader tables, Submission submission, PlanRecord plan, @Nullable CatalogEntry entry) {
+      TableLoader tables,
+      Submission submission,
+      PlanRecord plan,
+      @Nullable CatalogEntry entry,
+      boolean followsRewrite) {
     TableChange change = PlanCodec.decodeChange(plan.getWrite().getChange().toByteArray());
     Supplier<Optional<Table>> current =
         () ->
@@ -114,11 +134,19 @@ final class LaterWrites {
                 .loadTable(plan.getCatalogChange().getName(), entry)
                 .map(table -> new StagedTable(table, "").getTable());
     if (change instanceof TableChange.Overwrite(var values)) {
-      current.get().ifPresent(table -> verifyOverwrite(table, submission, values));
+      current.get().ifPresent(table -> verifyOverwrite(table, submission, entry, values));
     } else if (change instanceof TableChange.Create
         && plan.getCatalogChange().getIsExternal()
         && !plan.getWrite().hasReadSnapshotId()) {
       current.get().ifPresent(table -> verifyTableRemoval(table, submission));
+    }
+    // The replacement of a built-in table starts a new history.
+    if (followsRewrite
+        && !plan.getCatalogChange().getIsExternal()
+        && !submission.getRepeatedWrite().getIsTableRecreated()
+        && (change instanceof TableChange.Overwrite
+            || change instanceof TableChange.ReplacePartitions)) {
+      verifyOverwriteWithoutHistory(submission, entry);
     }
   }
 
@@ -145,7 +173,7 @@ final class LaterWrites {
    * Throws if a write since the earlier one has changed a partition that has all {@code values}.
    */
   static void verifyOverwrite(
-      Table table, Submission submission, List<TableChange.PartitionValue> values) {
+      Table table, Submission submission, @Nullable CatalogEntry entry, List<TableChange.PartitionValue> values) {
     if (!submission.hasRepeatedWrite()) {
       return;
     }
@@ -153,6 +181,7 @@ final class LaterWrites {
     verifyFiles(
         table,
         submission,
+        entry,
         file -> {
           PartitionSpec spec = Objects.requireNonNull(table.specs().get(file.specId()));
           return new Evaluator(spec.partitionType(), Projections.inclusive(spec).project(filter))
@@ -167,14 +196,14 @@ final class LaterWrites {
    * the history since the first, and must replace every partition of the previous one.
    */
   static void verifyReplacedPartitions(
-      Table table, Submission submission, PartitionSet partitions) {
+      Table table, Submission submission, @Nullable CatalogEntry entry, PartitionSet partitions) {
     if (!submission.hasRepeatedWrite()) {
       return;
     }
     Predicate<ContentFile<?>> isReplaced =
         file -> partitions.contains(file.specId(), file.partition());
     RepeatedWrite repetition = submission.getRepeatedWrite();
-    verifyFiles(table, submission, isReplaced, getFirstSnapshotId(repetition));
+    verifyFiles(table, submission, entry, isReplaced, getFirstSnapshotId(repetition));
     if (repetition.getDiscardsOwnWrites() || repetition.getIsTableRecreated()) {
       return;
     }
@@ -196,14 +225,14 @@ final class LaterWrites {
    * Throws if a repeated DELETE, UPDATE or MERGE may change a row that another writer has written
    * since its first execution. {@code changedPaths} are the data files from which it deletes rows.
    */
-  static void verifyRowChanges(Table table, Submission submission, Set<String> changedPaths) {
-    if (!submission.hasRepeatedWrite() || changedPaths.isEmpty()) {
+  static void verifyRowChanges(Table table, Submission submission, @Nullable CatalogEntry entry, Set<String> changedPaths) {
+    if (!submission.hasRepeatedWrite() || changedPaths.isEmpty() || isSameSeries(submission, entry)) {
       return;
     }
     RepeatedWrite repetition = submission.getRepeatedWrite();
     long firstSnapshotId = getFirstSnapshotId(repetition);
     List<Snapshot> laterSnapshots = listSnapshotsAfter(table, firstSnapshotId);
-    if (findForeignPaths(table, submission, laterSnapshots).stream()
+    if (findForeignPaths(table, submission, entry, laterSnapshots).stream()
         .anyMatch(changedPaths::contains)) {
       throw createError(
           submission, "it would change rows in a file with another writer's later rows", false);
@@ -214,19 +243,45 @@ final class LaterWrites {
     }
   }
 
-  /** Returns the data files that other writers added in {@code history}, and their compactions. */
+  /** Returns the data files that other writers added in {@code history}, and their copies. */
   private static Set<String> findForeignPaths(
-      Table table, Submission submission, List<Snapshot> history) {
+      Table table, Submission submission, @Nullable CatalogEntry entry, List<Snapshot> history) {
     Set<String> paths = new HashSet<>();
     for (Snapshot snapshot : history.reversed()) {
       SnapshotChanges changes = SnapshotChanges.builderFor(table).snapshot(snapshot).build();
       if (isCompaction(snapshot)) {
         addCompactedPaths(table, changes, paths);
-      } else if (!isOwn(snapshot, submission)) {
+      } else if (!isOwn(snapshot, submission)
+          || (snapshot.parentId() == null && (!paths.isEmpty() || isSharedRewrite(snapshot, entry)))) {
         changes.addedDataFiles().forEach(file -> paths.add(file.location()));
       }
     }
     return paths;
+  }
+
+  /** Returns whether {@code root} copied a built-in table that several runs have written. */
+  private static boolean isSharedRewrite(Snapshot root, @Nullable CatalogEntry entry) {
+    return entry != null
+        && entry.hasTable()
+        && entry.getSpansRuns()
+        && !entry.getOriginRunKey().equals(getSummary(root).get(RUN_KEY_PROPERTY));
+  }
+
+  /** Returns whether only this run has written {@code entry} since the statement's first write. */
+  private static boolean isSameSeries(Submission submission, @Nullable CatalogEntry entry) {
+    String seriesId = submission.getRepeatedWrite().getWriteSeriesId();
+    return entry != null
+        && !seriesId.isEmpty()
+        && seriesId.equals(entry.getState().getWriteSeriesId());
+  }
+
+  /** Without its history, any later write to the table may have changed the overwritten rows. */
+  private static void verifyOverwriteWithoutHistory(
+      Submission submission, @Nullable CatalogEntry entry) {
+    boolean isSameSeries = isSameSeries(submission, entry);
+    if (!isSameSeries || !submission.getRepeatedWrite().getDiscardsOwnWrites()) {
+      throw createError(submission, MISSING_HISTORY_CAUSE, isSameSeries);
+    }
   }
 
   /** Adds each output file of {@code compaction} that may contain rows of {@code paths}. */
@@ -262,6 +317,7 @@ final class LaterWrites {
       String partition = getSummary(snapshot).get(PARTITION_PROPERTY);
       if (partition != null
           && isOwn(snapshot, submission)
+          && !isPrecedingWrite(snapshot, repetition)
           && streamChangedFiles(table, snapshot).findAny().isEmpty()
           && Splitter.on(',')
               .omitEmptyStrings()
@@ -294,7 +350,7 @@ final class LaterWrites {
   }
 
   private static void verifyFiles(
-      Table table, Submission submission, Predicate<ContentFile<?>> isReplaced, long requiredId) {
+      Table table, Submission submission, @Nullable CatalogEntry entry, Predicate<ContentFile<?>> isReplaced, long requiredId) {
     RepeatedWrite repetition = submission.getRepeatedWrite();
     boolean exemptsOwnWrites =
         repetition.getDiscardsOwnWrites() || repetition.getIsTableRecreated();
@@ -302,7 +358,7 @@ final class LaterWrites {
       exemptsOwnWrites |= (snapshot.snapshotId() == repetition.getSnapshotId());
       boolean isOwn = isOwn(snapshot, submission);
       if (!isCompaction(snapshot)
-          && !(isOwn && exemptsOwnWrites)
+          && !(isOwn && (exemptsOwnWrites || isPrecedingWrite(snapshot, repetition)))
           && streamChangedFiles(table, snapshot).anyMatch(isReplaced)) {
         throw createError(
             submission,
@@ -315,8 +371,14 @@ final class LaterWrites {
     List<Snapshot> laterSnapshots = listSnapshotsAfter(table, requiredId);
     if (!reachesSnapshot(table, laterSnapshots, requiredId)
         && !(repetition.getIsTableRecreated() && reachesCreation(laterSnapshots))) {
-      throw createMissingHistoryError(submission);
+      verifyOverwriteWithoutHistory(submission, entry);
     }
+  }
+
+  private static boolean isPrecedingWrite(Snapshot snapshot, RepeatedWrite repetition) {
+    return repetition
+        .getPrecedingRunKeysList()
+        .contains(getSummary(snapshot).getOrDefault(RUN_KEY_PROPERTY, ""));
   }
 
   /**
@@ -383,7 +445,7 @@ final class LaterWrites {
   }
 
   private static WaybillException createMissingHistoryError(Submission submission) {
-    return createError(submission, "the table no longer has the history since that write", false);
+    return createError(submission, MISSING_HISTORY_CAUSE, false);
   }
 
   private static Stream<ContentFile<?>> streamChangedFiles(Table table, Snapshot snapshot) {

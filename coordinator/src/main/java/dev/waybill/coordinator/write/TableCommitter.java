@@ -72,8 +72,11 @@ public interface TableCommitter {
 
   /**
    * Throws if the commit of {@code plan} would be refused as a repetition, whatever its rows are.
+   *
+   * @param followsRewrite whether a CREATE that reads the table will replace it before that commit
    */
-  void verifyRepetition(Submission submission, PlanRecord plan, @Nullable CatalogEntry entry);
+  void verifyRepetition(
+      Submission submission, PlanRecord plan, @Nullable CatalogEntry entry, boolean followsRewrite);
 
   /**
    * Compares the external table that {@code submission} names with the one that {@code write}

@@ -284,9 +284,8 @@ class ExternalCatalogTest extends RepeatedWriteContract {
     if (requestIndex == 0) {
       assertThatThrownBy(delayedRequest::get).hasMessageContaining("already exists");
       // The request is applied once another engine has dropped its fence.
-      server
-          .catalog
-          .listTables(Namespace.of("db"))
+      server.catalog.listTables(Namespace.of("db")).stream()
+          .filter(table -> table.name().startsWith("waybill_staged_"))
           .forEach(fence -> server.catalog.dropTable(fence, /* purge= */ false));
       var _ = delayedRequest.get();
     } else {

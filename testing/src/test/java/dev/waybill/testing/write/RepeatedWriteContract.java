@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order and repetition of modifications in runs, which every catalog must give. */
 abstract class RepeatedWriteContract extends WriteFixture {
@@ -147,6 +149,44 @@ abstract class RepeatedWriteContract extends WriteFixture {
 
     assertThat(runNight(1, night)).contains("overwrite WRITE_ALREADY_COMMITTED");
     assertThat(runSql("SELECT sum(v) FROM @t")).isEqualTo("[[101]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"DELETE FROM @t WHERE v IN (SELECT v FROM feed)", "INSERT OVERWRITE @t SELECT v FROM feed"})
+  void keepsForeignRowsThatARepeatedRewriteCopies(String write) {
+    runSql("CREATE TABLE @t AS SELECT 100 AS v");
+    String[] night = {
+      "a: CREATE OR REPLACE TABLE @t AS FROM @t UNION ALL SELECT v FROM feed; " + write
+    };
+    List<String> names = List.of("a#1", "a");
+    writeFeed(1, 1);
+    runNight(1, night);
+    writeFeed(1, 2);
+    assertThat(describeOutcomes(runNight(1, names, night)))
+        .containsExactly("a#1 executed", "a executed");
+    runNight(2, "b: INSERT INTO @t VALUES (3), (77)");
+    writeFeed(1, 3);
+
+    assertThat(describeOutcomes(runNight(1, names, night)))
+        .containsExactly(
+            write.startsWith("DELETE") ? "a#1 executed" : "a#1 DEPENDENCY_FAILED",
+            "a WRITE_ALREADY_COMMITTED");
+    assertThat(runSql("SELECT DISTINCT v FROM @t WHERE v IN (3, 77) ORDER BY v"))
+        .isEqualTo("[[3], [77]]");
+  }
+
+  @Test
+  void repeatsAnOverwriteAfterTheRerunOfAPrecedingAppend() {
+    runSql("CREATE TABLE @t (v INTEGER)");
+    String script = "a: INSERT INTO @t SELECT -v FROM feed; INSERT OVERWRITE @t SELECT v FROM feed";
+    writeFeed(1, 1);
+    runNight(1, script);
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a#1"), script)))
+        .containsExactly("a#1 executed", "a executed");
+    assertThat(runSql("FROM @t ORDER BY v")).isEqualTo("[[1], [2]]");
   }
 
   @Test

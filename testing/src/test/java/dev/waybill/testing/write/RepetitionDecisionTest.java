@@ -7,7 +7,6 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementInfo;
-import dev.waybill.testing.ExpectedFailure;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -116,7 +115,21 @@ class RepetitionDecisionTest extends WriteFixture {
 
     assertThat(describeOutcomes(runNight(1, List.of("a"), edited)))
         .endsWith("a WRITE_ALREADY_COMMITTED");
-    ExpectedFailure.verifyOutcome(runSql("FROM staging"), "[[1]]", "[[2]]");
+    assertThat(runSql("FROM staging")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void refusesAnUnnamedOverwriteBeforeARewriteRemovesItsHistory() {
+    runSql("CREATE TABLE t AS SELECT 100 AS v");
+    String script =
+        "a: CREATE OR REPLACE TABLE t AS FROM t UNION ALL SELECT v FROM feed; INSERT OVERWRITE t SELECT v FROM feed";
+    writeFeed(1, 1);
+    runNight(1, script);
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a#1"), script)))
+        .containsExactly("a#1 DEPENDENCY_FAILED", "a WRITE_ALREADY_COMMITTED");
+    assertThat(runSql("FROM t")).isEqualTo("[[1]]");
   }
 
   @ParameterizedTest
@@ -392,15 +405,17 @@ class RepetitionDecisionTest extends WriteFixture {
         .isEqualTo("[[2]]");
   }
 
-  @Test
-  void reusesNoReaderOfASwappedViewWhoseTableChanges() {
+  /** Behind a query that executes again, the reader is resolved while the writer is running. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "SELECT count(v) FROM feed; "})
+  void reusesNoReaderOfASwappedViewWhoseTableChanges(String precedingQuery) {
     runSql(
         "CREATE TABLE t AS SELECT 0 AS v",
         "CREATE VIEW a AS SELECT 0 AS v",
         "CREATE VIEW b AS FROM t");
     String[] night = {
       "build: CREATE OR REPLACE TABLE t AS SELECT v FROM feed WHERE (SELECT max(md5(i::VARCHAR)) FROM range(1000000) r(i)) <> ''",
-      "swap: ALTER VIEW a RENAME TO x; ALTER VIEW b RENAME TO a; ALTER VIEW x RENAME TO b; SELECT sum(v) FROM a"
+      "swap: ALTER VIEW a RENAME TO x; ALTER VIEW b RENAME TO a; ALTER VIEW x RENAME TO b; %sSELECT sum(v) FROM a".formatted(precedingQuery)
     };
     writeFeed(1, 1);
     assertThat(readLastResult(List.of(), night)).isEqualTo("[[1]]");
