@@ -79,7 +79,9 @@ final class RepetitionPreview {
     return preview;
   }
 
-  /** Returns whether {@code writer} has executed, is executing, or is expected to commit other rows. */
+  /**
+   * Returns whether {@code writer} has executed, is executing, or is expected to commit other rows.
+   */
   boolean expectsChange(ActiveStatement writer) {
     boolean hasStarted = writer.phase == Phase.RUNNING;
     return (writer.outcome != null
@@ -239,7 +241,8 @@ final class RepetitionPreview {
           if (hasCurrentTable) {
             return planWrite(statement, inputs, committed)
                 .thenCompose(planned -> planOverwrite(statement, planned, committed))
-                .thenCompose(plan -> verifyCommit(statement, repetition, plan.orElse(null), followsRewrite));
+                .thenCompose(
+                    plan -> verifyCommit(statement, repetition, plan.orElse(null), followsRewrite));
           }
         }
       }
@@ -272,7 +275,8 @@ final class RepetitionPreview {
     List<ActiveStatement> writers =
         statements.stream()
             .takeWhile(writer -> writer != statement)
-            .filter(writer -> findExpectedVersion(writer).filter(PendingVersions::isPending).isPresent())
+            .filter(writer ->
+                findExpectedVersion(writer).filter(PendingVersions::isPending).isPresent())
             .toList();
     var comparer = new InputComparer(context, queries, statement, inputs.versions(), committed);
     // The statement reports a remaining error when it executes.
@@ -286,7 +290,10 @@ final class RepetitionPreview {
 
   /** Performs the check of the commit in advance, as far as it does not depend on the new rows. */
   private CompletableFuture<Void> verifyCommit(
-      ActiveStatement statement, RepeatedWrite repetition, @Nullable PlanRecord plan, boolean followsRewrite) {
+      ActiveStatement statement,
+      RepeatedWrite repetition,
+      @Nullable PlanRecord plan,
+      boolean followsRewrite) {
     if (plan == null || !plan.hasWrite()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -295,7 +302,11 @@ final class RepetitionPreview {
     CatalogEntry entry =
         context.state().getCatalog().entries().get(submission.getWrite().getName());
     return CompletableFuture.runAsync(
-            () -> context.planner().getCommitter().verifyRepetition(submission, plan, entry, followsRewrite),
+            () ->
+                context
+                    .planner()
+                    .getCommitter()
+                    .verifyRepetition(submission, plan, entry, followsRewrite),
             context.plannerPool())
         .handleAsync(
             (_, failure) -> {

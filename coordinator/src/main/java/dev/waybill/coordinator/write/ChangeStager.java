@@ -70,7 +70,8 @@ final class ChangeStager {
       case TableChange.ChangeRows rowChange -> {
         var changes = new RowChanges(staged, files, rowChange, obsoletePaths::add);
         RowDelta update = changes.createUpdate();
-        LaterWrites.verifyRowChanges(table, request.submission(), request.entry(), changes.getChangedPaths());
+        LaterWrites.verifyRowChanges(
+            table, request.submission(), request.entry(), changes.getChangedPaths());
         affectedRowCount += changes.getDeletedRowCount();
         commitSnapshot(update);
       }

@@ -173,7 +173,10 @@ final class LaterWrites {
    * Throws if a write since the earlier one has changed a partition that has all {@code values}.
    */
   static void verifyOverwrite(
-      Table table, Submission submission, @Nullable CatalogEntry entry, List<TableChange.PartitionValue> values) {
+      Table table,
+      Submission submission,
+      @Nullable CatalogEntry entry,
+      List<TableChange.PartitionValue> values) {
     if (!submission.hasRepeatedWrite()) {
       return;
     }
@@ -225,8 +228,11 @@ final class LaterWrites {
    * Throws if a repeated DELETE, UPDATE or MERGE may change a row that another writer has written
    * since its first execution. {@code changedPaths} are the data files from which it deletes rows.
    */
-  static void verifyRowChanges(Table table, Submission submission, @Nullable CatalogEntry entry, Set<String> changedPaths) {
-    if (!submission.hasRepeatedWrite() || changedPaths.isEmpty() || isSameSeries(submission, entry)) {
+  static void verifyRowChanges(
+      Table table, Submission submission, @Nullable CatalogEntry entry, Set<String> changedPaths) {
+    if (!submission.hasRepeatedWrite()
+        || changedPaths.isEmpty()
+        || isSameSeries(submission, entry)) {
       return;
     }
     RepeatedWrite repetition = submission.getRepeatedWrite();
@@ -252,7 +258,8 @@ final class LaterWrites {
       if (isCompaction(snapshot)) {
         addCompactedPaths(table, changes, paths);
       } else if (!isOwn(snapshot, submission)
-          || (snapshot.parentId() == null && (!paths.isEmpty() || isSharedRewrite(snapshot, entry)))) {
+          || (snapshot.parentId() == null
+              && (!paths.isEmpty() || isSharedRewrite(snapshot, entry)))) {
         changes.addedDataFiles().forEach(file -> paths.add(file.location()));
       }
     }
@@ -350,7 +357,11 @@ final class LaterWrites {
   }
 
   private static void verifyFiles(
-      Table table, Submission submission, @Nullable CatalogEntry entry, Predicate<ContentFile<?>> isReplaced, long requiredId) {
+      Table table,
+      Submission submission,
+      @Nullable CatalogEntry entry,
+      Predicate<ContentFile<?>> isReplaced,
+      long requiredId) {
     RepeatedWrite repetition = submission.getRepeatedWrite();
     boolean exemptsOwnWrites =
         repetition.getDiscardsOwnWrites() || repetition.getIsTableRecreated();

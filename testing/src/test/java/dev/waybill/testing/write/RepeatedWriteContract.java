@@ -153,7 +153,10 @@ abstract class RepeatedWriteContract extends WriteFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"DELETE FROM @t WHERE v IN (SELECT v FROM feed)", "INSERT OVERWRITE @t SELECT v FROM feed"})
+      strings = {
+        "DELETE FROM @t WHERE v IN (SELECT v FROM feed)",
+        "INSERT OVERWRITE @t SELECT v FROM feed"
+      })
   void keepsForeignRowsThatARepeatedRewriteCopies(String write) {
     runSql("CREATE TABLE @t AS SELECT 100 AS v");
     String[] night = {

@@ -415,7 +415,8 @@ class RepetitionDecisionTest extends WriteFixture {
         "CREATE VIEW b AS FROM t");
     String[] night = {
       "build: CREATE OR REPLACE TABLE t AS SELECT v FROM feed WHERE (SELECT max(md5(i::VARCHAR)) FROM range(1000000) r(i)) <> ''",
-      "swap: ALTER VIEW a RENAME TO x; ALTER VIEW b RENAME TO a; ALTER VIEW x RENAME TO b; %sSELECT sum(v) FROM a".formatted(precedingQuery)
+      "swap: ALTER VIEW a RENAME TO x; ALTER VIEW b RENAME TO a; ALTER VIEW x RENAME TO b; %sSELECT sum(v) FROM a"
+          .formatted(precedingQuery)
     };
     writeFeed(1, 1);
     assertThat(readLastResult(List.of(), night)).isEqualTo("[[1]]");
