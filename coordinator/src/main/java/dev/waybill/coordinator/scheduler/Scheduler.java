@@ -205,7 +205,7 @@ public final class Scheduler implements ConnectionListener {
     queries.enforceTimeouts();
     if (context.getTickMillis() % MAINTENANCE_INTERVAL_MILLIS == 0) {
 
-      history.archiveSummaries();
+      history.archiveSummaries(cleaner::isDeleting);
       audit.archiveFullPage();
       queries.runs.runMaintenance();
       cleaner.startDueCleanups(queries::mayReadResult);

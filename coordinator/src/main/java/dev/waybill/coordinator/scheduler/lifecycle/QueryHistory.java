@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,9 +70,12 @@ public final class QueryHistory {
     return summary;
   }
 
-  /** Moves tombstones, and the oldest summaries beyond the memory limits, to the archive. */
-  public void archiveSummaries() {
-    List<QuerySummary> batch = isArchiving ? List.of() : selectArchiveBatch();
+  /**
+   * Moves tombstones, and the oldest summaries beyond the memory limits, to the archive. A
+   * tombstone that satisfies {@code isDeleting} stays in the log, where the next leader finds it.
+   */
+  public void archiveSummaries(Predicate<QueryId> isDeleting) {
+    List<QuerySummary> batch = isArchiving ? List.of() : selectArchiveBatch(isDeleting);
     if (batch.isEmpty()) {
       return;
     }
@@ -89,7 +93,7 @@ public final class QueryHistory {
         });
   }
 
-  private List<QuerySummary> selectArchiveBatch() {
+  private List<QuerySummary> selectArchiveBatch(Predicate<QueryId> isDeleting) {
     int excessCount = summaries.size() - context.options.historySize();
     long excessBytes =
         summaries.values().stream().mapToLong(QuerySummary::getSerializedSize).sum()
@@ -97,7 +101,9 @@ public final class QueryHistory {
     List<QuerySummary> batch = new ArrayList<>();
     for (QuerySummary summary : summaries.values()) {
       if (batch.size() < ARCHIVE_BATCH_SIZE
-          && (excessCount > 0 || excessBytes > 0 || summary.getIsDeleted())) {
+          && (excessCount > 0
+              || excessBytes > 0
+              || (summary.getIsDeleted() && !isDeleting.test(QueryRecords.getQueryId(summary))))) {
         batch.add(summary);
         excessCount--;
         excessBytes -= summary.getSerializedSize();

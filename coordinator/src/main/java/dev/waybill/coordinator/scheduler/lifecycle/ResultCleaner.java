@@ -12,9 +12,7 @@ import dev.waybill.coordinator.state.QueryArchive;
 import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.storage.store.BackgroundThreads;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -22,9 +20,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -43,14 +45,24 @@ public final class ResultCleaner {
   /** A sweep finds the files of paused workers, and cleanups that a failover interrupted. */
   private static final long SWEEP_INTERVAL_MILLIS = 30 * 60_000;
 
-  private record Cleanup(QueryId queryId, long dueMillis) {}
+  /** The delays between this many failures of a cleanup add up to 42 minutes. */
+  private static final int MAX_RETRY_COUNT = 8;
+
+  private record Cleanup(Runnable action, long dueMillis) {}
 
   private final SchedulerContext context;
   private final QueryHistory history;
   private final SweepCursor sweepCursor;
-  private final Deque<Cleanup> secondCleanups = new ArrayDeque<>();
+  private final Queue<Cleanup> delayedCleanups =
+      new PriorityQueue<>(Comparator.comparingLong(Cleanup::dueMillis));
   private final Map<QueryId, CompletableFuture<Void>> deletions = new HashMap<>();
   private final Set<QueryId> releasedTableQueryIds = new HashSet<>();
+
+  /** The deleted queries whose files may still exist. */
+  private final Set<QueryId> deletingQueryIds = new HashSet<>();
+
+  /** The end times of deleted queries that a sweep still covers, which a tombstone omits. */
+  private final Map<QueryId, Long> endMillisByDeletedId = new HashMap<>();
 
   /** The unfinished queries whose tasks an earlier leader may have launched. */
   private final Set<String> restoredQueryIds;
@@ -70,6 +82,19 @@ public final class ResultCleaner {
             .collect(Collectors.toCollection(HashSet::new));
     sweepCursor =
         new SweepCursor(context.environment.epoch(), context.options.resultRetention() != null);
+    for (QuerySummary summary : history.getRecentSummaries()) {
+      if (summary.getIsDeleted()) {
+        QueryId queryId = QueryRecords.getQueryId(summary);
+        deletingQueryIds.add(queryId);
+        delayedCleanups.add(
+            new Cleanup(() -> cleanQuery(queryId, 0, () -> {}), SECOND_CLEANUP_DELAY_MILLIS));
+      }
+    }
+  }
+
+  /** Returns whether the files of the deleted query {@code queryId} await their deletion. */
+  public boolean isDeleting(QueryId queryId) {
+    return deletingQueryIds.contains(queryId);
   }
 
   /**
@@ -84,10 +109,11 @@ public final class ResultCleaner {
         && summary.getResult().getFilesCount() == resultAttemptCount) {
       return;
     }
-    var _ = deleteExcludedFiles(summary);
-    secondCleanups.addLast(
+    QueryId queryId = QueryRecords.getQueryId(summary);
+    var _ = deleteExcludedFiles(summary, 0);
+    delayedCleanups.add(
         new Cleanup(
-            QueryRecords.getQueryId(summary),
+            () -> cleanQuery(queryId, 0, () -> {}),
             context.getTickMillis() + SECOND_CLEANUP_DELAY_MILLIS));
   }
 
@@ -105,8 +131,10 @@ public final class ResultCleaner {
         LogRecord.newBuilder().setQueryFinished(tombstone),
         () -> {
           history.addSummary(tombstone);
+          deletingQueryIds.add(queryId);
+          endMillisByDeletedId.put(queryId, summary.getEndTimeMillis());
           var _ =
-              deleteExcludedFiles(tombstone)
+              deleteExcludedFiles(tombstone, 0)
                   .whenComplete((_, error) -> {
                     deletions.remove(queryId, deletion);
                     if (error == null) {
@@ -141,22 +169,26 @@ public final class ResultCleaner {
       if (!isResultInUse.test(queryId) && releasedTableQueryIds.add(queryId)) {
         context.appendRecord(
             LogRecord.newBuilder().setReleasedTableQueryId(queryId.value()),
-            () -> deleteTableFiles(queryId));
+            () -> deleteTableFiles(queryId, 0));
       }
     }
-    while (!secondCleanups.isEmpty()
-        && secondCleanups.getFirst().dueMillis() <= context.getTickMillis()) {
-      cleanQuery(secondCleanups.removeFirst().queryId(), () -> {});
+    while (!delayedCleanups.isEmpty()
+        && delayedCleanups.element().dueMillis() <= context.getTickMillis()) {
+      delayedCleanups.remove().action().run();
     }
     if (context.getTickMillis() >= nextSweepMillis) {
       nextSweepMillis = Long.MAX_VALUE;
       context.environment.planner().startIndexSweep();
-      context.runInBackground(
-          context.environment.storePool(),
-          this::listSweptQueryIds,
-          queryIds -> continueSweep(selectSweptQueries(queryIds).iterator()),
-          error -> logFailure(error, () -> continueSweep(Collections.emptyIterator())));
+      startSweep(0);
     }
+  }
+
+  private void startSweep(int failureCount) {
+    context.runInBackground(
+        context.environment.storePool(),
+        this::listSweptQueryIds,
+        queryIds -> continueSweep(selectSweptQueries(queryIds).iterator()),
+        error -> scheduleRetry(error, failureCount, this::startSweep, this::scheduleSweep));
   }
 
   /** A query without files can only expire. It blocks. */
@@ -170,16 +202,24 @@ public final class ResultCleaner {
   }
 
   /** Keeps the summary and the result of the statement that created the table. */
-  private void deleteTableFiles(QueryId queryId) {
+  private void deleteTableFiles(QueryId queryId, int failureCount) {
+    Consumer<WaybillException> onFailure =
+        error ->
+            scheduleRetry(
+                error,
+                failureCount,
+                count -> deleteTableFiles(queryId, count),
+                () -> releasedTableQueryIds.remove(queryId));
     history.findSummary(
         queryId,
         summary ->
             deleteTableFiles(
-                queryId, summary.orElse(QuerySummary.getDefaultInstance()).getResult()),
-        error -> logFailure(error, () -> releasedTableQueryIds.remove(queryId)));
+                queryId, summary.orElse(QuerySummary.getDefaultInstance()).getResult(), onFailure),
+        onFailure);
   }
 
-  private void deleteTableFiles(QueryId queryId, SavedResult result) {
+  private void deleteTableFiles(
+      QueryId queryId, SavedResult result, Consumer<WaybillException> onFailure) {
     boolean isOwned = findTable(queryId).isPresent();
     context.runInBackground(
         context.environment.storePool(),
@@ -193,7 +233,7 @@ public final class ResultCleaner {
           releasedTableQueryIds.remove(queryId);
           context.appendRecord(LogRecord.newBuilder().setDeletedTableQueryId(queryId.value()));
         },
-        error -> logFailure(error, () -> releasedTableQueryIds.remove(queryId)));
+        onFailure);
   }
 
   /**
@@ -213,6 +253,8 @@ public final class ResultCleaner {
                             || listed.contains(QueryRecords.getQueryId(summary)))))
             .map(QueryRecords::getQueryId)
             .collect(Collectors.toCollection(LinkedHashSet::new));
+    endMillisByDeletedId.values().removeIf(endMillis -> endMillis < recentMillis);
+    listedIds.stream().filter(endMillisByDeletedId::containsKey).forEach(queryIds::add);
     queryIds.addAll(sweepCursor.selectNextBatch(listedIds));
     return queryIds;
   }
@@ -220,18 +262,22 @@ public final class ResultCleaner {
   /** Cleans one query at a time, so that a sweep does not delay other store operations. */
   private void continueSweep(Iterator<QueryId> queryIds) {
     if (queryIds.hasNext()) {
-      cleanQuery(queryIds.next(), () -> continueSweep(queryIds));
+      cleanQuery(queryIds.next(), 0, () -> continueSweep(queryIds));
     } else {
-      Duration retention = context.options.resultRetention();
-      nextSweepMillis =
-          context.getTickMillis()
-              + Math.min(
-                  SWEEP_INTERVAL_MILLIS,
-                  retention == null ? Long.MAX_VALUE : retention.toMillis() / 2);
+      scheduleSweep();
     }
   }
 
-  private void cleanQuery(QueryId queryId, Runnable onDone) {
+  private void scheduleSweep() {
+    Duration retention = context.options.resultRetention();
+    nextSweepMillis =
+        context.getTickMillis()
+            + Math.min(
+                SWEEP_INTERVAL_MILLIS,
+                retention == null ? Long.MAX_VALUE : retention.toMillis() / 2);
+  }
+
+  private void cleanQuery(QueryId queryId, int failureCount, Runnable onDone) {
     history.findSummary(
         queryId,
         summary -> {
@@ -240,10 +286,15 @@ public final class ResultCleaner {
           } else if (isExpired(summary.get())) {
             var _ = deleteQuery(summary.get()).whenComplete((_, _) -> onDone.run());
           } else {
-            var _ = deleteExcludedFiles(summary.get()).whenComplete((_, _) -> onDone.run());
+            var _ =
+                deleteExcludedFiles(summary.get(), failureCount)
+                    .whenComplete((_, _) -> onDone.run());
           }
         },
-        error -> logFailure(error, onDone));
+        error -> {
+          retryCleanup(queryId, failureCount, error);
+          onDone.run();
+        });
   }
 
   /** The files of a table expire only when it is dropped and no query reads it. */
@@ -263,7 +314,7 @@ public final class ResultCleaner {
   }
 
   /** The result does not wait for an external catalog. */
-  private CompletableFuture<Void> deleteExcludedFiles(QuerySummary summary) {
+  private CompletableFuture<Void> deleteExcludedFiles(QuerySummary summary, int failureCount) {
     QueryId queryId = QueryRecords.getQueryId(summary);
     Catalog catalog = context.state.getCatalog();
     Optional<CatalogEntry> table = findTable(queryId);
@@ -294,8 +345,16 @@ public final class ResultCleaner {
           }
           return summary;
         },
-        _ -> completion.complete(null),
-        error -> logFailure(error, () -> completion.completeExceptionally(error)));
+        _ -> {
+          if (summary.getIsDeleted()) {
+            deletingQueryIds.remove(queryId);
+          }
+          completion.complete(null);
+        },
+        error -> {
+          retryCleanup(queryId, failureCount, error);
+          completion.completeExceptionally(error);
+        });
     return completion;
   }
 
@@ -308,12 +367,32 @@ public final class ResultCleaner {
           return summary;
         },
         _ -> {},
-        error -> logFailure(error, () -> {}));
+        ResultCleaner::logFailure);
   }
 
-  private static void logFailure(WaybillException error, Runnable onDone) {
-    LOGGER.warn(
-        "A cleanup of result files failed; the next sweep repeats it: {}", error.getMessage());
-    onDone.run();
+  private void retryCleanup(QueryId queryId, int failureCount, WaybillException error) {
+    scheduleRetry(
+        error,
+        failureCount,
+        count -> cleanQuery(queryId, count, () -> {}),
+        () -> deletingQueryIds.remove(queryId));
+  }
+
+  /** {@code failureCount} excludes {@code error}, and {@code retry} receives the new count. */
+  private void scheduleRetry(
+      WaybillException error, int failureCount, IntConsumer retry, Runnable onLastFailure) {
+    logFailure(error);
+    if (failureCount < MAX_RETRY_COUNT) {
+      delayedCleanups.add(
+          new Cleanup(
+              () -> retry.accept(failureCount + 1),
+              context.getTickMillis() + (SECOND_CLEANUP_DELAY_MILLIS << failureCount)));
+    } else {
+      onLastFailure.run();
+    }
+  }
+
+  private static void logFailure(WaybillException error) {
+    LOGGER.warn("A cleanup of result files failed and will be repeated: {}", error.getMessage());
   }
 }
