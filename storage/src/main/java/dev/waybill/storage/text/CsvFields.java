@@ -74,8 +74,13 @@ final class CsvFields extends CsvCallbackHandler<CsvFields> {
     return quotedFields.get(fieldIndex);
   }
 
+  /** Ignores leading whitespace. */
   boolean startsWithLetter() {
-    return !isEmpty(0) && Character.isLetter(bytes.getArray()[0]);
+    int index = 0;
+    while (index < getLength(0) && Character.isWhitespace(bytes.getArray()[index])) {
+      index++;
+    }
+    return index < getLength(0) && Character.isLetter(bytes.getArray()[index]);
   }
 
   boolean isEmpty(int fieldIndex) {

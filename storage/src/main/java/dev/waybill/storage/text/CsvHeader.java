@@ -141,13 +141,21 @@ final class CsvHeader {
     return List.copyOf(names);
   }
 
-  /** Refuses a first line that has a number or a time wherever the second line has one. */
+  /**
+   * Refuses a first line that has a number or a time wherever the second line has one, or is the
+   * only line and has one.
+   */
   private static void verifyNamesDifferFromValues(CsvFields fields, TextSyntax syntax) {
     BitSet plainNames = findTypedFields(fields, CsvHeader::isPlainValue);
     BitSet formattedNames = findTypedFields(fields, IS_FORMATTED_VALUE);
-    if (!formattedNames.isEmpty() && fields.nextRecord()) {
+    if (formattedNames.isEmpty()) {
+      return;
+    }
+    if (fields.nextRecord()) {
       verifyUntypedName(plainNames, findTypedFields(fields, CsvHeader::isPlainValue), syntax);
       verifyUntypedName(formattedNames, findTypedFields(fields, IS_FORMATTED_VALUE), syntax);
+    } else {
+      verifyUntypedName(formattedNames, formattedNames, syntax);
     }
   }
 

@@ -30,6 +30,9 @@ final class TextSnapshotBuilder {
   private final Map<String, String> unsupportedColumns =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
+  /** The numeric columns of the files with each delimiter, which share a number format. */
+  private final Map<Character, ColumnProfile> numbersByDelimiter = new TreeMap<>();
+
   private TextSnapshotBuilder() {}
 
   static TableSnapshot createSnapshot(
@@ -86,6 +89,9 @@ final class TextSnapshotBuilder {
                     .formatted(firstName, file.uri(), name));
           }
           rows.getChild(firstName).addProfile(column, file.uri(), 0);
+          if (!file.isJson() && column.getFormat().getType().isNumeric()) {
+            addNumbers(firstName, column, file, profile.layout().syntax().delimiter());
+          }
         });
     rows.limitMembers();
     rows.limitNestedNodes();
@@ -103,14 +109,31 @@ final class TextSnapshotBuilder {
         List.of());
   }
 
+  private void addNumbers(String name, ColumnProfile column, TextFile file, char delimiter) {
+    numbersByDelimiter
+        .computeIfAbsent(delimiter, _ -> new ColumnProfile())
+        .getChild(name)
+        .addProfile(column, file.uri(), 0);
+    // By itself, this file has decimal points. No other file makes them thousands separators.
+    if (delimiter != ';' && column.getFormat() == ValueFormat.NUMBER) {
+      rows.getChild(name).retainFormats(~ValueFormat.DECIMAL_COMMA.getMask());
+    }
+  }
+
   private List<TextColumn> inferColumns() {
-    rows.getChildren()
-        .forEach((name, profile) ->
-            TextColumn.describeAmbiguity(name, profile)
-                .ifPresent(message -> unsupportedColumns.put(name, message)));
+    numbersByDelimiter.values().stream()
+        .flatMap(numbers -> numbers.getChildren().entrySet().stream())
+        .filter(column -> rows.getChild(column.getKey()).getFormat() != ValueFormat.TEXT)
+        .forEach(column -> refuseIfAmbiguous(column.getKey(), column.getValue()));
+    rows.getChildren().forEach(this::refuseIfAmbiguous);
     return rows.getChildren().entrySet().stream()
         .filter(column -> !unsupportedColumns.containsKey(column.getKey()))
         .map(column -> TextColumn.of(column.getKey(), column.getValue()))
         .toList();
+  }
+
+  private void refuseIfAmbiguous(String name, ColumnProfile profile) {
+    TextColumn.describeAmbiguity(name, profile)
+        .ifPresent(message -> unsupportedColumns.put(name, message));
   }
 }

@@ -104,6 +104,7 @@ class TextFormatTest {
           t.csv   | a,b/1,2/Total,2      | line 3 | total of the other rows
           t.csv   | a,A/1,2              | line 1 | 'A' twice
           t.csv   | x,1/y,2              | line 1 | add a header
+          t.csv   | x,1                  | line 1 | add a header
           t.csv   | a,b;c/1,2;3          | line 1 | delimiter is ambiguous
           t.jsonl | {"a":1}//{"a":}      | line 3 | Unexpected character
           t.jsonl | {"a":1}/{"a":1/{}    | line 2 | Unexpected character
@@ -263,7 +264,7 @@ class TextFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Total amount", "TOTAL (EUR)", "Subtotal"})
+  @ValueSource(strings = {"Total amount", "TOTAL (EUR)", "Subtotal", "  Total"})
   void refusesALastLineThatStartsWithTotal(String label) {
     assertThatThrownBy(() -> loadTable("t.csv", "item,amount\na,1\n" + label + ",1"))
         .hasMessageContaining("may be a total");
@@ -277,6 +278,31 @@ class TextFormatTest {
         .hasToString("[[1.234], [2.5]]");
     assertThat(ScanFixture.readRows(loadTable("c.tsv", "v\n1.234\n2,5")))
         .hasToString("[[1234.0], [2.5]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b.csv=id;v\n2;0,5", "b.tsv=id\tv\n2\t0,5", "b.csv=id|v\n2|0,5"})
+  void keepsAFractionBesideAFileWithADecimalComma(String file) throws IOException {
+    String[] nameAndContent = file.split("=", -1);
+    loadTable("t/a.tsv", "id\tv\n1\t1.234");
+    loadTable("t/" + nameAndContent[0], nameAndContent[1]);
+
+    assertThat(ScanFixture.readRows(ScanFixture.loadTable(directory.resolve("t"))))
+        .containsExactlyInAnyOrder(createRow(1L, "1.234"), createRow(2L, "0,5"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.5", "7"})
+  void decidesASeparatorOnlyByFilesWithTheSameDelimiter(String otherValue) throws IOException {
+    loadTable("t/a.csv", "id,v\n1," + otherValue);
+    loadTable("t/b.csv", "id;v\n2;1,234");
+
+    assertThat(ScanFixture.loadTable(directory.resolve("t")).schema().unsupportedColumns().get("v"))
+        .contains("'1,234' on line 2", "b.csv");
+
+    loadTable("t/c.csv", "id;v\n3;1,234.5");
+    assertThat(ScanFixture.readRows(ScanFixture.loadTable(directory.resolve("t"))))
+        .contains(createRow(2L, 1234.0), createRow(3L, 1234.5));
   }
 
   @ParameterizedTest

@@ -1,0 +1,17 @@
+# A CSV file's only row was dropped, and an indented total was a row
+
+**Found by** an independent tester of the readers (a model).
+
+**Symptom.** A file with the single line `1,a` was a table without rows. A last line ` Total,1` was a row, although
+`Total,1` is refused.
+
+**Cause.** The check for a missing header compared the first line with the second, and did nothing without one. The check
+for a total looked at the first byte.
+
+**Fix.** `CsvHeader` refuses an only line with an unquoted number or date. `CsvFields` skips leading whitespace.
+
+**Cost.** A header without rows must quote a name such as `2024`. A last row such as `Total Quality Logistics` stays
+refused until it is quoted, because `Total amount` cannot be told from it.
+
+**Tests.** `TextFormatTest.namesTheFileAndLineOfAnError` and `refusesALastLineThatStartsWithTotal` have one more case
+each, which fails without the fix.
