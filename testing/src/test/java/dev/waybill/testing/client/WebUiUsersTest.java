@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
-import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.Polling;
 import dev.waybill.testing.ProcessCluster;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -27,15 +26,13 @@ class WebUiUsersTest extends BrowserFixture {
 
   @TempDir static Path directory;
   private static TlsCluster cluster;
-  private static final List<CommandProcess> coordinators = new ArrayList<>();
-  private static int leaderIndex;
   private static WaybillClient administrator;
 
   @BeforeAll
   static void startCluster() throws IOException {
-    cluster = new TlsCluster(directory, directory, 2);
+    cluster = new TlsCluster(directory, directory, 1);
     administrator = cluster.createClient(TlsCluster.SECRET);
-    coordinators.add(cluster.startCoordinator(0));
+    cluster.startCoordinator(0);
     administrator.listRuns();
   }
 
@@ -116,30 +113,38 @@ class WebUiUsersTest extends BrowserFixture {
     assertThat(findElement("#notice").getText()).doesNotContain("/2096");
   }
 
+  /** Uses its own cluster: with a standby, a leader without workers resigns while queries wait. */
   @Test
-  void signsATokenOutOnAFormerLeader() {
-    String token = addUser("traveler");
-    openPage(token, "runs", "Running queries");
-    coordinators.add(cluster.startCoordinator(1));
-    ProcessCluster.sendSignal("STOP", coordinators.getFirst().getHandle().pid());
-    administrator.listRuns();
-    leaderIndex = 1;
-    ProcessCluster.sendSignal("CONT", coordinators.getFirst().getHandle().pid());
-    openPage(token, "runs", "Running queries");
+  void signsATokenOutOnAFormerLeader(@TempDir Path pairDirectory) throws IOException {
+    try (var pair = new TlsCluster(pairDirectory, pairDirectory, 2)) {
+      long formerLeaderPid = pair.startCoordinator(0).getHandle().pid();
+      WaybillClient client = pair.createClient(TlsCluster.SECRET);
+      String token = addUser(client, "traveler");
+      openPage(pair.getUrl(0), token, "runs", "Running queries");
+      pair.startCoordinator(1);
+      ProcessCluster.sendSignal("STOP", formerLeaderPid);
+      client.listRuns();
+      ProcessCluster.sendSignal("CONT", formerLeaderPid);
+      openPage(pair.getUrl(1), token, "runs", "Running queries");
 
-    browser.get(cluster.getUrl(0).toString());
-    assertThat(browser.getTitle()).isEqualTo("Waybill");
-    waitForText("is a standby. The leader is " + cluster.getUrl(1));
-    findElement("#sign-out").click();
-    waitForText("Client secret");
+      browser.get(pair.getUrl(0).toString());
+      assertThat(browser.getTitle()).isEqualTo("Waybill");
+      waitForText("is a standby. The leader is " + pair.getUrl(1));
+      findElement("#sign-out").click();
+      waitForText("Client secret");
 
-    browser.get(cluster.getUrl(1).toString());
-    waitForText("Client secret");
+      browser.get(pair.getUrl(1).toString());
+      waitForText("Client secret");
+    }
   }
 
   private static String addUser(String name) {
-    administrator.getAccess().putUser(name, List.of());
-    return administrator.getAccess().createToken(name, null).secret();
+    return addUser(administrator, name);
+  }
+
+  private static String addUser(WaybillClient client, String name) {
+    client.getAccess().putUser(name, List.of());
+    return client.getAccess().createToken(name, null).secret();
   }
 
   private static RunInfo submitRun(String credential, String runId, String statement) {
@@ -147,8 +152,12 @@ class WebUiUsersTest extends BrowserFixture {
   }
 
   private static void openPage(String credential, String path, String expectedText) {
+    openPage(cluster.getUrl(0), credential, path, expectedText);
+  }
+
+  private static void openPage(URI url, String credential, String path, String expectedText) {
     browser.get("about:blank");
-    browser.get(cluster.getUrl(leaderIndex) + "/signin.html#" + path);
+    browser.get(url + "/signin.html#" + path);
     submitSecret(credential);
     waitForText("Sign out", expectedText);
   }
