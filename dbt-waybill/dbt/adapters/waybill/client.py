@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import time
 import uuid
-from dataclasses import dataclass, field
-from typing import Any, ClassVar
+from dataclasses import dataclass, field, replace
+from typing import Any, Callable, ClassVar
 from urllib.parse import quote, urlencode
 
 import pyarrow
@@ -13,7 +13,6 @@ import pyarrow.parquet
 import requests
 
 CONNECT_TIMEOUT_SECONDS = 5
-PLACEHOLDER_SQL = "select 'The statement with this request id never arrived'"
 POLL_SECONDS = 10
 READ_TIMEOUT_SECONDS = 3 * POLL_SECONDS
 RETRY_DELAY_SECONDS = 0.25
@@ -26,6 +25,19 @@ class WaybillError(Exception):
 
 class UnansweredError(WaybillError):
     """A request without a definite answer. A statement that it concerns may still commit."""
+
+
+def generate_request_id() -> str:
+    return str(uuid.uuid4())
+
+
+@dataclass(frozen=True)
+class Request:
+    """How a statement is submitted. Its id makes a repeated submission apply once."""
+
+    request_id: str = field(default_factory=generate_request_id)
+    settings: dict[str, str] = field(default_factory=dict)
+    sql_prefix: str = ""
 
 
 @dataclass
@@ -43,16 +55,27 @@ class Client:
     query_name: str = "dbt"
     running_query_id: str | None = None
     is_canceled: bool = False
-    # The request id and further settings of the next statement.
-    next_request: tuple[str, dict[str, str]] | None = None
-    # The request id of the statement that changes the current node's rows, once it may have been submitted.
-    main_request_id: str | None = None
+    next_request: Request | None = None
+    # Whether the statement that changes the current node's rows may have been submitted.
+    has_main_statement: bool = False
+    # Runs after a statement has failed, and returns whether it has restored a missing input.
+    restore_inputs: Callable[[], bool] | None = None
 
     def run_query(self, sql: str) -> dict[str, Any]:
-        """Returns the succeeded query. Its request id makes a repeated submission apply once."""
-        request_id, settings = self.next_request or (str(uuid.uuid4()), {})
-        self.next_request = None
-        query = self.submit_query(sql, request_id, settings)
+        """Returns the succeeded query."""
+        request, self.next_request = self.next_request or Request(), None
+        while True:
+            try:
+                return self.run_request(sql, request)
+            except UnansweredError:
+                raise
+            except WaybillError:
+                if self.restore_inputs is None or not self.restore_inputs():
+                    raise
+            request = replace(request, request_id=generate_request_id())
+
+    def run_request(self, sql: str, request: Request) -> dict[str, Any]:
+        query = self.submit_query(sql, request)
         self.running_query_id = query["query_id"]
         try:
             if self.is_canceled:
@@ -69,20 +92,20 @@ class Client:
             raise WaybillError("{code}: {message}".format(**query["error"]))
         return query
 
-    def has_succeeded(self, request_id: str) -> bool:
-        """Waits for the statement of `request_id`. If it never arrived, a query takes its id, so that it never will."""
-        query = self.wait_for_query(self.submit_query(PLACEHOLDER_SQL, request_id, {}))
-        return query["state"] == "SUCCEEDED" and query["sql"] != PLACEHOLDER_SQL
-
     def wait_for_earlier_queries(self) -> None:
         """Waits for the unfinished queries named `query_name`."""
         path = "/v1/queries?" + urlencode({"brief": "true", "query_name": self.query_name})
         for query in self.send_request("GET", path).json():
             self.wait_for_query(query)
 
-    def submit_query(self, sql: str, request_id: str, settings: dict[str, str]) -> dict[str, Any]:
+    def submit_query(self, sql: str, request: Request) -> dict[str, Any]:
         self.check_not_canceled()
-        body = {"request_id": request_id, "name": self.query_name, "sql": sql, "settings": self.settings | settings}
+        body = {
+            "request_id": request.request_id,
+            "name": self.query_name,
+            "sql": request.sql_prefix + sql,
+            "settings": self.settings | request.settings,
+        }
         return self.send_request("POST", "/v1/queries", body).json()
 
     def wait_for_query(self, query: dict[str, Any]) -> dict[str, Any]:

@@ -8,10 +8,13 @@ import requests
 from dbt.adapters.contracts.connection import AdapterResponse, Connection, ConnectionState, Credentials
 from dbt.adapters.sql import SQLConnectionManager
 from dbt.adapters.waybill.client import Client, Cursor, UnansweredError, WaybillError
-from dbt.adapters.waybill.retries import describe_unknown_outcome
 from dbt_common.exceptions import DbtConfigError, DbtDatabaseError
 
 CATALOG_NAME = "waybill"
+UNKNOWN_OUTCOME_NOTE = (
+    "\nThe statement that changes this node's rows may have committed, or may still commit. Continue with `dbt retry`,"
+    " which applies it once; any other command executes it again"
+)
 
 
 @dataclass
@@ -74,8 +77,7 @@ class WaybillConnectionManager(SQLConnectionManager):
         try:
             yield
         except UnansweredError as error:
-            request_id = self.get_thread_connection().handle.main_request_id
-            note = "" if request_id is None else "\n" + describe_unknown_outcome(request_id)
+            note = UNKNOWN_OUTCOME_NOTE if self.get_thread_connection().handle.has_main_statement else ""
             raise DbtDatabaseError(f"{error}{note}") from error
         except (WaybillError, requests.RequestException) as error:
             raise DbtDatabaseError(str(error)) from error

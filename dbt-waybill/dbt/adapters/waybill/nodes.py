@@ -1,26 +1,28 @@
 """Protects a node's relation from other dbt commands: concurrent, killed and failed ones."""
 
+import json
 import re
 import secrets
 import signal
 import sys
 import threading
 import time
-import uuid
 from contextlib import suppress
+from dataclasses import replace
 from multiprocessing.context import SpawnContext
 from typing import Any, Mapping
 
 from dbt.adapters.base import BaseRelation, available
 from dbt.adapters.sql import SQLAdapter
-from dbt.adapters.waybill.client import Client, WaybillError
-from dbt.adapters.waybill.retries import read_retried_request_ids
-
-STAGING_RETENTION_SECONDS = 24 * 60 * 60
+from dbt.adapters.waybill.client import Client, Request, WaybillError
+from dbt.adapters.waybill.retries import ModelAttempts, inherit_first_invocation_id
+from dbt.adapters.waybill.staging import StagingRelation
+from dbt_common.invocation import get_invocation_id
 
 
 class NodeState(threading.local):
-    staging_relation: BaseRelation | None = None
+    staging: StagingRelation | None = None
+    main_request: Request | None = None
 
 
 class NodeAdapter(SQLAdapter):
@@ -28,7 +30,7 @@ class NodeAdapter(SQLAdapter):
         super().__init__(config, mp_context)
         self.staging_suffix = f"__dbt_tmp_{int(time.time())}_{secrets.token_hex(4)}"
         self.node_state = NodeState()
-        self.retried_request_ids = read_retried_request_ids(config.project_root, config.target_path)
+        self.retried_invocation_id = inherit_first_invocation_id(config.project_root, config.target_path)
         if threading.current_thread() is threading.main_thread() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
             # dbt cancels its queries on SystemExit, as on SIGINT.
             signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
@@ -56,36 +58,50 @@ class NodeAdapter(SQLAdapter):
             client.wait_for_earlier_queries()
 
     @available
-    def is_committed_by_retried_command(self, node_id: str) -> bool:
-        client = self.get_client()
-        client.main_request_id = self.retried_request_ids.get(node_id)
-        with self.connections.exception_handler(""):
-            return client.main_request_id is not None and client.has_succeeded(client.main_request_id)
+    def is_committed_by_retried_command(self, node: Mapping[str, Any], sql: str) -> bool:
+        """Otherwise selects the request of the main statement, which a later `dbt retry` finds."""
+        source = json.dumps([node["raw_code"], self.config.cli_vars], sort_keys=True, default=str)
+        attempts = ModelAttempts(self.retried_invocation_id or get_invocation_id(), node["unique_id"], [source, sql.strip()])
+        if self.retried_invocation_id is None:
+            self.node_state.main_request = attempts.create_request(0)
+        else:
+            with self.connections.exception_handler(""):
+                self.node_state.main_request = attempts.find_next_request(self.get_client())
+        return self.node_state.main_request is None
 
     @available
     def prepare_main_statement(self) -> None:
         """Declares that the next statement changes the node's rows."""
         client = self.get_client()
-        client.main_request_id = str(uuid.uuid4())
-        client.next_request = (client.main_request_id, {"query.replace_any_kind": "true"})
+        client.has_main_statement = True
+        client.next_request = replace(self.node_state.main_request or Request(), settings={"query.replace_any_kind": "true"})
 
     @available
     def allocate_staging_relation(self, relation: BaseRelation, relation_type: str) -> BaseRelation:
-        """Returns a name that no other command uses, and drops what killed commands have left."""
-        pattern = re.compile(re.escape(relation.identifier) + r"__dbt_tmp(?:_(\d+)_[0-9a-f]{8})?", re.IGNORECASE)
-        for other in self.list_relations(relation.database, relation.schema):
-            match = pattern.fullmatch(other.identifier)
-            if match and int(match[1] or 0) < time.time() - STAGING_RETENTION_SECONDS:
+        """Returns a name that no other command uses, and drops the staging relations of all others."""
+        pattern = re.compile(re.escape(relation.identifier) + r"__dbt_tmp(_\d+_[0-9a-f]{8})?", re.IGNORECASE)
+        for other in self.list_current_relations(relation):
+            if pattern.fullmatch(other.identifier):
                 self.drop_relation(other)
-        staging = relation.incorporate(path={"identifier": relation.identifier + self.staging_suffix}, type=relation_type)
-        self.node_state.staging_relation = staging
-        return staging
+        client = self.get_client()
+        staging = self.node_state.staging = StagingRelation(
+            client, relation.incorporate(path={"identifier": relation.identifier + self.staging_suffix}, type=relation_type)
+        )
+        client.restore_inputs = staging.restore_if_dropped
+        return staging.relation
+
+    @available
+    def execute_staging_statement(self, sql: str) -> None:
+        """Executes a statement that creates or fills the staging relation."""
+        self.connections.add_query(sql, abridge_sql_log=True)
+        self.node_state.staging.statements.append(sql)
 
     def post_model_hook(self, config: Mapping[str, Any], context: Any) -> None:
         """dbt calls this also after a failure, which an error here must not replace."""
-        staging, self.node_state.staging_relation = self.node_state.staging_relation, None
+        self.node_state.main_request = None
+        staging, self.node_state.staging = self.node_state.staging, None
         if staging is not None:
             with suppress(WaybillError):
-                client = self.get_client()
-                client.is_canceled = False
-                client.run_query(f"drop {staging.type} if exists {staging.render()}")
+                staging.client.is_canceled = False
+                staging.client.restore_inputs = None
+                staging.client.run_query(f"drop {staging.relation.type} if exists {staging.relation.render()}")

@@ -1,29 +1,71 @@
-"""Passes the request id of a statement with an unknown outcome to `dbt retry`, in its node's error message."""
+"""Lets `dbt retry` find the statements that the failed command and its earlier retries have submitted.
 
+Their request ids derive from the invocation id of the first command, which each retry passes on in run_results.json.
+"""
+
+import hashlib
+import itertools
 import json
-import re
+import os
+import uuid
+from dataclasses import dataclass
 from pathlib import Path
 
 import click
+from dbt.adapters.waybill.client import Client, Request, WaybillError
+from dbt_common.events.functions import reset_metadata_vars
 
-REQUEST_ID_PATTERN = re.compile(r"\[request id ([0-9a-f-]{36})\]")
-
-
-def describe_unknown_outcome(request_id: str) -> str:
-    return (
-        f"The statement that changes this node's rows [request id {request_id}] may have committed, or may still"
-        " commit. Continue with `dbt retry`, which applies it once; any other command executes it again"
-    )
+METADATA_KEY = "WAYBILL_FIRST_INVOCATION_ID"
+# dbt saves the variables with this prefix as `metadata.env`.
+METADATA_VARIABLE = "DBT_ENV_CUSTOM_ENV_" + METADATA_KEY
 
 
-def read_retried_request_ids(project_root: str, target_path: str) -> dict[str, str]:
-    """Returns the request ids in the previous command's errors by node id, if the command is `dbt retry`."""
+def inherit_first_invocation_id(project_root: str, target_path: str) -> str | None:
+    """Returns the invocation id of the command that `dbt retry` continues, or None in any other command."""
+    os.environ.pop(METADATA_VARIABLE, None)
     context = click.get_current_context(silent=True)
-    if context is None or context.command.name != "retry":
-        return {}
-    path = Path(project_root, context.params.get("state") or target_path, "run_results.json")
-    return {
-        result["unique_id"]: match[1]
-        for result in json.loads(path.read_bytes())["results"]
-        if (match := REQUEST_ID_PATTERN.search(result["message"] or ""))
-    }
+    if context is not None and context.command.name == "retry":
+        path = Path(project_root, context.params.get("state") or target_path, "run_results.json")
+        if path.exists():
+            metadata = json.loads(path.read_bytes())["metadata"]
+            os.environ[METADATA_VARIABLE] = metadata["env"].get(METADATA_KEY) or metadata["invocation_id"]
+    reset_metadata_vars()
+    return os.environ.get(METADATA_VARIABLE)
+
+
+@dataclass(frozen=True)
+class ModelAttempts:
+    """The attempts to apply the statement of one incremental model once."""
+
+    first_invocation_id: str
+    node_id: str
+    # The model is unchanged if one of these texts is.
+    definitions: list[str]
+
+    def create_request(self, attempt_index: int) -> Request:
+        request_id = uuid.uuid5(uuid.UUID(self.first_invocation_id), f"{self.node_id} {attempt_index}")
+        return Request(str(request_id), sql_prefix=f"/* {' '.join(self.list_digests())} */ ")
+
+    def find_next_request(self, client: Client) -> Request | None:
+        """Returns None if an attempt has committed. A placeholder takes an unused id, which a delayed request may have."""
+        placeholder_sql = f"select 'No statement had this request id' /* {uuid.uuid4()} */"
+        for attempt_index in itertools.count():
+            request = Request(self.create_request(attempt_index).request_id)
+            query = client.wait_for_query(client.submit_query(placeholder_sql, request))
+            if query["sql"] == placeholder_sql:
+                return self.create_request(attempt_index + 1)
+            if query["state"] == "SUCCEEDED" and query["sql"].startswith("/*"):
+                if not any(digest in query["sql"] for digest in self.list_digests()):
+                    raise WaybillError(
+                        f"The model has changed since query {query['query_id']} of the retried command committed its"
+                        " rows. To execute it again, use another command than `dbt retry`"
+                    )
+                return None
+            if (query.get("error") or {}).get("code") == "COMMIT_STATE_UNKNOWN":
+                raise WaybillError(
+                    f"COMMIT_STATE_UNKNOWN: query {query['query_id']} of the retried command may have committed. Check"
+                    " the table; any other command than `dbt retry` executes the model again"
+                )
+
+    def list_digests(self) -> list[str]:
+        return [hashlib.sha256(text.encode()).hexdigest()[:16] for text in self.definitions]

@@ -3,6 +3,7 @@
 import json
 import os
 import pathlib
+import re
 import subprocess
 import sys
 import tempfile
@@ -50,6 +51,10 @@ def cancel_queries():
 
 def create_model(query, materialized="incremental", **configuration):
     return "{{ config(%r) }} %s" % ({"materialized": materialized, **configuration}, query)
+
+
+def lose_request(_):
+    raise requests.ConnectionError("lost")
 
 
 def intercept_statement(text, action):
@@ -121,6 +126,8 @@ class AdapterTest(unittest.TestCase):
         models = {
             "added": (create_model(query, "table"), create_overwrite("night")),
             "refined": (create_overwrite("month"), create_overwrite(["month", "night"])),
+            "removed": (create_overwrite("night"), create_overwrite(None)),
+            "unpartitioned": (create_overwrite(None), create_overwrite(None)),
             "respelled": (create_overwrite(["day(due)", "bucket(4, month)"]), create_overwrite("BUCKET( 4,`month` ), days(due)")),
             "failed_view": (create_model(NIGHT), create_model("select missing", "view")),
             "failed_table": (create_model(NIGHT, "view"), create_model("select int(raise_error('x')) as night", "table")),
@@ -132,7 +139,8 @@ class AdapterTest(unittest.TestCase):
             self.write_files({f"models/{name}.sql": texts[night - 1] for name, texts in models.items()})
             errors = self.run_dbt(night=night)
         self.assertEqual({name: self.read_table(name) for name in models},
-                         dict.fromkeys(errors, [(1,)]) | {"respelled": [(1,), (2,)], "new_view": [(2,)], "new_table": [(2,)]})
+                         dict.fromkeys(errors, [(1,)]) | {"respelled": [(1,), (2,)]}
+                         | dict.fromkeys(["new_view", "new_table", "unpartitioned"], [(2,)]))
         self.assertIn("--full-refresh", errors["refined"])
 
     def test_isolates_concurrent_builds(self):
@@ -142,7 +150,7 @@ class AdapterTest(unittest.TestCase):
 
         self.write_files({"seeds/rates.csv": "rate\n10\n", "snapshots/history.sql": SNAPSHOT % ("history", ""),
                           "models/loads.sql": create_model("select '{{ invocation_id }}' as id")})
-        for name in ("rates__dbt_tmp", "rates__dbt_tmp_1000_0123abcd"):
+        for name in ("rates__dbt_tmp", f"rates__dbt_tmp_{int(time.time())}_0123abcd"):
             read_rows(f"create table {self.schema}.{name} as select 1 as v")
         self.assertEqual(self.run_dbt("snapshot"), {})
         for command, night, text, failed_names in (
@@ -157,11 +165,42 @@ class AdapterTest(unittest.TestCase):
         self.assertEqual(read_rows(f"select table_name from information_schema.tables where table_schema = '{self.schema}'"),
                          [("history",), ("loads",), ("rates",)])
 
-    def test_applies_an_unanswered_statement_once(self):
-        def lose_request(_):
-            raise requests.ConnectionError("lost")
+    def test_restores_a_staging_table_that_is_dropped_before_any_statement(self):
+        def drop_staging_table(method, url, **options):
+            sql = (options["json"] or {}).get("sql", "")
+            if match := re.search(r"(?:insert into|from) (\S+__dbt_tmp\w+)", sql):
+                if sql not in interrupted_statements:
+                    interrupted_statements.add(sql)
+                    read_rows(f"drop table {match[1]}")
+            return send_request(method, url, **options)
 
-        self.write_files({"models/loads.sql": create_model(NIGHT, post_hook="select 'after'")})
+        interrupted_statements = set()
+        self.write_files({"seeds/rates.csv": "rate\n10\n20\n"})
+        with mock.patch("requests.request", drop_staging_table), mock.patch("dbt.adapters.waybill.adapter.SEED_BATCH_CHARACTERS", 1):
+            self.assertEqual(self.run_dbt("seed"), {})
+        self.assertEqual(len(interrupted_statements), 3)
+        self.assertEqual(self.read_table("rates", "rate"), [(10,), (20,)])
+
+    def test_keeps_a_committed_statement_across_failed_retries(self):
+        def write_model(post_hook, query=NIGHT):
+            self.write_files({"models/loads.sql": create_model(query, post_hook=post_hook)})
+
+        write_model("select 1")
+        self.assertEqual(self.run_dbt(), {})
+        write_model("select missing")
+        with intercept_statement("insert into", lose_request):
+            self.assertEqual(list(self.run_dbt(night=2)), ["loads"])
+        for _ in range(2):
+            self.assertIn("missing", self.run_dbt("retry", 2)["loads"])
+        self.assertEqual(self.read_table("loads"), [(1,), (2,)])
+
+        self.assertIn("has changed", self.run_dbt("retry", 3)["loads"])
+        write_model("select 1")
+        self.assertEqual(self.run_dbt("retry", 2), {})
+        self.assertEqual(self.read_table("loads"), [(1,), (2,)])
+
+    def test_applies_an_unanswered_statement_once(self):
+        self.write_files({"models/loads.sql": create_model(NIGHT + " -- {{ invocation_id }}", post_hook="select 'after'")})
         self.assertEqual(self.run_dbt(), {})
         for night, text, action in ((2, "insert into", lambda send: lose_request(send())),
                                     (3, "insert into", lose_request), (4, "'after'", lose_request)):

@@ -2,12 +2,12 @@
   {% set strategy = config.get('incremental_strategy') or 'append' %}
   {% do waybill_refuse_if(strategy not in ['append', 'insert_overwrite', 'merge'], 'the incremental strategy ' ~ strategy) %}
   {% do waybill_refuse_if(config.get('on_schema_change') == 'sync_all_columns', 'on_schema_change: sync_all_columns') %}
-  {% if adapter.is_committed_by_retried_command(model.unique_id) %}
+  {% if adapter.is_committed_by_retried_command(model, sql) %}
     {{ return(waybill_finish_model('table', none)) }}
   {% endif %}
   {% set existing = waybill_begin_node() %}
   {% set is_rebuilt = existing is none or existing.is_view or should_full_refresh() %}
-  {% if not is_rebuilt and strategy == 'insert_overwrite' and config.get('partition_by') %}
+  {% if not is_rebuilt and strategy == 'insert_overwrite' %}
     {% do adapter.check_partitioning(existing, waybill_get_list('partition_by')) %}
   {% endif %}
   {% do waybill_run_pre_hooks() %}

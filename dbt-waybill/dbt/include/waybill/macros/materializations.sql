@@ -70,9 +70,9 @@
     {% do definitions.append(adapter.quote(name) ~ ' string') %}
     {% do casts.append('cast(' ~ adapter.quote(name) ~ ' as ' ~ type ~ ') as ' ~ adapter.quote(name)) %}
   {% endfor %}
-  {% do adapter.execute('create or replace table ' ~ staging ~ ' (' ~ definitions | join(', ') ~ ')') %}
+  {% do adapter.execute_staging_statement('create or replace table ' ~ staging ~ ' (' ~ definitions | join(', ') ~ ')') %}
   {% for values in adapter.format_seed_batches(rows) %}
-    {% do adapter.add_query('insert into ' ~ staging ~ ' values ' ~ values, abridge_sql_log=true) %}
+    {% do adapter.execute_staging_statement('insert into ' ~ staging ~ ' values ' ~ values) %}
   {% endfor %}
   {{ return(waybill_finish_model('table', create_table_as(false, this, 'select ' ~ casts | join(', ') ~ ' from ' ~ staging))) }}
 {% endmaterialization %}
@@ -85,6 +85,6 @@
 {# With a view, one MERGE both compares and changes the rows, so concurrent snapshots are serializable. #}
 {% macro build_snapshot_staging_table(strategy, sql, target_relation) %}
   {% set staging = adapter.allocate_staging_relation(target_relation, 'view') %}
-  {% do adapter.execute(create_view_as(staging, snapshot_staging_table(strategy, sql, target_relation))) %}
+  {% do adapter.execute_staging_statement(create_view_as(staging, snapshot_staging_table(strategy, sql, target_relation))) %}
   {{ return(staging) }}
 {% endmacro %}
