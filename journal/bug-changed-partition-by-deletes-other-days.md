@@ -6,8 +6,7 @@ Found by the independent tester of dbt (a model), with `bugs/dbt/changed_partiti
 
 **Cause.** The table's partitioning decided what was replaced, and nothing compared it with the configuration.
 
-**Fix.** Before its hooks, the model compares both through the Iceberg endpoint, and fails with the advice to use
-`--full-refresh`.
+**Fix.** Before its hooks, the model compares both, and fails with the advice to use `--full-refresh`.
 
 **Rejected.** A `PARTITION` clause cannot name a transform such as `month(c)`.
 

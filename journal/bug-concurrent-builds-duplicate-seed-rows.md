@@ -6,9 +6,9 @@ Found by the independent tester of dbt (a model), with `bugs/dbt/concurrent_buil
 
 **Cause.** All commands staged rows in the same table `NAME__dbt_tmp`.
 
-**Fix.** Each command has its own suffix. A node drops its staging relation also after a failure, and those of killed
-commands after a day. A snapshot stages in a view, so that one `MERGE` compares and changes its rows.
+**Fix.** Each command has its own suffix. A node drops its staging relation also after a failure; for those of killed
+commands, see [bug-killed-build-leaves-staging-table](bug-killed-build-leaves-staging-table.md). A snapshot stages in a view, so that one `MERGE` compares and changes its rows.
 
-**Cost.** The staging table of a killed command stays for a day, because it cannot be told from that of a running one.
+**Cost.** None.
 
 **Test.** `test_isolates_concurrent_builds` in `test_dbt_adapter.py`.

@@ -6,7 +6,7 @@ Found by the independent tester of dbt (a model), with `bugs/dbt/retry_after_lea
 
 **Cause.** The adapter discarded the statement's request id.
 
-**Fix.** The error says that the outcome is unknown and holds the request id, which dbt saves in `run_results.json`.
+**Fix.** The error says that the outcome is unknown, and the request id [can be derived](bug-second-dbt-retry-appends-twice.md).
 Under `dbt retry`, an incremental model submits a placeholder with that id: it gets the original query, or prevents it
 for good. If that succeeded, only the post-hooks run. Connections also start at the last known leader, and try every
 coordinator once.

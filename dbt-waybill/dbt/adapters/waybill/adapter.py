@@ -86,7 +86,7 @@ class WaybillAdapter(NodeAdapter):
     def check_partitioning(self, table: BaseRelation, partition_by: List[str]) -> None:
         """Refuses an overwrite that would replace other partitions than `partition_by` describes."""
         expected = partitioning.normalize_partition_fields(partition_by)
-        actual = partitioning.list_partition_fields(self.load_table_metadata(table))
+        actual = partitioning.list_partition_fields(self.load_partitioning(table))
         if expected != actual:
             raise CompilationError(
                 f"partition_by is {expected}, but the table {table} is partitioned by {actual}."
@@ -95,11 +95,14 @@ class WaybillAdapter(NodeAdapter):
 
     @available
     def list_columns_without_empty_strings(self, table: BaseRelation) -> List[str]:
-        return partitioning.list_columns_without_empty_strings(self.load_table_metadata(table))
+        names = partitioning.list_columns_without_empty_strings(self.load_partitioning(table))
+        columns = self.get_columns_in_relation(table) if names else []
+        text_names = {column.name.lower() for column in columns if column.dtype.startswith(("string", "char", "varchar"))}
+        return [name for name in names if name in text_names]
 
-    def load_table_metadata(self, table: BaseRelation) -> dict[str, Any]:
+    def load_partitioning(self, table: BaseRelation) -> dict[str, Any]:
         with self.connections.exception_handler(""):
-            return self.get_client().load_table_metadata(self.resolve_schema_name(table.schema), table.identifier)
+            return self.get_client().load_partitioning(self.resolve_schema_name(table.schema), table.identifier)
 
     @available
     def format_seed_batches(self, table: agate.Table) -> Iterator[str]:

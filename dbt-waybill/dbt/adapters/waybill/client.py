@@ -6,7 +6,7 @@ import time
 import uuid
 from dataclasses import dataclass, field, replace
 from typing import Any, Callable, ClassVar
-from urllib.parse import quote, urlencode
+from urllib.parse import urlencode
 
 import pyarrow
 import pyarrow.parquet
@@ -118,10 +118,9 @@ class Client:
         if self.is_canceled:
             raise WaybillError("CANCELED: dbt canceled the node")
 
-    def load_table_metadata(self, schema: str, name: str) -> dict[str, Any]:
-        """Returns the Iceberg metadata of a built-in table."""
-        path = f"/iceberg/v1/namespaces/{quote(schema, safe='')}/tables/{quote(name, safe='')}"
-        return self.send_request("GET", path).json()["metadata"]
+    def load_partitioning(self, schema: str, name: str) -> dict[str, Any]:
+        table_name = name if schema == "main" else f"{schema}.{name}"
+        return self.send_request("GET", "/v1/partitioning?" + urlencode({"table": table_name})).json()
 
     def read_rows(self, query_id: str, max_row_count: int | None) -> list[tuple[Any, ...]]:
         content = self.send_request("GET", f"/v1/queries/{query_id}/result").content

@@ -7,10 +7,10 @@ import signal
 import sys
 import threading
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from multiprocessing.context import SpawnContext
-from typing import Any, Mapping
+from typing import Any, Iterator, Mapping
 
 from dbt.adapters.base import BaseRelation, available
 from dbt.adapters.sql import SQLAdapter
@@ -18,6 +18,9 @@ from dbt.adapters.waybill.client import Client, Request, WaybillError
 from dbt.adapters.waybill.retries import ModelAttempts, inherit_first_invocation_id
 from dbt.adapters.waybill.staging import StagingRelation
 from dbt_common.invocation import get_invocation_id
+
+BUILD_COMMANDS = ("build", "retry", "run", "seed", "snapshot")
+RELATION_MATERIALIZATIONS = ("incremental", "seed", "snapshot", "table", "view")
 
 
 class NodeState(threading.local):
@@ -44,18 +47,38 @@ class NodeAdapter(SQLAdapter):
         """Returns the name under which the server lists `schema`."""
         return "main" if schema.lower() in ("default", "public") else schema.lower()
 
-    @available
     def list_current_relations(self, relation: BaseRelation) -> list[BaseRelation]:
         """Lists the schema of `relation` without dbt's cache."""
         return self.list_relations_without_caching(relation.without_identifier())
 
-    @available
-    def begin_node(self, relation: BaseRelation) -> None:
-        """Waits for the statements of other commands on `relation`, which could later overwrite this node's rows."""
+    @contextmanager
+    def connection_named(self, name: str, query_header_context: Any = None, *args: Any, **kwargs: Any) -> Iterator[None]:
+        """dbt compiles and executes a node in this context, and passes the node as `query_header_context`."""
+        with super().connection_named(name, query_header_context, *args, **kwargs):
+            materialization = getattr(getattr(query_header_context, "config", None), "materialized", None)
+            if materialization in RELATION_MATERIALIZATIONS and self.config.args.which in BUILD_COMMANDS:
+                relation = self.Relation.create_from(self.config, query_header_context)
+                self.wait_for_other_commands(relation)
+                if materialization in ("incremental", "snapshot"):
+                    self.refresh_cached_relation(relation)
+            yield
+
+    def wait_for_other_commands(self, relation: BaseRelation) -> None:
+        """Waits for their statements on `relation`, which could later overwrite this node's rows."""
         client = self.get_client()
         client.query_name = f"dbt {self.resolve_schema_name(relation.schema)}.{relation.identifier.lower()}"
         with self.connections.exception_handler(""):
             client.wait_for_earlier_queries()
+
+    def refresh_cached_relation(self, relation: BaseRelation) -> None:
+        """Another command may have created the table since dbt filled its cache, on which `is_incremental()` depends."""
+        cached = self.get_relation(relation.database, relation.schema, relation.identifier)
+        if cached is None or cached.is_view:
+            for current in self.list_current_relations(relation):
+                if current.identifier == relation.identifier.lower():
+                    if cached is not None:
+                        self.cache_dropped(cached)
+                    self.cache_added(current)
 
     @available
     def is_committed_by_retried_command(self, node: Mapping[str, Any], sql: str) -> bool:

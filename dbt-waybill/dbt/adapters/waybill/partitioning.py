@@ -1,4 +1,4 @@
-"""Compares the configuration `partition_by` with the partitioning of an Iceberg table."""
+"""Compares the configuration `partition_by` with the partitioning of a table."""
 
 import re
 from typing import Any
@@ -13,29 +13,19 @@ def normalize_partition_fields(texts: list[str]) -> list[str]:
     return sorted(fields)
 
 
-def list_partition_fields(metadata: dict[str, Any]) -> list[str]:
+def list_partition_fields(partitioning: dict[str, Any]) -> list[str]:
     fields = []
-    for transform, column in list_transforms(metadata):
-        name, _, parameter = transform.rstrip("]").partition("[")
-        arguments = ",".join(filter(None, (parameter, column["name"].lower())))
-        fields.append(arguments if name == "identity" else f"{name}({arguments})")
+    for field in partitioning["fields"]:
+        transform = field["transform"].lower()
+        arguments = ",".join(map(str, filter(None, (field["parameter"], field["column_name"].lower()))))
+        fields.append(arguments if transform == "identity" else f"{transform}({arguments})")
     return sorted(fields)
 
 
-def list_columns_without_empty_strings(metadata: dict[str, Any]) -> list[str]:
-    """Returns the partition columns that store an empty string as NULL."""
-    if metadata.get("properties", {}).get("waybill.spark-file-table") != "true":
-        return []
+def list_columns_without_empty_strings(partitioning: dict[str, Any]) -> list[str]:
+    """Returns the partition columns that store an empty string as NULL, if their type is string."""
     return [
-        column["name"].lower()
-        for transform, column in list_transforms(metadata)
-        if transform == "identity" and column["type"] == "string"
+        field["column_name"].lower()
+        for field in partitioning["fields"]
+        if partitioning["is_spark_file_table"] and field["transform"] == "IDENTITY"
     ]
-
-
-def list_transforms(metadata: dict[str, Any]) -> list[tuple[str, dict[str, Any]]]:
-    """Returns the transform and the column of each partition field."""
-    schema = next(schema for schema in metadata["schemas"] if schema["schema-id"] == metadata["current-schema-id"])
-    columns_by_id = {column["id"]: column for column in schema["fields"]}
-    spec = next(spec for spec in metadata["partition-specs"] if spec["spec-id"] == metadata["default-spec-id"])
-    return [(field["transform"], columns_by_id[field["source-id"]]) for field in spec["fields"]]

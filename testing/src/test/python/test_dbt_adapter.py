@@ -240,6 +240,18 @@ class AdapterTest(unittest.TestCase):
             self.assertEqual(self.run_dbt(night=2), {})
         self.assertEqual(list_unfinished_query_ids(), [])
 
+    def test_compiles_a_model_after_the_first_build_of_another_command(self):
+        def create_table_when_awaited(method, url, **options):
+            if "query_name=" in url:
+                read_rows(f"create table {self.schema}.loads as select 1 as night")
+            return send_request(method, url, **options)
+
+        self.write_files({"models/loads.sql": create_model(
+            "select night from values (1), (2) t(night) {% if is_incremental() %} where night > 1 {% endif %}")})
+        with mock.patch("requests.request", create_table_when_awaited):
+            self.assertEqual(self.run_dbt(), {})
+        self.assertEqual(self.read_table("loads"), [(1,), (2,)])
+
     def test_cancels_a_statement_during_its_submission(self):
         client = create_client()
 

@@ -7,15 +7,6 @@
   {% endfor %}
   {% do waybill_refuse_if(config.persist_relation_docs() or config.persist_column_docs(), 'the configuration persist_docs') %}
   {% do waybill_refuse_if(config.get('contract') and config.get('contract').enforced, 'an enforced contract') %}
-  {% do adapter.begin_node(this) %}
-  {% set cached = load_cached_relation(this) %}
-  {% if config.get('materialized') in ['incremental', 'snapshot'] and (cached is none or cached.is_view) %}
-    {# Another command may have created the table since dbt filled its cache. #}
-    {% for relation in adapter.list_current_relations(this) if relation.identifier == this.identifier | lower %}
-      {% if cached is not none %}{% do adapter.cache_dropped(cached) %}{% endif %}
-      {% do adapter.cache_added(relation) %}
-    {% endfor %}
-  {% endif %}
   {{ return(load_cached_relation(this)) }}
 {% endmacro %}
 

@@ -163,9 +163,19 @@ record AuthorizedQueryService(QueryService delegate) implements QueryService {
 
   @Override
   public Optional<TableMetadata> loadCreatedTable(String name) {
+    return authorizeLoad(name).flatMap(delegate::loadCreatedTable);
+  }
+
+  @Override
+  public Optional<TablePartitioning> findPartitioning(String name) {
+    return authorizeLoad(name).flatMap(delegate::findPartitioning);
+  }
+
+  /** Returns {@code name} unless it is that of a temporary table. */
+  private Optional<String> authorizeLoad(String name) {
     getAccess()
         .authorizeAction("LOAD_TABLE", name, rights -> rights.checkPrivilege(Privilege.READ, name));
-    return TemporaryNames.isTemporary(name) ? Optional.empty() : delegate.loadCreatedTable(name);
+    return TemporaryNames.isTemporary(name) ? Optional.empty() : Optional.of(name);
   }
 
   @Override

@@ -1,4 +1,5 @@
 package dev.waybill.coordinator;
+import dev.waybill.coordinator.write.TableDefinitions;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -232,6 +233,14 @@ final class LocalQueryService implements QueryService {
     return Optional.ofNullable(readDurableCatalog().entries().get(name))
         .filter(CatalogEntry::hasTable)
         .map(planner.getTableLoader()::loadPublishedMetadata);
+  }
+
+  @Override
+  public Optional<TablePartitioning> findPartitioning(String name) {
+    return Optional.ofNullable(readDurableCatalog().entries().get(name))
+        .flatMap(entry -> planner.getTableLoader().loadTable(name, entry))
+        .map(table -> TableDefinitions.describeTable(table.metadata()))
+        .map(table -> new TablePartitioning(table.partitioning(), table.isSparkFileTable()));
   }
 
   @Override

@@ -132,10 +132,10 @@ final class OutputDirectory implements AutoCloseable {
   /** Lets {@code downloader} create a local file atomically, which becomes the query's output. */
   void writeResult(String queryName, Consumer<Path> downloader) {
     String name = queryName + OutputManifest.RESULT_SUFFIX;
-    if (writer.hasFile(name) && !isResult(name)) {
+    if (!manifest.containsOutput(name) || (writer.hasFile(name) && !isResult(name))) {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT,
-          "Cannot save the result as %s, which exists and was not written by Waybill; move or delete it"
+          "Cannot save the result as %s, which exists and was not written there by Waybill; move or delete it"
               .formatted(directory.resolveUri(name)));
     }
     writer.writeFile(name, downloader.andThen(this::makeContentUnique));
@@ -190,10 +190,11 @@ final class OutputDirectory implements AutoCloseable {
   /** Lets {@code downloader} fill a new directory, which then replaces that of the table. */
   void writeTable(String tableName, Consumer<Path> downloader) {
     if (!isValidName(tableName)
+        || !manifest.containsOutput(tableName)
         || (writer.listEntries().contains(tableName) && !isTable(tableName))) {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT,
-          "Cannot save table '%s' in %s: the name is not a valid directory name, or an entry with that name is not a created table"
+          "Cannot save table '%s' in %s: the name is not a valid directory name, or an entry with that name was not written there by Waybill"
               .formatted(tableName, directory.getUri()));
     }
     writer.writeDirectory(
@@ -304,7 +305,7 @@ final class OutputDirectory implements AutoCloseable {
    */
   private boolean isResult(String name) {
     ObjectInfo object =
-        name.endsWith(OutputManifest.RESULT_SUFFIX)
+        name.endsWith(OutputManifest.RESULT_SUFFIX) && manifest.containsOutput(name)
             ? directory.findObject(name).orElse(null)
             : null;
     if (object == null) {
@@ -321,7 +322,7 @@ final class OutputDirectory implements AutoCloseable {
   }
 
   private boolean isTable(String name) {
-    return isValidName(name) && writer.hasFile(name + "/" + TABLE_MARKER);
+    return isValidName(name) && manifest.containsOutput(name) && writer.hasFile(name + "/" + TABLE_MARKER);
   }
 
   private static boolean isValidName(String tableName) {

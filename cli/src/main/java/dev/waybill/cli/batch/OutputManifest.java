@@ -33,6 +33,9 @@ record OutputManifest(int formatVersion, List<Batch> batches) {
   /** Replaces the directory of a SQL file that another command submitted. */
   private static final String REMOTE_FILE = "remote";
 
+  /** Starts a name that no entry has, which only records a SQL file. */
+  private static final String NO_ENTRY_PREFIX = "/";
+
   /**
    * The outputs of a batch's latest run.
    *
@@ -78,7 +81,8 @@ record OutputManifest(int formatVersion, List<Batch> batches) {
 
   /**
    * Retains an earlier output whose SQL file still exists, if {@code run} is a partial repetition
-   * under the same run id, or a separate batch: one without a common SQL file or output.
+   * under the same run id, or a separate batch: one without a common SQL file or output. An existing
+   * entry that no batch lists is a user's, and does not become an output.
    *
    * @param versionsByName the current version of each entry of the directory
    */
@@ -89,7 +93,9 @@ record OutputManifest(int formatVersion, List<Batch> batches) {
     for (StatementInfo statement : run.statements()) {
       String sqlFile = findSqlFile(statement.name(), pathsByName);
       submittedFiles.add(sqlFile);
-      submittedOutputs.put(getOutputName(statement), sqlFile);
+      String name = getOutputName(statement);
+      boolean isUsersEntry = versionsByName.containsKey(name) && !containsOutput(name);
+      submittedOutputs.put(isUsersEntry ? NO_ENTRY_PREFIX + name : name, sqlFile);
     }
     Set<String> submittedNames =
         submittedFiles.stream().map(OutputManifest::toRemoteFile).collect(Collectors.toSet());
@@ -133,10 +139,10 @@ record OutputManifest(int formatVersion, List<Batch> batches) {
     return new OutputManifest(FORMAT_VERSION, nextBatches);
   }
 
-  /** A DROP has no output. Its name is that of no entry, and only records the SQL file. */
+  /** A DROP has no output. */
   static String getOutputName(StatementInfo statement) {
     return statement.droppedName() != null && !statement.isRename()
-        ? "/" + statement.name()
+        ? NO_ENTRY_PREFIX + statement.name()
         : statement.findWrittenName().orElse(statement.name() + RESULT_SUFFIX);
   }
 

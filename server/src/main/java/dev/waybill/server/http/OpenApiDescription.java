@@ -1,4 +1,5 @@
 package dev.waybill.server.http;
+import dev.waybill.coordinator.TablePartitioning;
 
 import dev.waybill.common.type.Field;
 import dev.waybill.coordinator.access.AuditEvent;
@@ -52,6 +53,7 @@ final class OpenApiDescription {
               "Returns only the statements that ended after this many, as soon as there is one"),
           Map.entry("brief", "If true, omits the stages of succeeded queries"),
           Map.entry("built_in", "If true, lists only the tables of the built-in catalog"),
+          Map.entry("table", "A name that listTables returns"),
           Map.entry("query_name", "Lists only the queries with this name"),
           Map.entry(
               "if_version",
@@ -138,6 +140,12 @@ final class OpenApiDescription {
               null,
               TableInfo[].class,
               "Lists the readable tables and views"),
+          new Operation(
+              "GET /v1/partitioning?table",
+              "getPartitioning",
+              null,
+              TablePartitioning.class,
+              "Returns the partition fields of a table in the built-in catalog"),
           new Operation(
               "POST /v1/runs",
               "submitRun",

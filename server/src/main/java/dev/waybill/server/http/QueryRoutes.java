@@ -1,4 +1,7 @@
 package dev.waybill.server.http;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.error.ErrorCode;
+import java.util.Locale;
 
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.query.QueryRequest;
@@ -41,7 +44,20 @@ final class QueryRoutes {
             "POST",
             "/v1/describe",
             call -> call.sendJson(200, call.service().describeStatement(readRequest(call)))),
-        Route.of("GET", "/v1/tables", this::sendTables));
+        Route.of("GET", "/v1/tables", this::sendTables),
+        Route.of("GET", "/v1/partitioning", this::sendPartitioning));
+  }
+
+  private void sendPartitioning(HttpCall call) throws IOException {
+    String name = call.findQueryParameter("table").orElse("").toLowerCase(Locale.ROOT);
+    call.sendJson(
+        200,
+        call.service()
+            .findPartitioning(name)
+            .orElseThrow(() ->
+                new WaybillException(
+                    ErrorCode.TABLE_NOT_FOUND,
+                    "The built-in catalog has no table '%s'".formatted(name))));
   }
 
   private void sendTables(HttpCall call) throws IOException {

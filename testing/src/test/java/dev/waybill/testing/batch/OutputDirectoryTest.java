@@ -209,6 +209,34 @@ class OutputDirectoryTest extends RunCommandFixture {
   }
 
   @Test
+  void neitherReplacesNorMovesAUsersCopyOfAnOutput() throws IOException {
+    writeQuery("first", "SELECT 1");
+    runBatch().assertSuccess();
+    Files.createDirectory(output.resolve("saved"));
+    Files.createFile(output.resolve("saved/_WAYBILL_TABLE"));
+    List<String> copyNames = List.of("query", "failure", "saved/part-00000");
+    for (String name : copyNames) {
+      Files.copy(output.resolve("first.parquet"), output.resolve(name + ".parquet"));
+    }
+    writeQuery("query", "SELECT 2");
+    writeQuery("failure", "SELECT missing");
+    writeQuery("write", "CREATE TABLE saved AS SELECT 2 AS n");
+
+    try (CommandProcess run = startTemporaryRun()) {
+      assertThat(run.waitForExit().errorOutput())
+          .contains("query.parquet, which exists", "Cannot save table 'saved'");
+    }
+    Files.delete(queries.resolve("write.sql"));
+    assertThat(runBatch().errorOutput()).contains("query.parquet, which exists");
+
+    assertThat(copyNames)
+        .allSatisfy(name -> assertThat(readRows(name)).containsExactly(List.of(1L)));
+    Files.delete(output.resolve("query.parquet"));
+    runBatch();
+    assertThat(readRows("query")).containsExactly(List.of(2L));
+  }
+
+  @Test
   void removesTheSuccessMarkerWhenWaitingFails() {
     writeQuery("first", "SELECT 1");
     runBatch().assertSuccess();

@@ -1,4 +1,5 @@
 package dev.waybill.testing.client;
+import dev.waybill.testing.ExpectedFailure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -448,6 +449,24 @@ class JdbcDriverTest {
 
     assertThatThrownBy(() -> assertThat(actual).isEqualTo("true"))
         .isInstanceOf(AssertionError.class);
+  }
+
+  /** The driver sends the same request as for another {@code executeUpdate}. */
+  @ParameterizedTest(autoCloseArguments = false)
+  @FieldSource("connections")
+  void failsToSkipAnEmptyBatch(Connection connection) throws Exception {
+    connection.createStatement().executeUpdate("CREATE OR REPLACE TABLE batches (v INT)");
+    try (PreparedStatement statement =
+        connection.prepareStatement("INSERT INTO batches VALUES (?)")) {
+      statement.setInt(1, 7);
+      statement.addBatch();
+      statement.executeBatch();
+      statement.executeBatch();
+    }
+    ResultSet rows = connection.createStatement().executeQuery("SELECT count(*) FROM batches");
+    rows.next();
+
+    ExpectedFailure.verifyOutcome(rows.getString(1), "1", "2");
   }
 
   private static Stream<Arguments> combineWithDrivers(Binding... bindings) {

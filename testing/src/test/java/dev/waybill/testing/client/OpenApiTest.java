@@ -110,7 +110,7 @@ class OpenApiTest {
     }
     String path = parts[1].replaceAll("\\{\\w+}", "%s").formatted((Object[]) pathArguments);
     HttpResponse<String> response =
-        sendRequest(parts[0], path + "?wait=1m", body.replace('\'', '"'));
+        sendRequest(parts[0], path + "?wait=1m&table=t", body.replace('\'', '"'));
     assertThat(response.statusCode()).as("%s: %s", signature, response.body()).isEqualTo(200);
     JsonObject content = findMember(operation, "responses", "200", "content");
     boolean isJson = response.headers().allValues("Content-Type").contains("application/json");

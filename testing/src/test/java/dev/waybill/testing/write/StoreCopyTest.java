@@ -1,4 +1,5 @@
 package dev.waybill.testing.write;
+import dev.waybill.common.type.PartitionField;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -139,6 +140,19 @@ class StoreCopyTest extends CommitFixture {
     awaitRows(queryId);
     assertThat(directory.resolve("store/results")).doesNotExist();
     assertThat(runSql("FROM t ORDER BY v")).isEqualTo("[[1], [2]]");
+  }
+
+  @Test
+  void describesThePartitioningOfATableInAMovedStore() throws IOException {
+    runSql("CREATE TABLE t (v INTEGER) PARTITIONED BY (bucket(4, v))");
+    cluster.close();
+    Path newDirectory = Files.createDirectory(directory.resolve("moved"));
+    Files.move(directory.resolve("store"), newDirectory.resolve("store"));
+
+    cluster = new EmbeddedCluster(newDirectory, directory.resolve("data"), 1, 2, 512L << 20);
+
+    assertThat(cluster.getService().findPartitioning("t").orElseThrow().fields())
+        .containsExactly(new PartitionField("v", PartitionField.Transform.BUCKET, 4));
   }
 
   @Test
