@@ -1,5 +1,4 @@
 package dev.waybill.coordinator;
-import dev.waybill.coordinator.write.TableDefinitions;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -32,6 +31,7 @@ import dev.waybill.coordinator.scheduler.Scheduler;
 import dev.waybill.coordinator.scheduler.lifecycle.ClientRequests;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryArchive;
+import dev.waybill.coordinator.write.TableDefinitions;
 import dev.waybill.sql.cost.ClusterShape;
 import dev.waybill.sql.frontend.StatementDescription;
 import dev.waybill.storage.store.BackgroundReads;

@@ -322,7 +322,9 @@ final class OutputDirectory implements AutoCloseable {
   }
 
   private boolean isTable(String name) {
-    return isValidName(name) && manifest.containsOutput(name) && writer.hasFile(name + "/" + TABLE_MARKER);
+    return isValidName(name)
+        && manifest.containsOutput(name)
+        && writer.hasFile(name + "/" + TABLE_MARKER);
   }
 
   private static boolean isValidName(String tableName) {

@@ -81,8 +81,8 @@ record OutputManifest(int formatVersion, List<Batch> batches) {
 
   /**
    * Retains an earlier output whose SQL file still exists, if {@code run} is a partial repetition
-   * under the same run id, or a separate batch: one without a common SQL file or output. An existing
-   * entry that no batch lists is a user's, and does not become an output.
+   * under the same run id, or a separate batch: one without a common SQL file or output. An
+   * existing entry that no batch lists is a user's, and does not become an output.
    *
    * @param versionsByName the current version of each entry of the directory
    */

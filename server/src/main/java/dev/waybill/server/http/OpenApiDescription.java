@@ -1,7 +1,7 @@
 package dev.waybill.server.http;
-import dev.waybill.coordinator.TablePartitioning;
 
 import dev.waybill.common.type.Field;
+import dev.waybill.coordinator.TablePartitioning;
 import dev.waybill.coordinator.access.AuditEvent;
 import dev.waybill.coordinator.access.PoolInfo;
 import dev.waybill.coordinator.access.Rights;

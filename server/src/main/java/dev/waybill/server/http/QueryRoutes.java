@@ -1,8 +1,7 @@
 package dev.waybill.server.http;
-import dev.waybill.common.error.WaybillException;
-import dev.waybill.common.error.ErrorCode;
-import java.util.Locale;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.QueryState;
@@ -12,6 +11,7 @@ import dev.waybill.server.api.Submission;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 

@@ -1,11 +1,11 @@
 package dev.waybill.testing.client;
-import dev.waybill.testing.ExpectedFailure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.benchmark.reference.DuckDb;
 import dev.waybill.cli.support.LocalFiles;
+import dev.waybill.testing.ExpectedFailure;
 import dev.waybill.testing.ProcessCluster;
 import java.io.ByteArrayInputStream;
 import java.io.StringReader;

@@ -1,11 +1,11 @@
 package dev.waybill.testing.write;
-import dev.waybill.common.type.PartitionField;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.id.QueryId;
+import dev.waybill.common.type.PartitionField;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.EmbeddedCluster;
