@@ -21,3 +21,65 @@ SELECT year(c), c = TIMESTAMP '2026-01-01', c > TIMESTAMP '2026-01-01' FROM (FRO
 -- expected: 2026 | false | true
 -- expected: 9999 | false | true
 -- DuckDB: fails to convert the constant
+
+CREATE TABLE periods AS FROM (VALUES (1, TIMESTAMP_NS '2026-01-01 00:00:00.000000002'), (2, TIMESTAMP_NS '2026-01-01 00:00:00.000000001'),
+  (3, TIMESTAMP_NS '2026-01-01 00:00:00.000000002'), (4, NULL)) v(id, ended);
+
+CREATE VIEW period_ends AS SELECT id, coalesce(ended, DATE '9999-12-31') AS ends FROM periods;
+
+SELECT ends::VARCHAR FROM (SELECT DISTINCT ends FROM period_ends) ORDER BY ends;
+-- expected: 2026-01-01 00:00:00.000000001
+-- expected: 2026-01-01 00:00:00.000000002
+-- expected: 9999-12-31 00:00:00
+-- DuckDB: fails to convert the constant
+
+SELECT count(*) FROM periods GROUP BY coalesce(ended, DATE '9999-12-31')
+HAVING coalesce(ended, DATE '9999-12-31') > '2026-01-01 00:00:00.000000001' ORDER BY coalesce(ended, DATE '9999-12-31');
+-- expected: 2
+-- expected: 1
+-- DuckDB: fails to convert the constant
+
+SELECT ends::VARCHAR, grouping(ends), count(*) FROM period_ends GROUP BY ROLLUP (ends) ORDER BY ends;
+-- expected: 2026-01-01 00:00:00.000000001 | 0 | 1
+-- expected: 2026-01-01 00:00:00.000000002 | 0 | 2
+-- expected: 9999-12-31 00:00:00 | 0 | 1
+-- expected: NULL | 1 | 4
+-- DuckDB: fails to convert the constant
+
+SELECT min(ends)::VARCHAR, max(ends)::VARCHAR, mode(ends)::VARCHAR, count(DISTINCT ends), arg_min(id, ends),
+  string_agg(id, '' ORDER BY ends, id), len(list(DISTINCT ends ORDER BY ends)) FROM period_ends;
+-- expected: 2026-01-01 00:00:00.000000001 | 9999-12-31 00:00:00 | 2026-01-01 00:00:00.000000002 | 3 | 2 | 2134 | 2
+-- DuckDB: fails to convert the constant
+
+SELECT rank() OVER (ORDER BY ends), count(*) OVER (PARTITION BY ends), lag(ends, 1, DATE '9999-12-31') OVER (ORDER BY id) < ends,
+  count(*) OVER (ORDER BY ends RANGE INTERVAL 1 DAY PRECEDING) FROM period_ends ORDER BY id;
+-- expected: 2 | 2 | false | 3
+-- expected: 1 | 1 | false | 3
+-- expected: 2 | 2 | true | 3
+-- expected: 4 | 1 | true | 1
+-- DuckDB: fails to convert the constant
+
+SELECT ends::VARCHAR FROM (SELECT ends FROM period_ends UNION SELECT ended FROM periods UNION SELECT NULL
+  EXCEPT SELECT TIMESTAMP_NS '2026-01-01 00:00:00.000000002') ORDER BY ends;
+-- expected: 2026-01-01 00:00:00.000000001
+-- expected: 9999-12-31 00:00:00
+-- expected: NULL
+-- DuckDB: fails to convert the constant
+
+SELECT id, ended = (SELECT ends FROM period_ends WHERE id = 2), ended IN (SELECT ends FROM period_ends WHERE id > 2),
+  ended > ANY (SELECT ends FROM period_ends) FROM periods WHERE id < 3 ORDER BY id;
+-- expected: 1 | false | true | true
+-- expected: 2 | true | false | false
+-- DuckDB: fails to convert the constant
+
+SELECT epoch_ns(TRY_CAST(ends AS TIMESTAMP_NS)) % 10, coalesce(ended, ends)::VARCHAR FROM period_ends JOIN periods USING (id) WHERE id > 2 ORDER BY id;
+-- expected: 2 | 2026-01-01 00:00:00.000000002
+-- expected: NULL | 9999-12-31 00:00:00
+-- DuckDB: fails to convert the constant
+
+SELECT count(DISTINCT coalesce(ended::TIMESTAMP, DATE '9999-12-31')), count(DISTINCT ends::TIMESTAMP) FROM period_ends JOIN periods USING (id);
+-- expected: 2 | 2
+-- DuckDB: fails to convert the constant
+
+/* No stored type holds both values. */ CREATE TABLE stored_ends AS FROM period_ends;
+-- error: USER_ERROR Column ends has both nanoseconds

@@ -15,7 +15,7 @@ import java.util.List;
 
 /**
  * Supports a choice, such as {@code coalesce}, between a TIMESTAMP_NS and a constant beyond its
- * range. No type holds both, so the choice is a TIMESTAMP, and comparisons use a HUGEINT.
+ * range. No type holds both, so the choice is a TIMESTAMP. Comparisons, keys and the columns between operators encode it as a HUGEINT of epoch nanoseconds.
  */
 public final class NanosecondRange {
   private static final Literal NANOS_PER_MICROSECOND = Literal.of(Type.INTEGER, 1000L);
@@ -35,46 +35,78 @@ public final class NanosecondRange {
             .anyMatch(argument -> isTruncation(argument) || dropsNanoseconds(argument));
   }
 
+  /** Encodes a choice, and returns any other value unchanged. */
+  public static Expression encodeChoice(Expression value) {
+    return dropsNanoseconds(value) ? convertToEpochNanoseconds(value) : value;
+  }
+
+  /** Returns a choice again, from a result of {@link #convertToEpochNanoseconds}. */
+  public static Expression decodeChoice(Expression epochNanoseconds) {
+    Expression microseconds = resolveCall("//", epochNanoseconds, NANOS_PER_MICROSECOND);
+    return new SpecialForm(
+        Form.COALESCE,
+        List.of(
+            coerce(convertToTimestampNs(epochNanoseconds), Type.TIMESTAMP),
+            resolveCall("make_timestamp", SpecialForms.createTryCast(microseconds, Type.BIGINT))),
+        Type.TIMESTAMP);
+  }
+
+  /** Converts a date, a timestamp or its text, also one that is implicitly cast to TIMESTAMP. */
   public static Expression convertToEpochNanoseconds(Expression value) {
-    if (dropsNanoseconds(value)) {
-      List<Expression> arguments =
-          value.arguments().stream().map(NanosecondRange::convertChoiceArgument).toList();
-      return value instanceof Call call
-          ? resolveCall(call.function(), arguments)
-          : new SpecialForm(((SpecialForm) value).form(), arguments, Type.HUGEINT);
+    if (isTruncation(value) && value.type().equals(Type.TIMESTAMP)) {
+      return convertToEpochNanoseconds(value.arguments().getFirst());
+    } else if (dropsNanoseconds(value)) {
+      return Expressions.findColumns(value).stream()
+          .filter(column -> column.type().equals(Type.HUGEINT) && decodeChoice(column).equals(value))
+          .map(Expression.class::cast)
+          .findFirst()
+          .orElseGet(() -> convertBranches(value));
+    } else if (value.type().equals(Type.TIMESTAMP_NS)) {
+      return coerce(resolveCall("epoch_ns", value), Type.HUGEINT);
     }
-    return value.type().equals(Type.TIMESTAMP_NS)
-        ? coerce(resolveCall("epoch_ns", value), Type.HUGEINT)
-        : resolveCall(
+    Expression product =
+        resolveCall(
             "*",
             coerce(resolveCall("epoch_us", coerce(value, Type.TIMESTAMP)), Type.HUGEINT),
             NANOS_PER_MICROSECOND);
+    return value.type().equals(Type.VARCHAR)
+        ? SpecialForms.createCoalesce(
+            List.of(
+                convertToEpochNanoseconds(SpecialForms.createTryCast(value, Type.TIMESTAMP_NS)),
+                product))
+        : product;
   }
 
-  /**
-   * Returns {@code choice} as a TIMESTAMP_NS, or NULL beyond that range, for a hidden output of its
-   * query.
-   */
-  public static Expression extractNanoseconds(Expression choice) {
+  /** Returns {@code choice} for a TIMESTAMP column, with an error for a value that it would round. */
+  public static Expression requireWholeMicroseconds(Expression choice, String columnName) {
+    String message =
+        "Column %s has both nanoseconds and a date beyond the range of TIMESTAMP_NS, so no type holds it; cast it to TIMESTAMP, or use a date before 2262"
+            .formatted(columnName);
+    return SpecialForms.createCase(
+        List.of(
+            resolveCall("<>", choice, SpecialForms.createCast(choice, Type.TIMESTAMP)),
+            resolveCall(CoreFunction.ERROR, Literal.of(Type.VARCHAR, message)),
+            choice));
+  }
+
+  /** Returns {@code choice} as a TIMESTAMP_NS, or NULL beyond that range. */
+  static Expression extractNanoseconds(Expression choice) {
+    return convertToTimestampNs(convertToEpochNanoseconds(choice));
+  }
+
+  private static Expression convertToTimestampNs(Expression epochNanoseconds) {
     return resolveCall(
-        "make_timestamp_ns",
-        SpecialForms.createTryCast(convertToEpochNanoseconds(choice), Type.BIGINT));
+        "make_timestamp_ns", SpecialForms.createTryCast(epochNanoseconds, Type.BIGINT));
   }
 
-  /**
-   * Returns a choice again, from the outputs for {@link #extractNanoseconds} and for the choice
-   * itself.
-   */
-  public static Expression restoreChoice(Expression nanoseconds, Expression microseconds) {
-    return new SpecialForm(
-        Form.COALESCE, List.of(coerce(nanoseconds, Type.TIMESTAMP), microseconds), Type.TIMESTAMP);
-  }
-
-  private static Expression convertChoiceArgument(Expression argument) {
-    return argument.type().equals(Type.BOOLEAN)
-        ? argument
-        : convertToEpochNanoseconds(
-            isTruncation(argument) ? argument.arguments().getFirst() : argument);
+  private static Expression convertBranches(Expression choice) {
+    List<Expression> arguments =
+        choice.arguments().stream()
+            .map(argument -> argument.type().equals(Type.BOOLEAN) ? argument : convertToEpochNanoseconds(argument))
+            .toList();
+    return choice instanceof Call call
+        ? resolveCall(call.function(), arguments)
+        : new SpecialForm(((SpecialForm) choice).form(), arguments, Type.HUGEINT);
   }
 
   private static boolean isChoice(Expression value) {

@@ -99,6 +99,9 @@ public final class SpecialForms {
       throw new WaybillException(
           ErrorCode.INVALID_QUERY, "Cannot cast %s to %s".formatted(source.type(), type));
     }
-    return new SpecialForm(form, List.of(source), type);
+    var conversion = new SpecialForm(form, List.of(source), type);
+    return (type.equals(Type.TIMESTAMP_NS) || type.equals(Type.VARCHAR)) && NanosecondRange.dropsNanoseconds(source)
+        ? new SpecialForm(Form.COALESCE, List.of(createConversion(form, NanosecondRange.extractNanoseconds(source), type), conversion), type)
+        : conversion;
   }
 }

@@ -49,7 +49,7 @@ public final class TypeCoercion {
   public static Type resolveCommonType(List<Expression> expressions) {
     Type type = resolveType(expressions, false);
     return type.equals(Type.TIMESTAMP_NS)
-            && expressions.stream().anyMatch(NanosecondRange::isConstantOutOfRange)
+            && expressions.stream().anyMatch(value -> NanosecondRange.dropsNanoseconds(value) || NanosecondRange.isConstantOutOfRange(value))
         ? Type.TIMESTAMP
         : type;
   }

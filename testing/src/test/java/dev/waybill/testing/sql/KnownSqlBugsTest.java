@@ -39,7 +39,6 @@ class KnownSqlBugsTest {
       quoteCharacter = '`',
       textBlock =
           """
-          default | SELECT min(v)::VARCHAR FROM (SELECT DISTINCT coalesce(t, DATE '9999-12-31') AS v FROM (VALUES (TIMESTAMP_NS '2026-01-01 00:00:00.000000001'), (NULL)) q(t)) | [[2026-01-01 00:00:00.000000001]] | [[2026-01-01 00:00:00]]
           default | SELECT b FROM pairs | [[1]] | [[null]]
           default | SELECT s = {'a': 1} FROM (VALUES ({'a': '1.00000000000000000000001'::VARCHAR})) q(s) | [[false]] | [[true]]
           default | SELECT max(day) FROM days WHERE id = 1 | [[2026-01-01]] | UNSUPPORTED_FEATURE

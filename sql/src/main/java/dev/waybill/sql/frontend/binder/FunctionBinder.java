@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.binder;
 
+import java.util.function.BiFunction;
+import dev.waybill.function.NanosecondRange;
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
@@ -53,6 +55,10 @@ final class FunctionBinder {
   private static final Pattern VALUE_SELECTOR =
       Pattern.compile(
           "(arg_?)?(min|max)(_by|_null)?|first|last|\\w+_value|arbitrary|mode|lag|lead|list|array_agg|collect_\\w+");
+
+  private static final Pattern COMPARING_FUNCTION =
+      Pattern.compile(
+          "(arg_?)?(min|max)(_by|_null)?|first|last|\\w+_value|arbitrary|mode|lag|lead|\\w+_disc|(approx_)?count(_distinct)?");
 
   private final ExpressionBinder binder;
   private final FunctionCallContext call;
@@ -171,11 +177,34 @@ final class FunctionBinder {
   private Expression bindAggregateCall() {
     ExpressionBinder inputBinder = binder.withUngroupedInput();
     List<SortExpression> orderBy = WindowBinder.bindSortItems(inputBinder, getOrderBy());
-    return deferAggregate(
+    return encodeChoices(
         bindArguments(inputBinder, orderBy),
         orderBy,
-        call.DISTINCT() != null,
-        bindFilter(inputBinder));
+        (arguments, keys) -> deferAggregate(arguments, keys, call.DISTINCT() != null, bindFilter(inputBinder)));
+  }
+
+  /**
+   * Applies {@code deferrer} so that a function that only compares and selects its arguments sees
+   * their nanoseconds. See {@link NanosecondRange}.
+   */
+  private Expression encodeChoices(
+      List<Expression> arguments,
+      List<SortExpression> orderBy,
+      BiFunction<List<Expression>, List<SortExpression>, Expression> deferrer) {
+    List<SortExpression> encodedKeys = Lists.map(orderBy, SortExpression::encodeChoice);
+    if (!COMPARING_FUNCTION.matcher(name).matches()) {
+      // The keys of a DISTINCT call must be among its arguments.
+      return deferrer.apply(arguments, call.DISTINCT() == null ? encodedKeys : orderBy);
+    }
+    List<Expression> values = new ArrayList<>(Lists.map(arguments, NanosecondRange::encodeChoice));
+    if (arguments.isEmpty() || !NanosecondRange.dropsNanoseconds(arguments.getFirst())) {
+      return deferrer.apply(name.matches("lag|lead") ? arguments : values, encodedKeys);
+    }
+    if (name.matches("lag|lead") && arguments.size() == 3) {
+      values.set(2, NanosecondRange.convertToEpochNanoseconds(arguments.getLast()));
+    }
+    Expression result = deferrer.apply(values, encodedKeys);
+    return result.type().equals(Type.HUGEINT) ? NanosecondRange.decodeChoice(result) : result;
   }
 
   /**
@@ -278,12 +307,10 @@ final class FunctionBinder {
 
     boolean ignoresNulls =
         call.nullTreatment().stream().anyMatch(treatment -> treatment.IGNORE() != null);
-    return deferWindow(
+    return encodeChoices(
         bindArguments(binder, orderBy),
         orderBy,
-        call.DISTINCT() != null,
-        ignoresNulls,
-        bindFilter(binder));
+        (arguments, keys) -> deferWindow(arguments, keys, call.DISTINCT() != null, ignoresNulls, bindFilter(binder)));
   }
 
   private Expression deferWindow(

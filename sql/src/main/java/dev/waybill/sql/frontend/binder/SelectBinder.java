@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.binder;
 
+import java.util.LinkedHashSet;
+import java.util.Collection;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
@@ -70,8 +72,8 @@ final class SelectBinder {
     scope.setDerivedGroupKeys(GroupByBinder.findDerivedKeys(binder, syntax));
     this.selectList = new SelectList(binder, syntax);
     var groupBy = new GroupByBinder(binder, selectList);
-    this.groupingSets = groupBy.bindGroupingSets(syntax.groupBy());
-    this.groupKeys = groupBy.getBoundKeys();
+    this.groupingSets = Lists.map(groupBy.bindGroupingSets(syntax.groupBy()), SelectBinder::addEncodedChoices);
+    this.groupKeys = new LinkedHashSet<>(addEncodedChoices(groupBy.getBoundKeys()));
     rules.checkSelect(syntax, scope);
   }
 
@@ -105,6 +107,10 @@ final class SelectBinder {
     boolean retainsInputOrder =
         orderBy == null && (distinctKeys.isEmpty() || syntax.selectClause().ON() != null);
     return projectResult(distinctKeys, retainsInputOrder ? inputOrder : ordering);
+  }
+
+  private static List<Expression> addEncodedChoices(Collection<Expression> keys) {
+    return concatenate(List.copyOf(keys), keys.stream().filter(NanosecondRange::dropsNanoseconds).map(NanosecondRange::encodeChoice).toList());
   }
 
   /** With grouping sets, Spark resolves the names of HAVING before it matches the keys. */
@@ -255,14 +261,7 @@ final class SelectBinder {
         Lists.filter(
             Lists.union(distinctKeys, Lists.map(ordering, SortExpression::value)),
             key -> !itemValues.contains(key)));
-    if (distinctKeys.isEmpty() && !isAggregated()) {
-      values.addAll(
-          values.stream()
-              .filter(NanosecondRange::dropsNanoseconds)
-              .map(NanosecondRange::extractNanoseconds)
-              .toList());
-    }
-    PlanNode plan = builder.projectExpressions(values);
+    PlanNode plan = builder.projectExpressions(Lists.map(values, NanosecondRange::encodeChoice));
     List<Column> outputs = plan.outputs();
     binder.getState().traceParameters(outputs, List.of(values));
     Function<Expression, Column> toColumn = value -> outputs.get(values.indexOf(value));
@@ -279,11 +278,11 @@ final class SelectBinder {
                   1,
                   columnFactory);
     }
-    return new Relation(plan, nameOutputs(values, outputs), sortKeys);
+    return new Relation(plan, nameOutputs(outputs), sortKeys);
   }
 
   /** The keyword NULL stays untyped, so that a set operation or an outer block can type it. */
-  private List<NamedColumn> nameOutputs(List<Expression> values, List<Column> outputs) {
+  private List<NamedColumn> nameOutputs(List<Column> outputs) {
     Iterator<Column> itemOutputs = outputs.iterator();
     Map<List<Object>, Column> outputsByNameAndValue = new HashMap<>();
     List<NamedColumn> columns = new ArrayList<>();
@@ -294,20 +293,15 @@ final class SelectBinder {
         continue;
       }
       // A repetition of an item does not make its name ambiguous.
+      Column column =
+          rules.rejectsAmbiguity()
+              ? outputsByNameAndValue.computeIfAbsent(
+                  List.of(Syntax.foldCase(item.name()), item.getValue()), _ -> output)
+              : output;
       Expression value =
-          NarrowedValues.narrowValue(
-              rules.rejectsAmbiguity()
-                  ? outputsByNameAndValue.computeIfAbsent(
-                      List.of(Syntax.foldCase(item.name()), item.getValue()), _ -> output)
-                  : output,
-              item.getValue().type());
-      int nanosecondIndex =
           NanosecondRange.dropsNanoseconds(item.getValue())
-              ? values.indexOf(NanosecondRange.extractNanoseconds(item.getValue()))
-              : -1;
-      if (nanosecondIndex >= 0) {
-        value = NanosecondRange.restoreChoice(outputs.get(nanosecondIndex), value);
-      }
+              ? NanosecondRange.decodeChoice(column)
+              : NarrowedValues.narrowValue(column, item.getValue().type());
       columns.add(NamedColumn.of(item.name(), value).withDuplication(item.duplication()));
     }
     return columns;

@@ -1,5 +1,6 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.function.NanosecondRange;
 import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 
 import dev.waybill.common.error.ErrorCode;
@@ -151,7 +152,11 @@ final class SetOperationBinder {
                       Lists.map(operands, operand -> operand.columns().get(index).getValue())),
                   _ -> outputs.get(index))
               : outputs.get(index);
-      columns.add(NamedColumn.of(name, isUntyped ? TypeCoercion.UNTYPED_NULL : output));
+      Expression value =
+          output.type().equals(Type.HUGEINT) && hasNanosecondChoice(operands, index)
+              ? NanosecondRange.decodeChoice(output)
+              : output;
+      columns.add(NamedColumn.of(name, isUntyped ? TypeCoercion.UNTYPED_NULL : value));
     }
     return new Relation(plan, columns, List.of());
   }
@@ -211,13 +216,25 @@ final class SetOperationBinder {
             "The inputs of a set operation",
             state.getQueryRules()::resolveSetColumnType,
             state.getDialect());
+    List<Integer> encodedIndexes =
+        IntStream.range(0, rows.getFirst().size())
+            .filter(index -> rows.getFirst().get(index).type().equals(Type.TIMESTAMP) && hasNanosecondChoice(operands, index))
+            .boxed()
+            .toList();
     return IntStream.range(0, operands.size())
         .<PlanNode>mapToObj(index -> {
-          List<Column> outputs = columnFactory.createColumns(rows.get(index));
-          state.traceParameters(outputs, List.of(rows.get(index)));
-          return new Project(operands.get(index).plan(), rows.get(index), outputs);
+          List<Expression> row = new ArrayList<>(rows.get(index));
+          encodedIndexes.forEach(columnIndex -> row.set(columnIndex, NanosecondRange.convertToEpochNanoseconds(row.get(columnIndex))));
+          List<Column> outputs = columnFactory.createColumns(row);
+          state.traceParameters(outputs, List.of(row));
+          return new Project(operands.get(index).plan(), List.copyOf(row), outputs);
         })
         .toList();
+  }
+
+  private static boolean hasNanosecondChoice(List<Relation> operands, int columnIndex) {
+    return operands.stream()
+        .anyMatch(operand -> NanosecondRange.dropsNanoseconds(operand.columns().get(columnIndex).getValue()));
   }
 
   /** Casts the values at each position of {@code rows} to their common type. */

@@ -1,5 +1,6 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.node.SortKey;
@@ -21,6 +22,11 @@ record SortExpression(Expression value, boolean isDescending, boolean isNullsFir
 
   static SortExpression of(SortKey key) {
     return new SortExpression(key.column(), key.isDescending(), key.isNullsFirst());
+  }
+
+  /** See {@link NanosecondRange#encodeChoice}. */
+  SortExpression encodeChoice() {
+    return new SortExpression(NanosecondRange.encodeChoice(value), isDescending, isNullsFirst);
   }
 
   /** Omits an item that repeats an earlier column, because it cannot affect the order. */

@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.function.NanosecondRange;
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
@@ -45,11 +47,20 @@ final class SubqueryBinder {
   Expression bindScalar(QueryContext query) {
     Relation rows = bindRows(query);
     checkColumnCount(query, rows, 1);
-    PlanNode plan = rows.projectValues(columnFactory);
+    PlanNode plan = projectEncodedValues(rows, rows.getValues());
     Column output =
         deferSubquery(query, List.of(), new ScalarSubquery(plan), plan.outputs().getFirst().type());
     queries.getState().traceParameters(List.of(output), List.of(rows.getValues()));
-    return output;
+    return decodeOutput(rows.getValues().getFirst(), output);
+  }
+
+  private PlanNode projectEncodedValues(Relation rows, List<Expression> values) {
+    List<Expression> encodedValues = Lists.map(values, NanosecondRange::encodeChoice);
+    return new Project(rows.plan(), encodedValues, columnFactory.createColumns(encodedValues));
+  }
+
+  private static Expression decodeOutput(Expression value, Column output) {
+    return NanosecondRange.dropsNanoseconds(value) ? NanosecondRange.decodeChoice(output) : output;
   }
 
   /** Binds {@code ARRAY(query)}, whose elements have the order of the query. */
@@ -104,10 +115,11 @@ final class SubqueryBinder {
               .getLast());
     }
     PlanNode plan =
-        new Project(rows.plan(), List.copyOf(values), columnFactory.createColumns(values));
+        projectEncodedValues(rows, values);
     List<Expression> comparisons = new ArrayList<>();
     for (Column output : plan.outputs()) {
-      comparisons.add(comparison.apply(fields.get(comparisons.size()), output));
+      int index = comparisons.size();
+      comparisons.add(comparison.apply(fields.get(index), decodeOutput(values.get(index), output)));
     }
     if (!operator.equals("=") && !operator.equals("<>")) {
       if (fields.size() > 1) {

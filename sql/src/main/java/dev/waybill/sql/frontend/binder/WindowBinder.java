@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.function.NanosecondRange;
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
@@ -98,14 +100,13 @@ final class WindowBinder {
         Stream.ofNullable(partitionBy)
             .flatMap(list -> list.expression().stream())
             .flatMap(key -> Syntax.getRowFields(key).stream())
-            .map(binder::bindExpression)
-            .distinct()
+            .map(binder::bindExpression).map(NanosecondRange::encodeChoice).distinct()
             .toList();
-    var order =
-        new WindowOrder(
-            partitionKeys,
-            bindSortItems(binder, findClause(definitions, WindowDefinitionContext::orderBy)));
+    List<SortExpression> orderBy = bindSortItems(binder, findClause(definitions, WindowDefinitionContext::orderBy));
     FrameContext frame = findClause(definitions, WindowDefinitionContext::frame);
+    boolean addsOffsetToKey =
+        frame != null && frame.RANGE() != null && frame.frameBound().stream().anyMatch(bound -> bound.value() != null);
+    var order = new WindowOrder(partitionKeys, addsOffsetToKey ? orderBy : Lists.map(orderBy, SortExpression::encodeChoice));
     return frame == null
         ? new BoundWindow(order, DEFAULT_FRAME)
         : attachPosition(frame, () -> bindFrame(order, frame));

@@ -1,5 +1,6 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.function.NanosecondRange;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
 import dev.waybill.common.error.ErrorCode;
@@ -81,7 +82,9 @@ public final class WriteBinder {
                             state,
                             table,
                             new Field(column.name(), column.getValue().type()),
-                            column.getValue())))
+                            NanosecondRange.dropsNanoseconds(column.getValue())
+                                ? NanosecondRange.requireWholeMicroseconds(column.getValue(), column.name())
+                                : column.getValue())))
                 .toList(),
             rows.ordering());
     BoundWrite.Input input =
