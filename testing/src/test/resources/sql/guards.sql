@@ -51,3 +51,23 @@ FROM attributes ORDER BY id;
 -- expected: NULL | NULL
 -- expected: true | true
 -- DuckDB: refuses a subquery in TRY
+
+SELECT i, j FROM range(3) a(i) FULL JOIN range(1, 4) b(j)
+  ON i = j AND CASE WHEN i + j > 9 THEN (SELECT k FROM range(2) c(k)) = 1 ELSE i + j < 4 END ORDER BY i, j;
+-- expected: 0 | NULL
+-- expected: 1 | 1
+-- expected: 2 | NULL
+-- expected: NULL | 2
+-- expected: NULL | 3
+-- DuckDB: evaluates the subquery of every branch
+
+SELECT i, j FROM range(3) a(i) FULL JOIN range(1, 4) b(j)
+  ON i = j AND CASE WHEN i + j > 3 THEN (SELECT k FROM range(2) c(k)) = 1 ELSE true END;
+-- error: CARDINALITY_VIOLATION more than one row
+
+SELECT n, (SELECT count(*) FROM range(3) a(i) FULL JOIN range(1, 4) b(j)
+  ON i = j AND coalesce(i + j < n, (SELECT k FROM range(2) c(k)) = 1)) FROM range(1, 6, 2) t(n) ORDER BY n;
+-- expected: 1 | 6
+-- expected: 3 | 5
+-- expected: 5 | 4
+-- DuckDB: evaluates the subquery of every branch

@@ -64,3 +64,16 @@ SELECT (SELECT max(CASE WHEN c.id = 1 THEN (SELECT e.id FROM codes e WHERE e.id 
 FROM codes c ORDER BY id;
 -- expected: 2
 -- expected: NULL
+
+SELECT id, (SELECT max(atan2(z, -i)) > 0 FROM range(1, 3) b(i)), (SELECT min(z::VARCHAR || i) FROM range(2) b(i) WHERE i >= z),
+  (SELECT min([z]::VARCHAR || i) FROM range(2) b(i) WHERE i = z)
+FROM (VALUES (1, 0.0::DOUBLE), (2, '-0.0'::DOUBLE)) a(id, z) ORDER BY id;
+-- expected: 1 | true | 0.00 | [0.0]0
+-- expected: 2 | false | -0.00 | [-0.0]0
+-- DuckDB: evaluates the subquery once for both zeros
+
+SELECT id, (SELECT max(atan2(z, -i)) > 0 FROM range(1, 3) b(i)), (SELECT max(atan2(l[1], -i)) > 0 FROM range(1, 3) b(i))
+FROM (VALUES (1, '-0.0'::REAL, ['-0.0'::DOUBLE]), (2, 0, [0])) a(id, z, l) ORDER BY id;
+-- expected: 1 | false | false
+-- expected: 2 | true | true
+-- DuckDB: evaluates the subquery once for both zeros

@@ -73,3 +73,37 @@ ORDER BY t;
 SELECT t = d, t <> d, t IN (d, d + 2), t IS DISTINCT FROM d
 FROM (VALUES ('2024-01-02 08:00:00', DATE '2024-01-02')) v(t, d);
 -- expected: true | false | true | false
+
+SELECT id, {'a': price} = {'a': 10}, [price] > [10], MAP {'a': price} = MAP {'a': 0.0}, [{'a': price}] < [{'a': 0}],
+  list_contains([[price]], [10]), MAP {price: id}[10], [price] = ANY ([[10]]), [10] >= ALL (SELECT [price]), list_has_any([price], [10])
+FROM text_prices WHERE id < 7 ORDER BY id;
+-- expected: 1 | false | true | false | false | false | NULL | false | false | false
+-- expected: 2 | false | false | false | false | false | NULL | false | true | false
+-- expected: 3 | true | false | false | false | true | 3 | true | true | true
+-- expected: 4 | false | false | false | false | false | NULL | false | true | false
+-- expected: 5 | false | false | false | true | false | NULL | false | true | false
+-- expected: 6 | false | true | false | false | false | NULL | false | false | false
+-- DuckDB: rounds the text
+
+SELECT a.id, a.price IN (0, b.price), a.price BETWEEN 0 AND b.price, a.price IN (true, 7, b.price)
+FROM text_prices a, text_prices b WHERE a.id > 2 AND b.id = 3 ORDER BY 1;
+-- expected: 3 | true | true | true
+-- expected: 4 | false | true | false
+-- expected: 5 | false | false | false
+-- expected: 6 | false | false | false
+-- expected: 7 | NULL | NULL | NULL
+-- DuckDB: rounds the text
+
+SELECT string_agg(a, ' ' ORDER BY smaller) FROM (SELECT a, count_if([a, 0::VARCHAR] > [b::DECIMAL(6, 3), 0]) AS smaller
+  FROM unnest(['1.21', '-1.2', '0.00', '-12', '1.2', '-1.21', '12', '0.012', '-0.012']) t(a),
+    unnest(['1.21', '-1.2', '0.00', '-12', '1.2', '-1.21', '12', '0.012', '-0.012']) u(b) GROUP BY a);
+-- expected: -12 -1.21 -1.2 -0.012 0.00 0.012 1.2 1.21 12
+-- DuckDB: rounds the text
+
+SELECT t = [1], t::JSON = [1], [t::JSON -> 0] = [1], t::JSON > [1] FROM (VALUES ('[1.0]'), ('[1.4]')) v(t) ORDER BY t;
+-- expected: true | true | true | false
+-- expected: false | false | false | true
+-- DuckDB: rounds the text
+
+SELECT [code] = [1] FROM (VALUES ('one'), ('1')) v(code);
+-- error: INVALID_CAST one

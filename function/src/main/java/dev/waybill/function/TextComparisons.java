@@ -1,5 +1,7 @@
 package dev.waybill.function;
 
+import org.jspecify.annotations.Nullable;
+import dev.waybill.function.cast.NestedCasts;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
 import dev.waybill.function.cast.ComparableNumber;
@@ -16,7 +18,7 @@ import java.util.List;
  * round.
  */
 public final class TextComparisons {
-  private static final int BIGINT_DIGITS = 19;
+  
 
   private TextComparisons() {}
 
@@ -52,28 +54,33 @@ public final class TextComparisons {
     Type type =
         TypeCoercion.resolveComparisonType(values.stream().filter(value -> !isText(value)).toList())
             .toDecimalType();
+
+    // Two texts could round to one decimal, so they compare as keys.
     boolean comparesTexts =
         isText(values.getFirst()) && values.stream().skip(1).anyMatch(TextComparisons::isText);
     return values.stream()
-        .map(value ->
-            !isText(value)
-                ? value
-                : comparesTexts
-                    ? SpecialForms.createCast(value, widenForText(type))
-                    : convertText(value, type))
+        .map(value -> !isText(value) ? value : comparesTexts ? SpecialForms.createCast(value, Type.NUMBER_KEY) : convertText(value, type))
         .toList();
   }
 
-  /**
-   * Returns the widest DECIMAL for texts that are compared both with each other and with {@code
-   * type}.
-   */
-  static Type widenForText(Type type) {
-    int integerDigits = Math.max(BIGINT_DIGITS, type.precision() - type.scale());
-    return Type.ofDecimal(
-        Type.MAX_DECIMAL_PRECISION,
-        Math.max(
-            type.scale(), Math.max(BIGINT_DIGITS / 2, Type.MAX_DECIMAL_PRECISION - integerDigits)));
+  /** Returns the type in which text compares with a value of {@code type}. */
+  static Type replaceExactNumbers(Type type) {
+    return type.isInteger() || type.isDecimal()
+        ? Type.NUMBER_KEY
+        : NestedCasts.mapChildTypes(type, TextComparisons::replaceExactNumbers);
+  }
+
+  /** Returns the type in which text, an exact number and {@code type} compare, if there is one. */
+  static @Nullable Type combineWithKey(Type type) {
+    if (type.isFloatingPoint()) {
+      return type;
+    }
+    boolean isConvertible =
+        type.isNumeric()
+            || type.kind() == TypeKind.VARCHAR
+            || type.equals(Type.BOOLEAN)
+            || type.equals(Type.NUMBER_KEY);
+    return isConvertible ? Type.NUMBER_KEY : null;
   }
 
   /** Keeps {@code type} where it holds the value, so that the other operand needs no cast. */

@@ -204,11 +204,11 @@ public final class TypeCoercion {
     if (left.kind() == TypeKind.VARCHAR && right.kind() == TypeKind.VARCHAR) {
       return left.equals(right) ? left : Type.JSON;
     }
-    Type other = left.kind() == TypeKind.VARCHAR ? right : left;
-    if (isComparison
-        && (left.kind() == TypeKind.VARCHAR || right.kind() == TypeKind.VARCHAR)
-        && (other.isInteger() || other.isDecimal())) {
-      return TextComparisons.widenForText(other);
+    if (left.equals(Type.NUMBER_KEY) || right.equals(Type.NUMBER_KEY)) {
+      return TextComparisons.combineWithKey(left.equals(Type.NUMBER_KEY) ? right : left);
+    }
+    if (isComparison && (left.kind() == TypeKind.VARCHAR || right.kind() == TypeKind.VARCHAR)) {
+      return TextComparisons.replaceExactNumbers(left.kind() == TypeKind.VARCHAR ? right : left);
     }
     if (left.equals(right) || isConvertible(right, left, isComparison)) {
       return left;
@@ -219,7 +219,7 @@ public final class TypeCoercion {
   private static boolean isConvertible(Type source, Type target, boolean isComparison) {
     return switch (source.kind()) {
       case BOOLEAN -> isComparison ? target.isNumeric() : target.isInteger();
-      case VARCHAR -> isComparison;
+      case VARCHAR -> false;
       // A function argument loses its nanoseconds, but a common type keeps them.
       case TIMESTAMP_NS -> target.equals(Type.TIMESTAMPTZ);
       case DATE, TIMESTAMP ->

@@ -1,5 +1,6 @@
 package dev.waybill.common.type;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waybill.common.error.ErrorCode;
@@ -23,11 +24,9 @@ public final class TypeCodec {
 
   private static final int FIRST_VERSION_2_TAG = 32;
 
-  /** The tag of JSON, which has no kind of its own. */
-  private static final int JSON_TAG = 127;
-
-  /** The tag of VOID, which has no kind of its own. */
-  private static final int VOID_TAG = 124;
+  /** The tags of the types that have no kind of their own. */
+  private static final Map<Type, Integer> TAGS_BY_VARIANT =
+      Map.of(Type.JSON, 127, Type.VOID, 124, Type.NUMBER_KEY, 123);
 
   /** The tag of an {@link IntervalType}, whose kind is that of the calendar interval. */
   private static final int INTERVAL_FIELDS_TAG = 125;
@@ -86,11 +85,7 @@ public final class TypeCodec {
     output.writeByte(
         type instanceof IntervalType
             ? INTERVAL_FIELDS_TAG
-            : type.equals(Type.JSON)
-                ? JSON_TAG
-                : type.equals(Type.VOID)
-                    ? VOID_TAG
-                    : FIRST_VERSION_2_TAG + TAGGED_KINDS.indexOf(type.kind()));
+            : TAGS_BY_VARIANT.getOrDefault(type, FIRST_VERSION_2_TAG + TAGGED_KINDS.indexOf(type.kind())));
     switch (type) {
       case ScalarType _ -> {}
       case IntervalType(var start, var end) -> {
@@ -134,13 +129,12 @@ public final class TypeCodec {
           IntervalType.Unit.valueOf(input.readString()),
           IntervalType.Unit.valueOf(input.readString()));
     }
-    if (tag == JSON_TAG) {
-      return Type.JSON;
-    }
-    if (tag == VOID_TAG) {
-      return Type.VOID;
-    }
     if (tag >= FIRST_VERSION_2_TAG + TAGGED_KINDS.size()) {
+      for (Map.Entry<Type, Integer> variant : TAGS_BY_VARIANT.entrySet()) {
+        if (variant.getValue() == tag) {
+          return variant.getKey();
+        }
+      }
       throw new WaybillException(
           ErrorCode.UNSUPPORTED_FEATURE,
           "A stored type has the unknown tag " + tag + "; it requires a newer version of Waybill");

@@ -37,8 +37,7 @@ public final class Casts {
     if (source.isNested() && target.isNested()) {
       return NestedCasts.isSupported(source, target);
     }
-    return source.kind() == target.kind()
-        || source.kind() == TypeKind.VARCHAR
+    return source.kind() == target.kind() || (isExact(source) && target.equals(Type.NUMBER_KEY)) || source.kind() == TypeKind.VARCHAR
         || target.kind() == TypeKind.VARCHAR
         || (isNumberOrBoolean(source) && isNumberOrBoolean(target))
         || (hasDate(source)
@@ -142,6 +141,12 @@ public final class Casts {
     }
     if (source.equals(Type.JSON)) {
       return JsonCasts.createKernel(call, isTry ? JsonCasts.Mode.TRY : JsonCasts.Mode.EXACT);
+    }
+    if (target.equals(Type.NUMBER_KEY)) {
+      return source.equals(Type.VARCHAR)
+          ? new RowKernel(call, true, NumberKeys::convertText)
+          : new RowKernel(new Call(CAST_FUNCTION, call.arguments(), Type.VARCHAR), true, row -> row.setString(source.equals(Type.BOOLEAN) ? Long.toString(row.getLong(0)) : row.formatArgument(0)))
+              .andThen(createKernel(Type.VARCHAR, target, isTry));
     }
     if (target.isNested()) {
       return source.isNested()

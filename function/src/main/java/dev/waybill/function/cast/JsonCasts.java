@@ -71,7 +71,7 @@ public final class JsonCasts {
                       type instanceof StructType struct ? struct.fields().get(index).name() : "",
                       type.getChildTypes().get(index)))
               .toArray(Target[]::new);
-      isNumeric = type.isNumeric();
+      isNumeric = type.isNumeric() || type.equals(Type.NUMBER_KEY);
       isInteger = type.isIntegerOrHugeint();
       requiresString = !isNumeric && type.kind() != TypeKind.VARCHAR && !type.equals(Type.BOOLEAN);
     }

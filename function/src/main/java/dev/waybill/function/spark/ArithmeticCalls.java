@@ -1,5 +1,9 @@
 package dev.waybill.function.spark;
 
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.function.ConstantFolder;
+import dev.waybill.plan.expression.Expressions;
 import static dev.waybill.common.type.Type.BIGINT;
 import static dev.waybill.common.type.Type.DOUBLE;
 import static dev.waybill.common.type.Type.MAX_DECIMAL_PRECISION;
@@ -100,9 +104,8 @@ final class ArithmeticCalls {
       Expression result = new TemporalArithmetic(written).bindOperator(operator);
       return written.getMode() == ErrorMode.TRY ? Closures.createTry(result) : result;
     }
-    SparkCall call =
-        written.withArguments(
-            List.of(convertOperand(operator, written, 0), convertOperand(operator, written, 1)));
+    SparkCall call = written.withArguments(
+            skipOperandBesideNull(operator, convertOperand(operator, written, 0), convertOperand(operator, written, 1)));
     Type type = call.dialect().resolveCommonType(call.arguments());
     if (type.isDecimal()) {
       return bindDecimal(operator, call);
@@ -140,6 +143,28 @@ final class ArithmeticCalls {
     return isNative
         ? new Call(operator.getCoreFunction(), operands, type)
         : callKernel(operator.getKernelName(), mode, type, operands);
+  }
+
+  /**
+   * Spark evaluates no operand beside the constant NULL, and no right operand after a NULL value,
+   * except a divisor. The latter applies here to conversions of text, after an operand that cannot
+   * fail, because the guard repeats that operand and restricts the optimizer.
+   */
+  private static List<Expression> skipOperandBesideNull(NumericOperator operator, Expression left, Expression right) {
+    List<Expression> operands = List.of(left, right);
+    if (operands.stream().anyMatch(operand -> Expressions.findColumns(operand).isEmpty() && ConstantFolder.foldConstants(operand) instanceof Literal literal && literal.isNull())) {
+      return operands.stream().map(operand -> FunctionRegistry.canFail(operand) ? Literal.of(operand.type(), null) : operand).toList();
+    }
+    if (operator.isDivision() || left instanceof Literal || !readsText(right) || !FunctionRegistry.canFail(right) || FunctionRegistry.canFail(left)) {
+      return operands;
+    }
+    return List.of(
+        left,
+        new SpecialForm(SpecialForm.Form.CASE, List.of(Expressions.createIsNull(left), Literal.of(right.type(), null), right), right.type()));
+  }
+
+  private static boolean readsText(Expression value) {
+    return (value instanceof Column && SparkTypes.isString(value.type())) || value.arguments().stream().anyMatch(ArithmeticCalls::readsText);
   }
 
   /** Gives a string or NULL the numeric type that the other operand implies. */

@@ -129,7 +129,7 @@ final class StatementBinder {
     return new AnalyzedStatement.CreateView(
         name,
         mode,
-        new ViewDefinition(view.queryText(), queries.getDialectOptions(), temporaryNames)
+        new ViewDefinition(view.queryText(), queries.getDialectOptions(), temporaryNames, view.sourceColumns())
             .encodeText(),
         view.fields());
   }

@@ -1,5 +1,6 @@
 package dev.waybill.testing.batch;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.id.QueryId;
@@ -87,5 +88,20 @@ class ViewScopeTest extends RunFixture {
             cluster.queryRows(
                 "SELECT `sales region`, sales_region FROM spark_view, default_view", SPARK))
         .hasToString("[[south, south]]");
+  }
+
+  @Test
+  void columnListOverAJoinSurvivesAddedColumns() {
+    List.of(
+            "CREATE TABLE parcels AS SELECT 1 AS id",
+            "CREATE TABLE docks AS SELECT 2 AS id, 'north' AS \"dock zone\"",
+            "CREATE VIEW zones AS SELECT \"dock zone\" FROM docks",
+            "CREATE VIEW repeated (parcel, dock) AS SELECT * FROM parcels, docks",
+            "CREATE VIEW captured (parcel, zone) AS SELECT * FROM parcels, zones",
+            "ALTER TABLE parcels ADD COLUMN \"dock zone\" VARCHAR")
+        .forEach(sql -> cluster.runQuery(sql, Map.of()));
+
+    assertThat(cluster.queryRows("FROM repeated", Map.of())).hasToString("[[1, 2, north]]");
+    assertThat(cluster.queryRows("FROM captured", Map.of())).hasToString("[[1, north]]");
   }
 }

@@ -55,6 +55,10 @@ class EquivalentStatementsTest {
       DATE '2026-01-31' + @, (id, quantity) = (@, #)
       quantity >= coalesce(#, #), quantity >= CASE WHEN id > 1 THEN # END, coalesce((SELECT #), 1)
       (WITH p AS (SELECT # AS x) SELECT sum(x * id) FROM p, items WHERE quantity >= x)
+      (SELECT max(r) * 2 FROM (SELECT # AS r)), coalesce((SELECT min(#) FROM items), 1), first(#) OVER () + 1
+      (SELECT coalesce(max_by(r, i), 1) FROM (VALUES (#, 1), (#, 2)) v(r, i)), 2 * lag(#) OVER (ORDER BY id)
+      (SELECT coalesce(r, 1) FROM (SELECT # AS r FROM items) GROUP BY ROLLUP (r) ORDER BY 1 DESC LIMIT 1)
+      lag(CAST(id AS BIGINT), 1, #) OVER (ORDER BY id), lead(CAST(quantity AS BIGINT), @, #) OVER (ORDER BY id)
       """;
 
   private static final String DEFAULT_EXPRESSIONS =

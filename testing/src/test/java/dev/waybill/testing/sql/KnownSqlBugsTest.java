@@ -24,7 +24,9 @@ class KnownSqlBugsTest {
     }
     cluster = new EmbeddedCluster(directory, directory.resolve("data"), 1, 2, 512L << 20);
     cluster.runQuery("CREATE TABLE base AS SELECT 1 AS id", Map.of());
-    cluster.runQuery("CREATE VIEW pairs(a, b) AS SELECT * FROM base x, base y", Map.of());
+    
+    // Releases before log format 4 store only this text for a view with the column list (a, b).
+    cluster.runQuery("CREATE VIEW pairs AS SELECT * FROM (SELECT * FROM base x, base y) AS v(a,b)", Map.of());
     cluster.runQuery("ALTER TABLE base ADD COLUMN added INTEGER", Map.of());
   }
 
@@ -40,11 +42,7 @@ class KnownSqlBugsTest {
       textBlock =
           """
           default | SELECT b FROM pairs | [[1]] | [[null]]
-          default | SELECT s = {'a': 1} FROM (VALUES ({'a': '1.00000000000000000000001'::VARCHAR})) q(s) | [[false]] | [[true]]
           default | SELECT max(day) FROM days WHERE id = 1 | [[2026-01-01]] | UNSUPPORTED_FEATURE
-          default | SELECT count(*) FROM range(2) a(i) FULL JOIN range(2) b(j) ON i = j AND CASE WHEN i + j > 9 THEN (SELECT k FROM range(2) c(k)) = 1 ELSE true END | [[2]] | CARDINALITY_VIOLATION
-          spark   | SELECT variance(v) FROM VALUES (1e308D), (-1e308D) AS q(v) | [[NaN]] | NUMERIC_OVERFLOW
-          spark   | SELECT NULL + CAST(v AS INT) FROM VALUES ('x') AS q(v) | [[null]] | INVALID_ARGUMENT
           """)
   void returnsTheReferenceRows(String dialect, String sql, String expected, String knownOutcome) {
     String actual;

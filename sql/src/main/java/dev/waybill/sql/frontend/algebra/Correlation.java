@@ -24,10 +24,8 @@ public final class Correlation {
   private final List<Column> outerColumns;
   private final IdentityHashMap<PlanNode, Boolean> isCorrelatedByNode = new IdentityHashMap<>();
 
-  /** {@code extraColumns} of {@code outer} count as referenced. */
-  Correlation(PlanNode outer, PlanNode subquery, List<Column> extraColumns) {
+  Correlation(PlanNode outer, PlanNode subquery) {
     Set<Column> freeColumns = findFreeColumns(subquery);
-    freeColumns.addAll(extraColumns);
     outerColumns = outer.outputs().stream().filter(freeColumns::contains).toList();
   }
 

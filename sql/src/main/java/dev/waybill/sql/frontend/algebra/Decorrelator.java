@@ -40,21 +40,10 @@ public final class Decorrelator {
   private final Correlation correlation;
 
   public Decorrelator(PlanNode outer, PlanNode subquery, ColumnFactory columnFactory) {
-    // 1 month equals 30 days, but a subquery can tell them apart. Their texts keep them distinct.
-    List<Expression> intervalTexts =
-        new Correlation(outer, subquery, List.of())
-            .getOuterColumns().stream()
-                .filter(column -> column.type().containsType(Type.INTERVAL::equals))
-                .map(column -> SpecialForms.createCast(column, Type.VARCHAR))
-                .toList();
-    List<Column> textColumns = columnFactory.createColumns(intervalTexts);
-    this.outer =
-        textColumns.isEmpty()
-            ? outer
-            : LogicalPlans.appendColumns(outer, intervalTexts, textColumns);
+    this.outer = outer;
     this.subquery = subquery;
     this.columnFactory = columnFactory;
-    this.correlation = new Correlation(this.outer, subquery, textColumns);
+    this.correlation = new Correlation(outer, subquery);
   }
 
   /** Joins a FROM item. If it is correlated, {@code type} must be neither RIGHT nor FULL. */

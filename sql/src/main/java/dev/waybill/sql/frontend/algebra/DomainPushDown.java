@@ -1,5 +1,9 @@
 package dev.waybill.sql.frontend.algebra;
 
+import static dev.waybill.function.FunctionRegistry.resolveCall;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.function.SpecialForms;
+import dev.waybill.common.type.Type;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.createNullSafeEqualities;
 
@@ -45,6 +49,16 @@ final class DomainPushDown {
   private final boolean canFail;
   private final ColumnFactory columnFactory;
   private final PlanNode domain;
+
+  /**
+   * The outer columns with equal values that a subquery can tell apart: 1 month and 30 days, or
+   * -0.0 and 0.0. The domain has a further column for each.
+   */
+  private final List<Column> ambiguousColumns;
+
+  /** For each column of the domain, its expression over the outer plan. */
+  private final List<Expression> outerValues;
+
   private boolean hasOmittedGuard;
 
   /** A plan whose {@code keys} hold the values of the outer columns that each row belongs to. */
@@ -59,7 +73,22 @@ final class DomainPushDown {
     this.correlation = correlation;
     this.columnFactory = columnFactory;
     List<Column> columns = correlation.getOuterColumns();
-    this.domain = LogicalPlans.createDistinct(findDomainSource(outer, columns), columns);
+        this.ambiguousColumns =
+        Lists.filter(columns, column -> column.type().containsType(type -> type.equals(Type.INTERVAL) || type.isFloatingPoint()));
+    List<Expression> variants = Lists.map(ambiguousColumns, DomainPushDown::describeVariant);
+    List<Column> variantColumns = columnFactory.createColumns(variants);
+    PlanNode source = findDomainSource(outer, columns);
+    this.outerValues = concatenate(columns, variants);
+    this.domain =
+        LogicalPlans.createDistinct(
+            variants.isEmpty() ? source : LogicalPlans.appendColumns(source, variants, variantColumns), concatenate(columns, variantColumns));
+  }
+
+  /** Returns whether a floating-point number is -0.0, or else the text of the value. */
+  private static Expression describeVariant(Column column) {
+    Literal zero = Literal.of(Type.DOUBLE, 0.0);
+    return column.type().isFloatingPoint() ? Expressions.createAnd(List.of(resolveCall("=", column, zero), resolveCall("<", resolveCall("/", Literal.of(Type.DOUBLE, 1.0), column), zero)))
+        : SpecialForms.createCast(column, Type.VARCHAR);
   }
 
   JoinInput.Grouped rewriteSubquery(PlanNode subquery) {
@@ -67,7 +96,7 @@ final class DomainPushDown {
     return new JoinInput.Grouped(
         result.plan(),
         result.keys(),
-        createNullSafeEqualities(correlation.getOuterColumns(), result.keys()));
+        createNullSafeEqualities(outerValues, result.keys()));
   }
 
   /**
@@ -188,7 +217,7 @@ final class DomainPushDown {
           PlanNodes.selectColumns(
               rewritten.plan(), concatenate(input.outputs(), rewritten.keys())));
     }
-    List<Column> keys = columnFactory.createColumns(correlation.getOuterColumns());
+    List<Column> keys = columnFactory.createColumns(outerValues);
     return new Rewritten(new Union(inputs, concatenate(union.outputs(), keys)), keys);
   }
 
@@ -248,15 +277,17 @@ final class DomainPushDown {
         expression,
         column -> {
           int index = correlation.getOuterColumns().indexOf(column);
-          return index < 0 ? column : keys.get(index);
+          if (index < 0 || !column.type().isFloatingPoint()) {
+            return index < 0 ? column : keys.get(index);
+          }
+
+          // Grouping replaces -0.0 with 0.0.
+          Column isNegativeZero = keys.get(correlation.getOuterColumns().size() + ambiguousColumns.indexOf(column));
+          return SpecialForms.createCase(List.of(isNegativeZero, Literal.of(column.type(), -0.0), keys.get(index)));
         });
   }
 
   private PlanNode copyDomain() {
-    Set<Column> freeColumns = Correlation.findFreeColumns(domain);
-    return ColumnRenamer.renameColumns(
-        domain,
-        column ->
-            freeColumns.contains(column) ? column : columnFactory.createColumn(column.type()));
+    return LogicalPlans.copyPlan(domain, columnFactory);
   }
 }

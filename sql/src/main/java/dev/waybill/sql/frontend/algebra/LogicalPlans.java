@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.algebra;
 
+import dev.waybill.sql.rewrite.ColumnRenamer;
+import java.util.Set;
 import static dev.waybill.plan.expression.Expressions.createComparison;
 
 import dev.waybill.common.type.Type;
@@ -59,7 +61,7 @@ public final class LogicalPlans {
   }
 
   /** Returns the conditions that corresponding columns are equal or both NULL. */
-  public static List<Expression> createNullSafeEqualities(List<Column> left, List<Column> right) {
+  public static List<Expression> createNullSafeEqualities(List<? extends Expression> left, List<Column> right) {
     return IntStream.range(0, left.size())
         .mapToObj(index ->
             createComparison(CoreFunction.IS_NOT_DISTINCT_FROM, left.get(index), right.get(index)))
@@ -135,5 +137,14 @@ public final class LogicalPlans {
               : result);
     }
     return appendColumns(outerJoinFactory.apply(copies), results, Aggregates.getOutputs(calls));
+  }
+
+  /** Returns {@code plan} with new columns, except for its references to an outer query. */
+  public static PlanNode copyPlan(PlanNode plan, ColumnFactory columnFactory) {
+    Set<Column> freeColumns = Correlation.findFreeColumns(plan);
+    return ColumnRenamer.renameColumns(
+        plan,
+        column ->
+            freeColumns.contains(column) ? column : columnFactory.createColumn(column.type()));
   }
 }

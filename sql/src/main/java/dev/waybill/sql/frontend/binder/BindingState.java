@@ -39,6 +39,7 @@ final class BindingState {
   private final SeriesPlanner seriesPlanner = new SeriesPlanner(columnFactory);
   private final Map<String, TableSnapshot> scannedTables = new LinkedHashMap<>();
   private final Map<String, Optional<TableSnapshot>> tablesByName = new HashMap<>();
+  private final Map<String, List<String>> sourceColumns = new HashMap<>();
   private final StatementParameters parameters;
   private final ExpansionLimiter expansionLimiter = new ExpansionLimiter();
   private final IdentityHashMap<PlanNode, Integer> depthByNode = new IdentityHashMap<>();
@@ -47,8 +48,8 @@ final class BindingState {
   private DialectOptions options;
   private boolean isDescribing;
 
-  /** Within a temporary view, the only names that can refer to temporary objects. */
-  private @Nullable Set<String> temporaryNames;
+  /** The innermost view whose query is being bound. */
+  private @Nullable ViewDefinition currentView;
 
   private boolean hasConvertedInResult;
 
@@ -122,6 +123,7 @@ final class BindingState {
 
   String resolveName(String name) {
     String qualifiedName = TableReferences.qualifyName(name, options);
+    Set<String> temporaryNames = currentView == null ? null : currentView.temporaryNames();
     return tables
         .findTemporaryName(name)
         .filter(_ -> temporaryNames == null || temporaryNames.contains(name))
@@ -129,6 +131,21 @@ final class BindingState {
             TableReferences.resolveName(
                 qualifiedName,
                 _ -> listObjectNames().stream().anyMatch(qualifiedName::equalsIgnoreCase)));
+  }
+
+  /** Returns the columns of the table or view {@code name} that the current query can see. */
+  Relation selectSourceColumns(String name, Relation source) {
+    if (currentView == null) {
+      sourceColumns.put(name, source.getNames());
+      return source;
+    }
+    List<String> names = currentView.sourceColumns().get(name);
+    return names == null ? source : source.selectColumns(names);
+  }
+
+  /** Returns the columns of the tables and views that the statement itself names. */
+  Map<String, List<String>> getSourceColumns() {
+    return Map.copyOf(sourceColumns);
   }
 
   DialectOptions getOptions() {
@@ -233,16 +250,16 @@ final class BindingState {
    * created.
    */
   Relation bindInView(ViewDefinition view, Supplier<Relation> binder) {
-    Set<String> outerNames = temporaryNames;
+    ViewDefinition outerView = currentView;
     DialectRules outerRules = rules;
     DialectOptions outerOptions = options;
-    temporaryNames = view.temporaryNames();
+    currentView = view;
     options = view.dialect();
     rules = DialectRules.of(options);
     try {
       return binder.get();
     } finally {
-      temporaryNames = outerNames;
+      currentView = outerView;
       rules = outerRules;
       options = outerOptions;
     }

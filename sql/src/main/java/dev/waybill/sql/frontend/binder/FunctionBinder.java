@@ -198,9 +198,9 @@ final class FunctionBinder {
     }
     List<Expression> values = new ArrayList<>(Lists.map(arguments, NanosecondRange::encodeChoice));
     if (arguments.isEmpty() || !NanosecondRange.dropsNanoseconds(arguments.getFirst())) {
-      return deferrer.apply(name.matches("lag|lead") ? arguments : values, encodedKeys);
+      return deferrer.apply(hasDefaultValue(arguments) ? arguments : values, encodedKeys);
     }
-    if (name.matches("lag|lead") && arguments.size() == 3) {
+    if (hasDefaultValue(arguments)) {
       values.set(2, NanosecondRange.convertToEpochNanoseconds(arguments.getLast()));
     }
     Expression result = deferrer.apply(values, encodedKeys);
@@ -291,8 +291,7 @@ final class FunctionBinder {
             arguments,
             isDistinct,
             filter,
-            function.isOrderSensitive() ? orderBy : List.of()),
-        function.resultType());
+            function.isOrderSensitive() ? orderBy : List.of()), arguments, function.resultType());
   }
 
   /** Deduplication normalizes intervals, so it would turn 40 days into 1 month 10 days. */
@@ -362,7 +361,7 @@ final class FunctionBinder {
             filter,
             window.order(),
             window.frame());
-    return deferCall(binder.getScope(), value, function.resultType());
+    return deferCall(binder.getScope(), value, value.arguments(), function.resultType());
   }
 
   /**
@@ -504,9 +503,24 @@ final class FunctionBinder {
         : conditionBinder.bindCondition(call.filterClause().expression());
   }
 
-  private Column deferCall(Scope owner, DeferredValue value, Type type) {
-    return owner.deferValue(
+  private Column deferCall(Scope owner, DeferredValue value, List<Expression> arguments, Type type) {
+    Column output = owner.deferValue(
         value, value, binder.getState().getColumnFactory().createColumn(type), call);
+    if (type.equals(Type.VARCHAR) && VALUE_SELECTOR.matcher(name).matches()) {
+      binder
+          .getState()
+          .getParameters()
+          .getOrigins()
+          .addSelection(
+              output,
+              hasDefaultValue(arguments) ? List.of(arguments.getFirst(), arguments.getLast()) : arguments.subList(0, 1),
+              name.matches("min|max|mode"));
+    }
+    return output;
+  }
+
+  private boolean hasDefaultValue(List<Expression> arguments) {
+    return name.matches("lag|lead") && arguments.size() == 3;
   }
 
   private static List<Type> getTypes(List<Expression> expressions) {

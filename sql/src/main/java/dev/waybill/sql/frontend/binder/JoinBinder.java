@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.sql.rewrite.PlanNodes;
+import dev.waybill.plan.node.Union;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
@@ -110,17 +112,37 @@ final class JoinBinder {
     }
     Predicate<Expression> readsBothInputs =
         value -> readsInput(scope, value, left.plan()) && readsInput(scope, value, right.plan());
-    if (Expressions.findColumns(condition).stream().noneMatch(readsBothInputs)
-        && (type == JoinType.FULL
-            || !containsExpression(
-                condition, readsBothInputs.and(value -> guardsSubquery(scope, value))))) {
+    boolean hasSharedSubquery = Expressions.findColumns(condition).stream().anyMatch(readsBothInputs);
+    if (!hasSharedSubquery
+        && !containsExpression(condition, readsBothInputs.and(value -> guardsSubquery(scope, value)))) {
       return joinAfterSubqueries(type, scope, condition);
     }
-    if (type == JoinType.FULL) {
+    if (type != JoinType.FULL) {
+      return joinLaterally(type, scope, condition);
+    }
+    if (hasSharedSubquery) {
       throw createUnsupported(
           syntax, "A subquery in the ON clause of a FULL JOIN that references both of its inputs");
     }
-    return joinLaterally(type, scope, condition);
+    return joinFullLaterally(scope, condition);
+  }
+
+  /** Unites the LEFT JOIN with the right rows that have no match. */
+  private PlanNode joinFullLaterally(Scope scope, Expression condition) {
+    var matches = new PlanBuilder(state, scope, left.plan());
+    matches.addFilter(condition);
+    List<Column> outputs = concatenate(left.plan().outputs(), right.plan().outputs());
+    List<Expression> nulls = Lists.map(left.plan().outputs(), column -> Literal.of(column.type(), null));
+    PlanNode unmatchedRows =
+        LogicalPlans.appendColumns(
+            createJoin(JoinType.LEFT_ANTI, right.plan(), matches.getPlan(), List.of()),
+            nulls,
+            left.plan().outputs());
+    List<PlanNode> inputs =
+        Lists.map(
+            List.of(joinLaterally(JoinType.LEFT, scope, condition), unmatchedRows),
+            input -> LogicalPlans.copyPlan(PlanNodes.selectColumns(input, outputs), state.getColumnFactory()));
+    return state.checkDepth(new Union(inputs, outputs));
   }
 
   /** Evaluates each subquery of {@code condition} on the one input that it references. */

@@ -44,6 +44,17 @@ final class ParameterOrigins {
   }
 
   /**
+   * Declares that {@code output} has one of {@code values}. If it is selected by the order of the
+   * texts, which is not that of their numbers, they must be one parameter.
+   */
+  void addSelection(Column output, List<Expression> values, boolean usesTextOrder) {
+    Set<String> numbers = new LinkedHashSet<>();
+    if (values.stream().allMatch(value -> collectNumbers(value, numbers)) && (!usesTextOrder || numbers.size() == 1)) {
+      numbersByColumn.put(output, numbers);
+    }
+  }
+
+  /**
    * Returns {@code text} as a number if all of its values are numeric parameters, and otherwise
    * unchanged.
    */

@@ -1,5 +1,6 @@
 package dev.waybill.sql.frontend.binder;
 
+import java.util.Objects;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.function.NestedCoercion;
@@ -71,6 +72,16 @@ record Relation(PlanNode plan, List<NamedColumn> columns, List<SortKey> ordering
             && limit.input() instanceof Sort sort
             && sort.keys().equals(ordering);
     return ordering.isEmpty() || isSorted ? plan : new Sort(plan, ordering, List.of());
+  }
+
+  /** Returns the columns with {@code names}, in that order, as far as they exist. */
+  Relation selectColumns(List<String> names) {
+    Map<String, NamedColumn> columnsByName = new HashMap<>();
+    columns.forEach(column -> columnsByName.put(Syntax.foldCase(column.name()), column));
+    return new Relation(
+        plan,
+        names.stream().map(name -> columnsByName.get(Syntax.foldCase(name))).filter(Objects::nonNull).toList(),
+        ordering);
   }
 
   Relation withPlan(PlanNode newPlan) {

@@ -1,5 +1,6 @@
 package dev.waybill.sql.frontend.binder;
 
+import java.util.Collections;
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.binder.NarrowedValues.narrowValue;
@@ -377,8 +378,7 @@ final class SparkAggregateBinder {
   }
 
   /**
-   * The shared statistics fail for NaN and infinity, so they read 0 instead, and a separate
-   * aggregate makes the result NaN.
+   * The shared statistics fail if a power of a value is not finite, so they read 0 instead, and a separate aggregate makes the result NaN.
    */
   Expression deferStatistic(String function) {
     List<Expression> values = Lists.map(arguments, this::castToDouble);
@@ -389,16 +389,16 @@ final class SparkAggregateBinder {
     if (areFinite || function.matches("(regr_)?count|covar_\\w+|regr_sxy")) {
       return deferCall(function, values);
     }
-    Expression result =
-        deferCall(
-            function,
-            Lists.map(
-                values,
-                value ->
-                    resolveCall(
-                        "if", resolveCall("not", resolveCall("isfinite", value)), ZERO, value)));
-    Expression first = function.equals("regr_sxx") ? values.getLast() : values.getFirst();
-    Expression last = function.equals("regr_syy") ? values.getFirst() : values.getLast();
+    List<Expression> powers = new ArrayList<>();
+    List<Expression> finiteValues = new ArrayList<>();
+    for (Expression value : values) {
+      int exponent = getHighestExponent(function, powers.size() < values.size() - 1);
+      powers.add(Collections.nCopies(exponent, value).stream().reduce((left, right) -> resolveCall("*", left, right)).orElseThrow());
+      finiteValues.add(resolveCall("if", resolveCall("not", resolveCall("isfinite", powers.getLast())), ZERO, value));
+    }
+    Expression result = deferCall(function, finiteValues);
+    Expression first = function.equals("regr_sxx") ? powers.getLast() : powers.getFirst();
+    Expression last = function.equals("regr_syy") ? powers.getFirst() : powers.getLast();
     Expression zeroOrNan =
         deferCall(
             "max",
@@ -410,6 +410,17 @@ final class SparkAggregateBinder {
             ? resolveCall("+", result, zeroOrNan)
             : zeroOrNan;
     return resolveCall("if", resolveCall("isnan", zeroOrNan), nan, result);
+  }
+
+  /** {@code isDependent} selects the argument {@code y} of a regression. */
+  private static int getHighestExponent(String function, boolean isDependent) {
+    return switch (function) {
+      case "kurtosis_pop" -> 4;
+      case "skewness" -> 3;
+      case "regr_slope", "regr_intercept" -> isDependent ? 1 : 2;
+      case "regr_avgx", "regr_avgy" -> 1;
+      default -> 2;
+    };
   }
 
   Expression deferCall(String function, List<Expression> values) {

@@ -263,11 +263,18 @@ final class WindowBinder {
     if (bound.value() == null) {
       return bound;
     }
-    List<Expression> operands = List.of(key.value(), bound.value());
+    
+    // Without ANSI mode, an integer overflow is no error, and wrapping around would empty the frame.
+    Type keyType = key.value().type();
+    Expression value =
+        keyType.isInteger() && !binder.getState().getDialect().isAnsi()
+            ? SpecialForms.createCast(key.value(), keyType.equals(Type.BIGINT) ? Type.HUGEINT : Type.BIGINT)
+            : key.value();
+    List<Expression> operands = List.of(value, bound.value());
     // Only the arithmetic of an instant depends on the dialect's time zone.
     return new FrameBound(
         bound.kind(),
-        key.value().type().equals(Type.TIMESTAMPTZ)
+        keyType.equals(Type.TIMESTAMPTZ)
             ? binder.getState().getDialect().resolveCall(operator, operands)
             : resolveCall(operator, operands));
   }

@@ -1,5 +1,9 @@
 package dev.waybill.sql.frontend.parser;
 
+import java.util.List;
+import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.Map;
 import dev.waybill.common.setting.DialectOptions;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -22,24 +26,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param temporaryNames for a temporary view, the names in its query that were temporary at its
  *     creation, which a further header line stores. Otherwise null
+ * @param sourceColumns for a view with a column list over {@code *}, the columns that each table or view in its query had at its creation, each in a further header line. Otherwise empty
  */
 public record ViewDefinition(
-    String queryText, DialectOptions dialect, @Nullable Set<String> temporaryNames) {
+    String queryText, DialectOptions dialect, @Nullable Set<String> temporaryNames, Map<String, List<String>> sourceColumns) {
+  private static final String SOURCE_HEADER = "#source-columns/1";
   private static final String SCOPE_HEADER = "#temporary-names/1";
   private static final Pattern HEADER =
       Pattern.compile("#dialect/1 (\\w+) ansi=(\\w+) zone=(\\S+) loss=(\\w+)(?: schema=(\\S+))?\n");
 
   public static ViewDefinition decodeText(String storedText) {
-    if (storedText.startsWith(SCOPE_HEADER)) {
+    if (storedText.startsWith(SCOPE_HEADER) || storedText.startsWith(SOURCE_HEADER)) {
       int lineEnd = storedText.indexOf('\n');
       ViewDefinition view = decodeText(storedText.substring(lineEnd + 1));
-      return new ViewDefinition(
-          view.queryText,
-          view.dialect,
-          Stream.of(storedText.substring(0, lineEnd).split(" "))
-              .skip(1)
-              .map(name -> URLDecoder.decode(name, StandardCharsets.UTF_8))
-              .collect(Collectors.toSet()));
+      List<String> names = Stream.of(storedText.substring(0, lineEnd).split(" ", -1)).skip(1).map(name -> URLDecoder.decode(name, StandardCharsets.UTF_8)).toList();
+      if (storedText.startsWith(SCOPE_HEADER)) {
+        return new ViewDefinition(view.queryText, view.dialect, Set.copyOf(names), view.sourceColumns);
+      }
+      Map<String, List<String>> columns = new HashMap<>(view.sourceColumns);
+      columns.put(names.getFirst(), names.subList(1, names.size()));
+      return new ViewDefinition(view.queryText, view.dialect, view.temporaryNames, columns);
     }
     Matcher header = HEADER.matcher(storedText);
     return header.lookingAt()
@@ -51,19 +57,24 @@ public record ViewDefinition(
                 ZoneId.of(header.group(3)),
                 Boolean.parseBoolean(header.group(4)),
                 Objects.requireNonNullElse(header.group(5), DialectOptions.DEFAULT_SCHEMA),
-                false),
-            null)
-        : new ViewDefinition(storedText, DialectOptions.DEFAULT, null);
+                false), null, Map.of())
+        : new ViewDefinition(storedText, DialectOptions.DEFAULT, null, Map.of());
   }
 
   public String encodeText() {
-    return temporaryNames == null
-        ? encodeQuery()
-        : temporaryNames.stream()
-                .sorted()
-                .map(name -> " " + URLEncoder.encode(name, StandardCharsets.UTF_8))
-                .collect(Collectors.joining("", SCOPE_HEADER, "\n"))
-            + encodeQuery();
+    var text = new StringBuilder();
+    if (temporaryNames != null) {
+      text.append(encodeHeader(SCOPE_HEADER, temporaryNames.stream().sorted()));
+    }
+    new TreeMap<>(sourceColumns)
+        .forEach((source, columns) -> text.append(encodeHeader(SOURCE_HEADER, Stream.concat(Stream.of(source), columns.stream()))));
+    return text.append(encodeQuery()).toString();
+  }
+
+  private static String encodeHeader(String header, Stream<String> names) {
+    return names
+        .map(name -> " " + URLEncoder.encode(name, StandardCharsets.UTF_8))
+        .collect(Collectors.joining("", header, "\n"));
   }
 
   private String encodeQuery() {

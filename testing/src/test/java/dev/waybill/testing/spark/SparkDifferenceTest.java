@@ -1,0 +1,48 @@
+package dev.waybill.testing.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.testing.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The documented results of statements for which Spark's own depend on its plan or row order. */
+class SparkDifferenceTest {
+  private static EmbeddedCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new EmbeddedCluster(directory.resolve("cluster"), Files.createDirectory(directory.resolve("data")));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  /** The second 1730622600 is the first 01:30 of 2024-11-03 in Los Angeles. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          true  | SELECT variance(v), stddev_pop(v), regr_slope(1D, v) FROM VALUES (1e308D), (-1e308D) AS q(v) | [[NaN, NaN, NaN]]
+          false | SELECT count(*) OVER (ORDER BY v RANGE BETWEEN CURRENT ROW AND 2 FOLLOWING) FROM VALUES (2147483646), (2147483647) AS q(v) ORDER BY v | [[2], [1]]
+          false | SELECT count(*) OVER (ORDER BY v RANGE 2 PRECEDING) FROM VALUES (-9223372036854775807L), (-9223372036854775806L) AS q(v) ORDER BY v | [[1], [2]]
+          true  | SELECT count(*) OVER (ORDER BY timestamp_seconds(1730622600 + v * 1800) RANGE INTERVAL 1 DAY PRECEDING) FROM VALUES (-49), (0), (1) AS q(v) ORDER BY v | [[1], [1], [3]]
+          true  | SELECT count(*) FROM range(3) WHERE CAST(timestamp_seconds(1730622600 + id * 3600) AS TIMESTAMP_NTZ) = TIMESTAMP_NTZ '2024-11-03 01:30:00' | [[2]]
+          """)
+  void returnsTheDocumentedRows(String isAnsi, String sql, String expected) {
+    Map<String, String> settings = Map.of("sql.dialect", "spark", "sql.ansi", isAnsi, "sql.time_zone", "America/Los_Angeles");
+
+    assertThat(cluster.queryRows(sql, settings)).hasToString(expected);
+  }
+}
