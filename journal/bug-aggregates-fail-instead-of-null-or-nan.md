@@ -9,5 +9,5 @@
   NaN.
 - **Failed attempts:** None.
 - **Cost:** `try_sum` lacks the optimizer rules of `sum`, and each such statistic computes one more `max`; not measured.
-  Finite values whose powers exceed a DOUBLE still fail.
+  [Powers that overflow](bug-spark-fails-on-skipped-values.md) have their own fix.
 - **Test:** `SparkGoldenTest.equalsTheRecordedResults` with `recorded/aggregate-limits.sql.out`.

@@ -9,8 +9,7 @@
   and an equality is still a join key. A string literal keeps the type of the number where that holds its value. The
   extreme is taken after the conversion.
 - **Failed attempts:** A cast to DOUBLE was rejected because it merges large identifiers, and one to DECIMAL(38, 19)
-  because it rounds 1e-30 to zero. The latter remains inside nested values, and for two texts in one `BETWEEN` or `IN`
-  with a number.
+  because it rounds 1e-30 to zero. [Nested values](bug-nested-text-compared-with-number.md) have their own fix.
 - **Cost:** One more pass over the text, and a decimal comparison, of 128 bits beside a BIGINT; not measured. A number
   that uses all 38 digits fails the comparison.
 - **Test:** `sql/text_comparisons.sql`.

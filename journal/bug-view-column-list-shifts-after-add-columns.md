@@ -4,9 +4,11 @@
 - **Script:** `bugs/spark/view_column_list_shifts_after_add_columns.py`.
 - **Symptom:** `CREATE VIEW v (order_id, sales_region) AS SELECT * FROM t` returned the added column as `sales_region`.
 - **Cause:** Each reader expanded `*` again, and the column list applied by index.
-- **Fix:** A view with a column list over `*` stores a query that selects the columns by the names that they have at its
-  creation.
-- **Failed attempts:** None.
-- **Cost:** Such a view gains no added columns. A stored view keeps its text until it is created again, and one over
-  repeated column names still applies its list by index.
-- **Test:** `ViewScopeTest.columnListSurvivesAnAddedColumn`.
+- **Fix:** A view with a column list over `*` stores the columns that each of its tables and views has at its creation,
+  and sees no others. It selects the columns of its query by name if those are unique.
+- **Failed attempts:** Selecting by name alone missed repeated names, and an added column could take the name of another
+  table's. A view of an earlier release cannot be fixed: its text has only the new names, possibly of fewer columns than
+  its query, so neither the former columns nor a shift can be derived. It stays open.
+- **Cost:** Such a view gains no added columns, and its stored text has a header line per source.
+- **Test:** `ViewScopeTest.columnListSurvivesAnAddedColumn` and `columnListOverAJoinSurvivesAddedColumns`.
+  `KnownSqlBugsTest` has the text of an earlier release, as an expected failure.

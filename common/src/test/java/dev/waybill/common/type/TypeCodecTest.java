@@ -73,6 +73,8 @@ class TypeCodecTest {
 
   @Test
   void distinguishesVoidFromInteger() {
+    assertThat(TypeCodec.encodeType(Type.NUMBER_KEY)).containsExactly(123);
+    assertThat(TypeCodec.decodeType(new byte[] {123})).isEqualTo(Type.NUMBER_KEY);
     assertThat(TypeCodec.encodeType(Type.VOID)).containsExactly(124);
     assertThat(TypeCodec.decodeType(new byte[] {124}))
         .isEqualTo(Type.VOID)

@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.algebra;
 
+import dev.waybill.plan.expression.CoreFunction;
+import dev.waybill.plan.expression.ComparisonOperator;
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.function.SpecialForms;
@@ -87,7 +89,7 @@ final class DomainPushDown {
   /** Returns whether a floating-point number is -0.0, or else the text of the value. */
   private static Expression describeVariant(Column column) {
     Literal zero = Literal.of(Type.DOUBLE, 0.0);
-    return column.type().isFloatingPoint() ? Expressions.createAnd(List.of(resolveCall("=", column, zero), resolveCall("<", resolveCall("/", Literal.of(Type.DOUBLE, 1.0), column), zero)))
+    return column.type().isFloatingPoint() ? Expressions.createAnd(List.of(resolveCall(ComparisonOperator.EQUAL, column, zero), resolveCall(ComparisonOperator.LESS, resolveCall(CoreFunction.DIVIDE, Literal.of(Type.DOUBLE, 1.0), column), zero)))
         : SpecialForms.createCast(column, Type.VARCHAR);
   }
 

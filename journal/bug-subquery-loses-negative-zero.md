@@ -1,0 +1,11 @@
+# A correlated subquery saw 0.0 for -0.0
+
+- **Found by:** the independent tester of the SQL fixes (a model).
+- **Symptom:** `(SELECT max(atan2(a.z, -b.id)) FROM b)` had the wrong sign for `z` = -0.0, and one result served both
+  zeros.
+- **Cause:** The domain of a subquery is a grouping of its outer values, which merges the zeros and outputs 0.0.
+- **Fix:** The domain has a further key for the sign of a zero, or the text of a nested value, and the subquery restores
+  the sign from it.
+- **Failed attempts:** A key of text alone separated the zeros, but each grouping still replaced -0.0.
+- **Cost:** One more key per floating-point outer column; not measured.
+- **Test:** `sql/subqueries.sql`.
