@@ -15,7 +15,8 @@ import java.util.List;
 
 /**
  * Supports a choice, such as {@code coalesce}, between a TIMESTAMP_NS and a constant beyond its
- * range. No type holds both, so the choice is a TIMESTAMP. Comparisons, keys and the columns between operators encode it as a HUGEINT of epoch nanoseconds.
+ * range. No type holds both, so the choice is a TIMESTAMP. Comparisons, keys and the columns
+ * between operators encode it as a HUGEINT of epoch nanoseconds.
  */
 public final class NanosecondRange {
   private static final Literal NANOS_PER_MICROSECOND = Literal.of(Type.INTEGER, 1000L);
@@ -57,7 +58,8 @@ public final class NanosecondRange {
       return convertToEpochNanoseconds(value.arguments().getFirst());
     } else if (dropsNanoseconds(value)) {
       return Expressions.findColumns(value).stream()
-          .filter(column -> column.type().equals(Type.HUGEINT) && decodeChoice(column).equals(value))
+          .filter(
+              column -> column.type().equals(Type.HUGEINT) && decodeChoice(column).equals(value))
           .map(Expression.class::cast)
           .findFirst()
           .orElseGet(() -> convertBranches(value));
@@ -77,7 +79,9 @@ public final class NanosecondRange {
         : product;
   }
 
-  /** Returns {@code choice} for a TIMESTAMP column, with an error for a value that it would round. */
+  /**
+   * Returns {@code choice} for a TIMESTAMP column, with an error for a value that it would round.
+   */
   public static Expression requireWholeMicroseconds(Expression choice, String columnName) {
     String message =
         "Column %s has both nanoseconds and a date beyond the range of TIMESTAMP_NS, so no type holds it; cast it to TIMESTAMP, or use a date before 2262"
@@ -102,7 +106,10 @@ public final class NanosecondRange {
   private static Expression convertBranches(Expression choice) {
     List<Expression> arguments =
         choice.arguments().stream()
-            .map(argument -> argument.type().equals(Type.BOOLEAN) ? argument : convertToEpochNanoseconds(argument))
+            .map(argument ->
+                argument.type().equals(Type.BOOLEAN)
+                    ? argument
+                    : convertToEpochNanoseconds(argument))
             .toList();
     return choice instanceof Call call
         ? resolveCall(call.function(), arguments)

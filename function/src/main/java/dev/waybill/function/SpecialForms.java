@@ -100,8 +100,14 @@ public final class SpecialForms {
           ErrorCode.INVALID_QUERY, "Cannot cast %s to %s".formatted(source.type(), type));
     }
     var conversion = new SpecialForm(form, List.of(source), type);
-    return (type.equals(Type.TIMESTAMP_NS) || type.equals(Type.VARCHAR)) && NanosecondRange.dropsNanoseconds(source)
-        ? new SpecialForm(Form.COALESCE, List.of(createConversion(form, NanosecondRange.extractNanoseconds(source), type), conversion), type)
+    return (type.equals(Type.TIMESTAMP_NS) || type.equals(Type.VARCHAR))
+            && NanosecondRange.dropsNanoseconds(source)
+        ? new SpecialForm(
+            Form.COALESCE,
+            List.of(
+                createConversion(form, NanosecondRange.extractNanoseconds(source), type),
+                conversion),
+            type)
         : conversion;
   }
 }

@@ -1,10 +1,9 @@
 package dev.waybill.function;
 
-import org.jspecify.annotations.Nullable;
-import dev.waybill.function.cast.NestedCasts;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
 import dev.waybill.function.cast.ComparableNumber;
+import dev.waybill.function.cast.NestedCasts;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
@@ -12,13 +11,13 @@ import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import java.math.BigDecimal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares text with integers and decimals by its exact value, which a cast to their type would
  * round.
  */
 public final class TextComparisons {
-  
 
   private TextComparisons() {}
 
@@ -59,7 +58,12 @@ public final class TextComparisons {
     boolean comparesTexts =
         isText(values.getFirst()) && values.stream().skip(1).anyMatch(TextComparisons::isText);
     return values.stream()
-        .map(value -> !isText(value) ? value : comparesTexts ? SpecialForms.createCast(value, Type.NUMBER_KEY) : convertText(value, type))
+        .map(value ->
+            !isText(value)
+                ? value
+                : comparesTexts
+                    ? SpecialForms.createCast(value, Type.NUMBER_KEY)
+                    : convertText(value, type))
         .toList();
   }
 

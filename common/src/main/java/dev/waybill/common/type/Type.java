@@ -38,7 +38,7 @@ public sealed interface Type
   Type JSON = new ScalarType(TypeKind.VARCHAR, PhysicalType.BYTES, "JSON");
 
   Type VARBINARY = new ScalarType(TypeKind.VARBINARY, PhysicalType.BYTES);
-  
+
   /** A VARBINARY that orders numbers of any length. Only the operands of comparisons have it. */
   Type NUMBER_KEY = new ScalarType(TypeKind.VARBINARY, PhysicalType.BYTES, "NUMBER_KEY");
 

@@ -1,6 +1,5 @@
 package dev.waybill.common.type;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waybill.common.error.ErrorCode;
@@ -9,6 +8,7 @@ import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The serialized form of a {@link Type}, in plans, table snapshots and the log.
@@ -85,7 +85,8 @@ public final class TypeCodec {
     output.writeByte(
         type instanceof IntervalType
             ? INTERVAL_FIELDS_TAG
-            : TAGS_BY_VARIANT.getOrDefault(type, FIRST_VERSION_2_TAG + TAGGED_KINDS.indexOf(type.kind())));
+            : TAGS_BY_VARIANT.getOrDefault(
+                type, FIRST_VERSION_2_TAG + TAGGED_KINDS.indexOf(type.kind())));
     switch (type) {
       case ScalarType _ -> {}
       case IntervalType(var start, var end) -> {

@@ -37,7 +37,9 @@ public final class Casts {
     if (source.isNested() && target.isNested()) {
       return NestedCasts.isSupported(source, target);
     }
-    return source.kind() == target.kind() || (isExact(source) && target.equals(Type.NUMBER_KEY)) || source.kind() == TypeKind.VARCHAR
+    return source.kind() == target.kind()
+        || (isExact(source) && target.equals(Type.NUMBER_KEY))
+        || source.kind() == TypeKind.VARCHAR
         || target.kind() == TypeKind.VARCHAR
         || (isNumberOrBoolean(source) && isNumberOrBoolean(target))
         || (hasDate(source)
@@ -145,7 +147,14 @@ public final class Casts {
     if (target.equals(Type.NUMBER_KEY)) {
       return source.equals(Type.VARCHAR)
           ? new RowKernel(call, true, NumberKeys::convertText)
-          : new RowKernel(new Call(CAST_FUNCTION, call.arguments(), Type.VARCHAR), true, row -> row.setString(source.equals(Type.BOOLEAN) ? Long.toString(row.getLong(0)) : row.formatArgument(0)))
+          : new RowKernel(
+                  new Call(CAST_FUNCTION, call.arguments(), Type.VARCHAR),
+                  true,
+                  row ->
+                      row.setString(
+                          source.equals(Type.BOOLEAN)
+                              ? Long.toString(row.getLong(0))
+                              : row.formatArgument(0)))
               .andThen(createKernel(Type.VARCHAR, target, isTry));
     }
     if (target.isNested()) {

@@ -1,9 +1,5 @@
 package dev.waybill.function.spark;
 
-import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.expression.SpecialForm;
-import dev.waybill.function.ConstantFolder;
-import dev.waybill.plan.expression.Expressions;
 import static dev.waybill.common.type.Type.BIGINT;
 import static dev.waybill.common.type.Type.DOUBLE;
 import static dev.waybill.common.type.Type.MAX_DECIMAL_PRECISION;
@@ -13,14 +9,18 @@ import static dev.waybill.function.spark.SparkKernels.callKernel;
 import dev.waybill.common.type.IntervalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.Closures;
+import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.NumericParameters;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.cast.Casts;
 import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.SpecialForm;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -104,8 +104,12 @@ final class ArithmeticCalls {
       Expression result = new TemporalArithmetic(written).bindOperator(operator);
       return written.getMode() == ErrorMode.TRY ? Closures.createTry(result) : result;
     }
-    SparkCall call = written.withArguments(
-            skipOperandBesideNull(operator, convertOperand(operator, written, 0), convertOperand(operator, written, 1)));
+    SparkCall call =
+        written.withArguments(
+            skipOperandBesideNull(
+                operator,
+                convertOperand(operator, written, 0),
+                convertOperand(operator, written, 1)));
     Type type = call.dialect().resolveCommonType(call.arguments());
     if (type.isDecimal()) {
       return bindDecimal(operator, call);
@@ -150,21 +154,37 @@ final class ArithmeticCalls {
    * except a divisor. The latter applies here to conversions of text, after an operand that cannot
    * fail, because the guard repeats that operand and restricts the optimizer.
    */
-  private static List<Expression> skipOperandBesideNull(NumericOperator operator, Expression left, Expression right) {
+  private static List<Expression> skipOperandBesideNull(
+      NumericOperator operator, Expression left, Expression right) {
     List<Expression> operands = List.of(left, right);
-    if (operands.stream().anyMatch(operand -> Expressions.findColumns(operand).isEmpty() && ConstantFolder.foldConstants(operand) instanceof Literal literal && literal.isNull())) {
-      return operands.stream().map(operand -> FunctionRegistry.canFail(operand) ? Literal.of(operand.type(), null) : operand).toList();
+    if (operands.stream()
+        .anyMatch(operand ->
+            Expressions.findColumns(operand).isEmpty()
+                && ConstantFolder.foldConstants(operand) instanceof Literal literal
+                && literal.isNull())) {
+      return operands.stream()
+          .map(operand ->
+              FunctionRegistry.canFail(operand) ? Literal.of(operand.type(), null) : operand)
+          .toList();
     }
-    if (operator.isDivision() || left instanceof Literal || !readsText(right) || !FunctionRegistry.canFail(right) || FunctionRegistry.canFail(left)) {
+    if (operator.isDivision()
+        || left instanceof Literal
+        || !readsText(right)
+        || !FunctionRegistry.canFail(right)
+        || FunctionRegistry.canFail(left)) {
       return operands;
     }
     return List.of(
         left,
-        new SpecialForm(SpecialForm.Form.CASE, List.of(Expressions.createIsNull(left), Literal.of(right.type(), null), right), right.type()));
+        new SpecialForm(
+            SpecialForm.Form.CASE,
+            List.of(Expressions.createIsNull(left), Literal.of(right.type(), null), right),
+            right.type()));
   }
 
   private static boolean readsText(Expression value) {
-    return (value instanceof Column && SparkTypes.isString(value.type())) || value.arguments().stream().anyMatch(ArithmeticCalls::readsText);
+    return (value instanceof Column && SparkTypes.isString(value.type()))
+        || value.arguments().stream().anyMatch(ArithmeticCalls::readsText);
   }
 
   /** Gives a string or NULL the numeric type that the other operand implies. */

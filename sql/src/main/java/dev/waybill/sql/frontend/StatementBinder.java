@@ -129,7 +129,8 @@ final class StatementBinder {
     return new AnalyzedStatement.CreateView(
         name,
         mode,
-        new ViewDefinition(view.queryText(), queries.getDialectOptions(), temporaryNames, view.sourceColumns())
+        new ViewDefinition(
+                view.queryText(), queries.getDialectOptions(), temporaryNames, view.sourceColumns())
             .encodeText(),
         view.fields());
   }

@@ -1,6 +1,5 @@
 package dev.waybill.testing.batch;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.id.QueryId;
@@ -9,6 +8,7 @@ import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.testing.ResultFiles;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

@@ -19,7 +19,9 @@ class SparkDifferenceTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
-    cluster = new EmbeddedCluster(directory.resolve("cluster"), Files.createDirectory(directory.resolve("data")));
+    cluster =
+        new EmbeddedCluster(
+            directory.resolve("cluster"), Files.createDirectory(directory.resolve("data")));
   }
 
   @AfterAll
@@ -41,7 +43,8 @@ class SparkDifferenceTest {
           true  | SELECT count(*) FROM range(3) WHERE CAST(timestamp_seconds(1730622600 + id * 3600) AS TIMESTAMP_NTZ) = TIMESTAMP_NTZ '2024-11-03 01:30:00' | [[2]]
           """)
   void returnsTheDocumentedRows(String isAnsi, String sql, String expected) {
-    Map<String, String> settings = Map.of("sql.dialect", "spark", "sql.ansi", isAnsi, "sql.time_zone", "America/Los_Angeles");
+    Map<String, String> settings =
+        Map.of("sql.dialect", "spark", "sql.ansi", isAnsi, "sql.time_zone", "America/Los_Angeles");
 
     assertThat(cluster.queryRows(sql, settings)).hasToString(expected);
   }

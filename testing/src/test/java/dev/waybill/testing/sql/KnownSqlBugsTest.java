@@ -24,9 +24,10 @@ class KnownSqlBugsTest {
     }
     cluster = new EmbeddedCluster(directory, directory.resolve("data"), 1, 2, 512L << 20);
     cluster.runQuery("CREATE TABLE base AS SELECT 1 AS id", Map.of());
-    
+
     // Releases before log format 4 store only this text for a view with the column list (a, b).
-    cluster.runQuery("CREATE VIEW pairs AS SELECT * FROM (SELECT * FROM base x, base y) AS v(a,b)", Map.of());
+    cluster.runQuery(
+        "CREATE VIEW pairs AS SELECT * FROM (SELECT * FROM base x, base y) AS v(a,b)", Map.of());
     cluster.runQuery("ALTER TABLE base ADD COLUMN added INTEGER", Map.of());
   }
 

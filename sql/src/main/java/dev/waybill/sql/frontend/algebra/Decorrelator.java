@@ -4,7 +4,6 @@ import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.function.FunctionRegistry;
-import dev.waybill.function.SpecialForms;
 import dev.waybill.plan.expression.AggregateHandle;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.CoreFunction;

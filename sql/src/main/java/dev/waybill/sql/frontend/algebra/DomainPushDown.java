@@ -1,19 +1,19 @@
 package dev.waybill.sql.frontend.algebra;
 
-import dev.waybill.plan.expression.CoreFunction;
-import dev.waybill.plan.expression.ComparisonOperator;
 import static dev.waybill.function.FunctionRegistry.resolveCall;
-import dev.waybill.plan.expression.Literal;
-import dev.waybill.function.SpecialForms;
-import dev.waybill.common.type.Type;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.createNullSafeEqualities;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Type;
+import dev.waybill.function.SpecialForms;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.ComparisonOperator;
+import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Expand;
@@ -29,13 +29,11 @@ import dev.waybill.plan.node.SortKey;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.node.Window;
-import dev.waybill.sql.rewrite.ColumnRenamer;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -75,30 +73,43 @@ final class DomainPushDown {
     this.correlation = correlation;
     this.columnFactory = columnFactory;
     List<Column> columns = correlation.getOuterColumns();
-        this.ambiguousColumns =
-        Lists.filter(columns, column -> column.type().containsType(type -> type.equals(Type.INTERVAL) || type.isFloatingPoint()));
+    this.ambiguousColumns =
+        Lists.filter(
+            columns,
+            column ->
+                column
+                    .type()
+                    .containsType(type -> type.equals(Type.INTERVAL) || type.isFloatingPoint()));
     List<Expression> variants = Lists.map(ambiguousColumns, DomainPushDown::describeVariant);
     List<Column> variantColumns = columnFactory.createColumns(variants);
     PlanNode source = findDomainSource(outer, columns);
     this.outerValues = concatenate(columns, variants);
     this.domain =
         LogicalPlans.createDistinct(
-            variants.isEmpty() ? source : LogicalPlans.appendColumns(source, variants, variantColumns), concatenate(columns, variantColumns));
+            variants.isEmpty()
+                ? source
+                : LogicalPlans.appendColumns(source, variants, variantColumns),
+            concatenate(columns, variantColumns));
   }
 
   /** Returns whether a floating-point number is -0.0, or else the text of the value. */
   private static Expression describeVariant(Column column) {
     Literal zero = Literal.of(Type.DOUBLE, 0.0);
-    return column.type().isFloatingPoint() ? Expressions.createAnd(List.of(resolveCall(ComparisonOperator.EQUAL, column, zero), resolveCall(ComparisonOperator.LESS, resolveCall(CoreFunction.DIVIDE, Literal.of(Type.DOUBLE, 1.0), column), zero)))
+    return column.type().isFloatingPoint()
+        ? Expressions.createAnd(
+            List.of(
+                resolveCall(ComparisonOperator.EQUAL, column, zero),
+                resolveCall(
+                    ComparisonOperator.LESS,
+                    resolveCall(CoreFunction.DIVIDE, Literal.of(Type.DOUBLE, 1.0), column),
+                    zero)))
         : SpecialForms.createCast(column, Type.VARCHAR);
   }
 
   JoinInput.Grouped rewriteSubquery(PlanNode subquery) {
     Rewritten result = pushDomain(subquery);
     return new JoinInput.Grouped(
-        result.plan(),
-        result.keys(),
-        createNullSafeEqualities(outerValues, result.keys()));
+        result.plan(), result.keys(), createNullSafeEqualities(outerValues, result.keys()));
   }
 
   /**
@@ -284,8 +295,10 @@ final class DomainPushDown {
           }
 
           // Grouping replaces -0.0 with 0.0.
-          Column isNegativeZero = keys.get(correlation.getOuterColumns().size() + ambiguousColumns.indexOf(column));
-          return SpecialForms.createCase(List.of(isNegativeZero, Literal.of(column.type(), -0.0), keys.get(index)));
+          Column isNegativeZero =
+              keys.get(correlation.getOuterColumns().size() + ambiguousColumns.indexOf(column));
+          return SpecialForms.createCase(
+              List.of(isNegativeZero, Literal.of(column.type(), -0.0), keys.get(index)));
         });
   }
 

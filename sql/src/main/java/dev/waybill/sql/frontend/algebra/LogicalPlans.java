@@ -1,7 +1,5 @@
 package dev.waybill.sql.frontend.algebra;
 
-import dev.waybill.sql.rewrite.ColumnRenamer;
-import java.util.Set;
 import static dev.waybill.plan.expression.Expressions.createComparison;
 
 import dev.waybill.common.type.Type;
@@ -24,11 +22,13 @@ import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
 import dev.waybill.plan.node.WindowFrame;
 import dev.waybill.sql.rewrite.Aggregates;
+import dev.waybill.sql.rewrite.ColumnRenamer;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,7 +61,8 @@ public final class LogicalPlans {
   }
 
   /** Returns the conditions that corresponding columns are equal or both NULL. */
-  public static List<Expression> createNullSafeEqualities(List<? extends Expression> left, List<Column> right) {
+  public static List<Expression> createNullSafeEqualities(
+      List<? extends Expression> left, List<Column> right) {
     return IntStream.range(0, left.size())
         .mapToObj(index ->
             createComparison(CoreFunction.IS_NOT_DISTINCT_FROM, left.get(index), right.get(index)))

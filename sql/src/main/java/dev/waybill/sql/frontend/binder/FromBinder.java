@@ -64,7 +64,9 @@ final class FromBinder {
     String name = Syntax.getObjectName(reference);
     return TableReferences.findCommonTable(reference)
         .map(definition -> queries.bindCommonTable(definition, reference))
-        .or(() -> findCatalogObject(state.resolveName(name), reference).map(source -> state.selectSourceColumns(name, source.withNames(name, List.of()))))
+        .or(() ->
+            findCatalogObject(state.resolveName(name), reference)
+                .map(source -> state.selectSourceColumns(name, source.withNames(name, List.of()))))
         .orElseThrow(() ->
             new SqlException(
                 ErrorCode.TABLE_NOT_FOUND,

@@ -1,7 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import java.util.function.BiFunction;
-import dev.waybill.function.NanosecondRange;
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
@@ -12,6 +10,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.ListType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.FunctionRegistry;
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.aggregate.AggregateFunction;
 import dev.waybill.function.aggregate.AggregateFunctions;
@@ -39,6 +38,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -180,7 +180,8 @@ final class FunctionBinder {
     return encodeChoices(
         bindArguments(inputBinder, orderBy),
         orderBy,
-        (arguments, keys) -> deferAggregate(arguments, keys, call.DISTINCT() != null, bindFilter(inputBinder)));
+        (arguments, keys) ->
+            deferAggregate(arguments, keys, call.DISTINCT() != null, bindFilter(inputBinder)));
   }
 
   /**
@@ -291,7 +292,9 @@ final class FunctionBinder {
             arguments,
             isDistinct,
             filter,
-            function.isOrderSensitive() ? orderBy : List.of()), arguments, function.resultType());
+            function.isOrderSensitive() ? orderBy : List.of()),
+        arguments,
+        function.resultType());
   }
 
   /** Deduplication normalizes intervals, so it would turn 40 days into 1 month 10 days. */
@@ -309,7 +312,9 @@ final class FunctionBinder {
     return encodeChoices(
         bindArguments(binder, orderBy),
         orderBy,
-        (arguments, keys) -> deferWindow(arguments, keys, call.DISTINCT() != null, ignoresNulls, bindFilter(binder)));
+        (arguments, keys) ->
+            deferWindow(
+                arguments, keys, call.DISTINCT() != null, ignoresNulls, bindFilter(binder)));
   }
 
   private Expression deferWindow(
@@ -503,9 +508,11 @@ final class FunctionBinder {
         : conditionBinder.bindCondition(call.filterClause().expression());
   }
 
-  private Column deferCall(Scope owner, DeferredValue value, List<Expression> arguments, Type type) {
-    Column output = owner.deferValue(
-        value, value, binder.getState().getColumnFactory().createColumn(type), call);
+  private Column deferCall(
+      Scope owner, DeferredValue value, List<Expression> arguments, Type type) {
+    Column output =
+        owner.deferValue(
+            value, value, binder.getState().getColumnFactory().createColumn(type), call);
     if (type.equals(Type.VARCHAR) && VALUE_SELECTOR.matcher(name).matches()) {
       binder
           .getState()
@@ -513,7 +520,9 @@ final class FunctionBinder {
           .getOrigins()
           .addSelection(
               output,
-              hasDefaultValue(arguments) ? List.of(arguments.getFirst(), arguments.getLast()) : arguments.subList(0, 1),
+              hasDefaultValue(arguments)
+                  ? List.of(arguments.getFirst(), arguments.getLast())
+                  : arguments.subList(0, 1),
               name.matches("min|max|mode"));
     }
     return output;

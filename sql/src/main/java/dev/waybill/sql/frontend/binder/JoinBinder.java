@@ -1,7 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import dev.waybill.sql.rewrite.PlanNodes;
-import dev.waybill.plan.node.Union;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
@@ -15,6 +13,7 @@ import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Union;
 import dev.waybill.sql.frontend.algebra.Correlation;
 import dev.waybill.sql.frontend.algebra.Decorrelator;
 import dev.waybill.sql.frontend.algebra.LogicalPlans;
@@ -26,6 +25,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.JoinClauseContext;
 import dev.waybill.sql.frontend.parser.SqlParser.JoinKindContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -112,9 +112,11 @@ final class JoinBinder {
     }
     Predicate<Expression> readsBothInputs =
         value -> readsInput(scope, value, left.plan()) && readsInput(scope, value, right.plan());
-    boolean hasSharedSubquery = Expressions.findColumns(condition).stream().anyMatch(readsBothInputs);
+    boolean hasSharedSubquery =
+        Expressions.findColumns(condition).stream().anyMatch(readsBothInputs);
     if (!hasSharedSubquery
-        && !containsExpression(condition, readsBothInputs.and(value -> guardsSubquery(scope, value)))) {
+        && !containsExpression(
+            condition, readsBothInputs.and(value -> guardsSubquery(scope, value)))) {
       return joinAfterSubqueries(type, scope, condition);
     }
     if (type != JoinType.FULL) {
@@ -132,7 +134,8 @@ final class JoinBinder {
     var matches = new PlanBuilder(state, scope, left.plan());
     matches.addFilter(condition);
     List<Column> outputs = concatenate(left.plan().outputs(), right.plan().outputs());
-    List<Expression> nulls = Lists.map(left.plan().outputs(), column -> Literal.of(column.type(), null));
+    List<Expression> nulls =
+        Lists.map(left.plan().outputs(), column -> Literal.of(column.type(), null));
     PlanNode unmatchedRows =
         LogicalPlans.appendColumns(
             createJoin(JoinType.LEFT_ANTI, right.plan(), matches.getPlan(), List.of()),
@@ -141,7 +144,9 @@ final class JoinBinder {
     List<PlanNode> inputs =
         Lists.map(
             List.of(joinLaterally(JoinType.LEFT, scope, condition), unmatchedRows),
-            input -> LogicalPlans.copyPlan(PlanNodes.selectColumns(input, outputs), state.getColumnFactory()));
+            input ->
+                LogicalPlans.copyPlan(
+                    PlanNodes.selectColumns(input, outputs), state.getColumnFactory()));
     return state.checkDepth(new Union(inputs, outputs));
   }
 

@@ -49,7 +49,8 @@ final class ParameterOrigins {
    */
   void addSelection(Column output, List<Expression> values, boolean usesTextOrder) {
     Set<String> numbers = new LinkedHashSet<>();
-    if (values.stream().allMatch(value -> collectNumbers(value, numbers)) && (!usesTextOrder || numbers.size() == 1)) {
+    if (values.stream().allMatch(value -> collectNumbers(value, numbers))
+        && (!usesTextOrder || numbers.size() == 1)) {
       numbersByColumn.put(output, numbers);
     }
   }

@@ -1,6 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import java.util.Objects;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.function.NestedCoercion;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -80,7 +80,10 @@ record Relation(PlanNode plan, List<NamedColumn> columns, List<SortKey> ordering
     columns.forEach(column -> columnsByName.put(Syntax.foldCase(column.name()), column));
     return new Relation(
         plan,
-        names.stream().map(name -> columnsByName.get(Syntax.foldCase(name))).filter(Objects::nonNull).toList(),
+        names.stream()
+            .map(name -> columnsByName.get(Syntax.foldCase(name)))
+            .filter(Objects::nonNull)
+            .toList(),
         ordering);
   }
 

@@ -50,8 +50,11 @@ public final class RootQueryBinder {
     queries = new QueryBinder(state);
   }
 
-  /** The columns of a view, the text of a query that returns them, and the columns that it may read. */
-  public record BoundView(String queryText, List<Field> fields, Map<String, List<String>> sourceColumns) {}
+  /**
+   * The columns of a view, the text of a query that returns them, and the columns that it may read.
+   */
+  public record BoundView(
+      String queryText, List<Field> fields, Map<String, List<String>> sourceColumns) {}
 
   /**
    * Binds the query of the view {@code name}, whose first columns get the names that {@code syntax}
@@ -70,7 +73,8 @@ public final class RootQueryBinder {
         && hasStar
         && source.columns().stream()
             .allMatch(column -> column.duplication() == NamedColumn.Duplication.NONE)) {
-      // A struct that gains a field can shift the columns of *, so the list applies by their present names.
+      // A struct that gains a field can shift the columns of *, so the list applies by their
+      // present names.
       text =
           IntStream.range(0, source.columns().size())
               .mapToObj(index ->
@@ -84,7 +88,10 @@ public final class RootQueryBinder {
               .map(this::quoteName)
               .collect(Collectors.joining(",", "SELECT * FROM (" + text + ") AS v(", ")"));
     }
-    return new BoundView(text, createQuery(view).fields(), syntax.createdColumns() != null && hasStar ? state.getSourceColumns() : Map.of());
+    return new BoundView(
+        text,
+        createQuery(view).fields(),
+        syntax.createdColumns() != null && hasStar ? state.getSourceColumns() : Map.of());
   }
 
   private String quoteName(String name) {

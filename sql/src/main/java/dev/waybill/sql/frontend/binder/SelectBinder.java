@@ -1,7 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import java.util.LinkedHashSet;
-import java.util.Collection;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
@@ -27,9 +25,11 @@ import dev.waybill.sql.frontend.parser.SqlParser.StringLiteralContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,7 +72,8 @@ final class SelectBinder {
     scope.setDerivedGroupKeys(GroupByBinder.findDerivedKeys(binder, syntax));
     this.selectList = new SelectList(binder, syntax);
     var groupBy = new GroupByBinder(binder, selectList);
-    this.groupingSets = Lists.map(groupBy.bindGroupingSets(syntax.groupBy()), SelectBinder::addEncodedChoices);
+    this.groupingSets =
+        Lists.map(groupBy.bindGroupingSets(syntax.groupBy()), SelectBinder::addEncodedChoices);
     this.groupKeys = new LinkedHashSet<>(addEncodedChoices(groupBy.getBoundKeys()));
     rules.checkSelect(syntax, scope);
   }
@@ -110,7 +111,12 @@ final class SelectBinder {
   }
 
   private static List<Expression> addEncodedChoices(Collection<Expression> keys) {
-    return concatenate(List.copyOf(keys), keys.stream().filter(NanosecondRange::dropsNanoseconds).map(NanosecondRange::encodeChoice).toList());
+    return concatenate(
+        List.copyOf(keys),
+        keys.stream()
+            .filter(NanosecondRange::dropsNanoseconds)
+            .map(NanosecondRange::encodeChoice)
+            .toList());
   }
 
   /** With grouping sets, Spark resolves the names of HAVING before it matches the keys. */

@@ -1,12 +1,12 @@
 package dev.waybill.sql.frontend.binder;
 
-import dev.waybill.function.NanosecondRange;
 import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.MapType;
 import dev.waybill.common.type.Type;
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.function.NumericParameters;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.dialect.Dialect;
@@ -218,13 +218,17 @@ final class SetOperationBinder {
             state.getDialect());
     List<Integer> encodedIndexes =
         IntStream.range(0, rows.getFirst().size())
-            .filter(index -> rows.getFirst().get(index).type().equals(Type.TIMESTAMP) && hasNanosecondChoice(operands, index))
+            .filter(index ->
+                rows.getFirst().get(index).type().equals(Type.TIMESTAMP)
+                    && hasNanosecondChoice(operands, index))
             .boxed()
             .toList();
     return IntStream.range(0, operands.size())
         .<PlanNode>mapToObj(index -> {
           List<Expression> row = new ArrayList<>(rows.get(index));
-          encodedIndexes.forEach(columnIndex -> row.set(columnIndex, NanosecondRange.convertToEpochNanoseconds(row.get(columnIndex))));
+          encodedIndexes.forEach(columnIndex ->
+              row.set(
+                  columnIndex, NanosecondRange.convertToEpochNanoseconds(row.get(columnIndex))));
           List<Column> outputs = columnFactory.createColumns(row);
           state.traceParameters(outputs, List.of(row));
           return new Project(operands.get(index).plan(), List.copyOf(row), outputs);
@@ -234,7 +238,8 @@ final class SetOperationBinder {
 
   private static boolean hasNanosecondChoice(List<Relation> operands, int columnIndex) {
     return operands.stream()
-        .anyMatch(operand -> NanosecondRange.dropsNanoseconds(operand.columns().get(columnIndex).getValue()));
+        .anyMatch(operand ->
+            NanosecondRange.dropsNanoseconds(operand.columns().get(columnIndex).getValue()));
   }
 
   /** Casts the values at each position of {@code rows} to their common type. */

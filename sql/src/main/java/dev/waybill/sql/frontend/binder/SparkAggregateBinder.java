@@ -1,6 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import java.util.Collections;
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.binder.NarrowedValues.narrowValue;
@@ -33,6 +32,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.SelectContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -378,7 +378,8 @@ final class SparkAggregateBinder {
   }
 
   /**
-   * The shared statistics fail if a power of a value is not finite, so they read 0 instead, and a separate aggregate makes the result NaN.
+   * The shared statistics fail if a power of a value is not finite, so they read 0 instead, and a
+   * separate aggregate makes the result NaN.
    */
   Expression deferStatistic(String function) {
     List<Expression> values = Lists.map(arguments, this::castToDouble);
@@ -393,8 +394,13 @@ final class SparkAggregateBinder {
     List<Expression> finiteValues = new ArrayList<>();
     for (Expression value : values) {
       int exponent = getHighestExponent(function, powers.size() < values.size() - 1);
-      powers.add(Collections.nCopies(exponent, value).stream().reduce((left, right) -> resolveCall("*", left, right)).orElseThrow());
-      finiteValues.add(resolveCall("if", resolveCall("not", resolveCall("isfinite", powers.getLast())), ZERO, value));
+      powers.add(
+          Collections.nCopies(exponent, value).stream()
+              .reduce((left, right) -> resolveCall("*", left, right))
+              .orElseThrow());
+      finiteValues.add(
+          resolveCall(
+              "if", resolveCall("not", resolveCall("isfinite", powers.getLast())), ZERO, value));
     }
     Expression result = deferCall(function, finiteValues);
     Expression first = function.equals("regr_sxx") ? powers.getLast() : powers.getFirst();

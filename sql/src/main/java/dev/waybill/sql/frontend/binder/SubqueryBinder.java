@@ -1,12 +1,11 @@
 package dev.waybill.sql.frontend.binder;
 
-import dev.waybill.sql.rewrite.Lists;
-import dev.waybill.function.NanosecondRange;
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 
 import dev.waybill.common.type.Type;
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.function.NumericParameters;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.aggregate.AggregateFunction;
@@ -25,6 +24,7 @@ import dev.waybill.sql.frontend.binder.DeferredValue.MarkSubquery;
 import dev.waybill.sql.frontend.binder.DeferredValue.ScalarSubquery;
 import dev.waybill.sql.frontend.parser.SqlParser.ExistsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
+import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,8 +114,7 @@ final class SubqueryBinder {
           NumericParameters.convertBesideNumber(List.of(fields.get(values.size()), value))
               .getLast());
     }
-    PlanNode plan =
-        projectEncodedValues(rows, values);
+    PlanNode plan = projectEncodedValues(rows, values);
     List<Expression> comparisons = new ArrayList<>();
     for (Column output : plan.outputs()) {
       int index = comparisons.size();

@@ -1,13 +1,12 @@
 package dev.waybill.sql.frontend.binder;
 
-import dev.waybill.sql.rewrite.Lists;
-import dev.waybill.function.NanosecondRange;
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 
 import dev.waybill.common.type.Type;
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.plan.expression.Column;
@@ -33,6 +32,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.SelectContext;
 import dev.waybill.sql.frontend.parser.SqlParser.WindowDefinitionContext;
 import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.rewrite.Lists;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,13 +100,21 @@ final class WindowBinder {
         Stream.ofNullable(partitionBy)
             .flatMap(list -> list.expression().stream())
             .flatMap(key -> Syntax.getRowFields(key).stream())
-            .map(binder::bindExpression).map(NanosecondRange::encodeChoice).distinct()
+            .map(binder::bindExpression)
+            .map(NanosecondRange::encodeChoice)
+            .distinct()
             .toList();
-    List<SortExpression> orderBy = bindSortItems(binder, findClause(definitions, WindowDefinitionContext::orderBy));
+    List<SortExpression> orderBy =
+        bindSortItems(binder, findClause(definitions, WindowDefinitionContext::orderBy));
     FrameContext frame = findClause(definitions, WindowDefinitionContext::frame);
     boolean addsOffsetToKey =
-        frame != null && frame.RANGE() != null && frame.frameBound().stream().anyMatch(bound -> bound.value() != null);
-    var order = new WindowOrder(partitionKeys, addsOffsetToKey ? orderBy : Lists.map(orderBy, SortExpression::encodeChoice));
+        frame != null
+            && frame.RANGE() != null
+            && frame.frameBound().stream().anyMatch(bound -> bound.value() != null);
+    var order =
+        new WindowOrder(
+            partitionKeys,
+            addsOffsetToKey ? orderBy : Lists.map(orderBy, SortExpression::encodeChoice));
     return frame == null
         ? new BoundWindow(order, DEFAULT_FRAME)
         : attachPosition(frame, () -> bindFrame(order, frame));
@@ -263,12 +271,14 @@ final class WindowBinder {
     if (bound.value() == null) {
       return bound;
     }
-    
-    // Without ANSI mode, an integer overflow is no error, and wrapping around would empty the frame.
+
+    // Without ANSI mode, an integer overflow is no error, and wrapping around would empty the
+    // frame.
     Type keyType = key.value().type();
     Expression value =
         keyType.isInteger() && !binder.getState().getDialect().isAnsi()
-            ? SpecialForms.createCast(key.value(), keyType.equals(Type.BIGINT) ? Type.HUGEINT : Type.BIGINT)
+            ? SpecialForms.createCast(
+                key.value(), keyType.equals(Type.BIGINT) ? Type.HUGEINT : Type.BIGINT)
             : key.value();
     List<Expression> operands = List.of(value, bound.value());
     // Only the arithmetic of an instant depends on the dialect's time zone.

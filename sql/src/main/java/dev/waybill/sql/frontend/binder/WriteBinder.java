@@ -1,6 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import dev.waybill.function.NanosecondRange;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
 import dev.waybill.common.error.ErrorCode;
@@ -8,6 +7,7 @@ import dev.waybill.common.type.Field;
 import dev.waybill.common.type.PartitionField;
 import dev.waybill.common.type.TableDefinition;
 import dev.waybill.common.type.Type;
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Scan;
@@ -83,7 +83,8 @@ public final class WriteBinder {
                             table,
                             new Field(column.name(), column.getValue().type()),
                             NanosecondRange.dropsNanoseconds(column.getValue())
-                                ? NanosecondRange.requireWholeMicroseconds(column.getValue(), column.name())
+                                ? NanosecondRange.requireWholeMicroseconds(
+                                    column.getValue(), column.name())
                                 : column.getValue())))
                 .toList(),
             rows.ordering());

@@ -1,16 +1,16 @@
 package dev.waybill.sql.frontend.parser;
 
-import java.util.List;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
 import dev.waybill.common.setting.DialectOptions;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -26,10 +26,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param temporaryNames for a temporary view, the names in its query that were temporary at its
  *     creation, which a further header line stores. Otherwise null
- * @param sourceColumns for a view with a column list over {@code *}, the columns that each table or view in its query had at its creation, each in a further header line. Otherwise empty
+ * @param sourceColumns for a view with a column list over {@code *}, the columns that each table or
+ *     view in its query had at its creation, each in a further header line. Otherwise empty
  */
 public record ViewDefinition(
-    String queryText, DialectOptions dialect, @Nullable Set<String> temporaryNames, Map<String, List<String>> sourceColumns) {
+    String queryText,
+    DialectOptions dialect,
+    @Nullable Set<String> temporaryNames,
+    Map<String, List<String>> sourceColumns) {
   private static final String SOURCE_HEADER = "#source-columns/1";
   private static final String SCOPE_HEADER = "#temporary-names/1";
   private static final Pattern HEADER =
@@ -39,9 +43,14 @@ public record ViewDefinition(
     if (storedText.startsWith(SCOPE_HEADER) || storedText.startsWith(SOURCE_HEADER)) {
       int lineEnd = storedText.indexOf('\n');
       ViewDefinition view = decodeText(storedText.substring(lineEnd + 1));
-      List<String> names = Stream.of(storedText.substring(0, lineEnd).split(" ", -1)).skip(1).map(name -> URLDecoder.decode(name, StandardCharsets.UTF_8)).toList();
+      List<String> names =
+          Stream.of(storedText.substring(0, lineEnd).split(" ", -1))
+              .skip(1)
+              .map(name -> URLDecoder.decode(name, StandardCharsets.UTF_8))
+              .toList();
       if (storedText.startsWith(SCOPE_HEADER)) {
-        return new ViewDefinition(view.queryText, view.dialect, Set.copyOf(names), view.sourceColumns);
+        return new ViewDefinition(
+            view.queryText, view.dialect, Set.copyOf(names), view.sourceColumns);
       }
       Map<String, List<String>> columns = new HashMap<>(view.sourceColumns);
       columns.put(names.getFirst(), names.subList(1, names.size()));
@@ -57,7 +66,9 @@ public record ViewDefinition(
                 ZoneId.of(header.group(3)),
                 Boolean.parseBoolean(header.group(4)),
                 Objects.requireNonNullElse(header.group(5), DialectOptions.DEFAULT_SCHEMA),
-                false), null, Map.of())
+                false),
+            null,
+            Map.of())
         : new ViewDefinition(storedText, DialectOptions.DEFAULT, null, Map.of());
   }
 
@@ -67,7 +78,9 @@ public record ViewDefinition(
       text.append(encodeHeader(SCOPE_HEADER, temporaryNames.stream().sorted()));
     }
     new TreeMap<>(sourceColumns)
-        .forEach((source, columns) -> text.append(encodeHeader(SOURCE_HEADER, Stream.concat(Stream.of(source), columns.stream()))));
+        .forEach((source, columns) ->
+            text.append(
+                encodeHeader(SOURCE_HEADER, Stream.concat(Stream.of(source), columns.stream()))));
     return text.append(encodeQuery()).toString();
   }
 
