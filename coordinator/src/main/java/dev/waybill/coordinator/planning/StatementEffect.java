@@ -149,6 +149,11 @@ final class StatementEffect {
               ReadDigests.computeDigest(
                   plan, Objects.requireNonNull(write.input()).query(), write.name()));
     }
+    if (target != null && write.change() instanceof TableChange.Create) {
+      writePlan.setRowCopy(
+          CopiedRows.classifyCopy(
+              Objects.requireNonNull(write.input()).query().root(), write.name()));
+    }
     boolean isOverwrite =
         write.change() instanceof TableChange.Overwrite
             || write.change() instanceof TableChange.ReplacePartitions;

@@ -7,6 +7,7 @@ import dev.waybill.coordinator.record.CatalogVersion;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RepeatedWrite;
+import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.record.StatementOutcome;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
@@ -55,6 +56,7 @@ final class RepetitionPreview {
 
   private final Map<String, Optional<CatalogEntry>> expectedEntries = new HashMap<>();
   private final Map<String, ActiveStatement> repeatedCreations = new HashMap<>();
+  private final Map<String, ActiveStatement> repeatedModifications = new HashMap<>();
 
   /** The names that a CREATE is expected to compute from their current tables. */
   private final Set<String> rewrittenNames = new HashSet<>();
@@ -98,6 +100,7 @@ final class RepetitionPreview {
     expectedEntries.clear();
     repeatedCreations.clear();
     rewrittenNames.clear();
+    repeatedModifications.clear();
     evaluateStatements(0, unrepeatableWrites.size());
   }
 
@@ -227,6 +230,10 @@ final class RepetitionPreview {
             WrittenVersions.createReusedOutcome(statement, reuse.summary(), catalog, previous)
                 .build();
         expectedVersions.put(statement, WrittenVersions.selectVersion(outcome, previous));
+        if (statement.record.getWrite().getChangesSelectedRows() && isNamed(statement)) {
+          Optional.ofNullable(repeatedModifications.get(target.getName()))
+              .ifPresent(write -> refuseBesideUnchanged(write, statement));
+        }
       }
       case RepetitionRules.Execute(var repetition, var isChanged) -> {
         boolean hasCurrentTable = !expectedEntries.containsKey(target.getName());
@@ -237,6 +244,8 @@ final class RepetitionPreview {
           expectWrite(statement, isChanged, Catalog.findWrittenContentId(committed.getFirst()));
           if (statement.record.getWrite().getKind() == TableWrite.Kind.CREATE) {
             repeatedCreations.putIfAbsent(target.getName(), statement);
+          } else if (!repetition.getIsTableRecreated() && isNamed(statement)) {
+            checkNamedModification(statement, target, committed.getFirst());
           }
           if (hasCurrentTable) {
             return planWrite(statement, inputs, committed)
@@ -248,6 +257,38 @@ final class RepetitionPreview {
       }
     }
     return CompletableFuture.completedFuture(null);
+  }
+
+  private void checkNamedModification(
+      ActiveStatement statement, WriteTarget target, QuerySummary committed) {
+    // After an overwrite, a named DELETE, UPDATE or MERGE repeats although it is unchanged.
+    if (!committed.getCatalogChange().getIsBlindOverwrite()
+        && !statement.record.getWrite().getKeepsRows()) {
+      repeatedModifications.putIfAbsent(target.getName(), statement);
+    }
+    target
+        .streamRemovalsBeforeAppend(committed)
+        .filter(RepetitionPreview::isNamed)
+        .filter(removal -> findExpectedVersion(removal).filter(PendingVersions::isPending).isEmpty())
+        .findFirst()
+        .ifPresent(removal -> refuseBesideUnchanged(statement, removal));
+  }
+
+  /** A user who names both statements expects both to run, as when they replace one day. */
+  private void refuseBesideUnchanged(ActiveStatement write, ActiveStatement unchanged) {
+    refusals.putIfAbsent(
+        write,
+        new WaybillException(
+            ErrorCode.WRITE_ALREADY_COMMITTED,
+            "--rerun also names %1$s, which writes %2$s too, but would not repeat, because its text and inputs are unchanged. Use another run id to run both, or omit --rerun %1$s to repeat only %3$s"
+                .formatted(
+                    unchanged.record.getName(),
+                    write.record.getWrite().getName(),
+                    write.record.getName())));
+  }
+
+  private static boolean isNamed(ActiveStatement statement) {
+    return statement.record.getRerun() == RunStatement.Rerun.NAMED;
   }
 
   /** Plans a write whose decision needed no plan, because it was edited or has no inputs. */

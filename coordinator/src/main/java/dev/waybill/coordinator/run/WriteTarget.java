@@ -189,6 +189,20 @@ final class WriteTarget {
         .toList();
   }
 
+  /**
+   * If {@code write} is an append, returns the preceding overwrites and row changes that have not
+   * executed again since.
+   */
+  Stream<ActiveStatement> streamRemovalsBeforeAppend(QuerySummary write) {
+    return statement.run.getWriters(getName()).stream()
+        .takeWhile(writer -> writer.index < statement.index && isAppend(statement, write))
+        .filter(writer ->
+            writer.lastCommit != null
+                && getOrderKey(writer.lastCommit) <= getOrderKey(write)
+                && (writer.record.getWrite().getChangesSelectedRows()
+                    || writer.lastCommit.getCatalogChange().getIsBlindOverwrite()));
+  }
+
   private Stream<ActiveStatement> streamLaterWrites() {
     return CommittedWrites.streamLaterWrites(statement, getName());
   }

@@ -178,6 +178,8 @@ public final class IcebergCommitter implements TableCommitter {
     if (current != null && !catalogChange.getIsInPlace() && !write.hasReadSnapshotId()) {
       LaterWrites.verifyTableRemoval(new StagedTable(current, "").getTable(), request.submission());
     }
+    LaterWrites.verifyRewrite(
+        tables.addCatalogs(request.submission()), request.submission(), request.plan(), request.entry());
     if (base == null
         || !TableDefinitions.computeDigest(base.metadata(), change)
             .equals(write.getDefinitionDigest())) {

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.IdDigests;
+import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.RunId;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.PlanRecord;
@@ -13,11 +14,11 @@ import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RepeatedWrite;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableState;
+import dev.waybill.coordinator.record.WritePlan;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.storage.table.TableVersion;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
@@ -140,6 +142,7 @@ final class LaterWrites {
         && !plan.getWrite().hasReadSnapshotId()) {
       current.get().ifPresent(table -> verifyTableRemoval(table, submission));
     }
+    verifyRewrite(tables, submission, plan, entry);
     // The replacement of a built-in table starts a new history.
     if (followsRewrite
         && !plan.getCatalogChange().getIsExternal()
@@ -225,23 +228,76 @@ final class LaterWrites {
   }
 
   /**
+   * Throws if a repeated CREATE that reads its table may not copy the rows that another writer has
+   * written since. A condition on the table's own columns is accepted after another run's CREATE,
+   * whose files do not show which rows it has changed.
+   */
+  static void verifyRewrite(
+      TableLoader tables, Submission submission, PlanRecord plan, @Nullable CatalogEntry entry) {
+    WritePlan write = plan.getWrite();
+    if (!submission.hasRepeatedWrite()
+        || !write.hasRowCopy()
+        || write.getRowCopy() == WritePlan.RowCopy.ALL_ROWS
+        || hasNoForeignWrites(submission, entry)) {
+      return;
+    }
+    Optional<TargetTable> current = tables.loadTable(plan.getCatalogChange().getName(), entry);
+    if (current.isEmpty()) {
+      return;
+    }
+    Table table = new StagedTable(current.get(), "").getTable();
+    boolean isFiltered = write.getRowCopy() == WritePlan.RowCopy.FILTERED_ROWS;
+    long firstSnapshotId = getFirstSnapshotId(submission.getRepeatedWrite());
+    List<Snapshot> history = listSnapshotsAfter(table, firstSnapshotId);
+    if (history.stream()
+        .filter(snapshot -> !isCompaction(snapshot) && !isOwn(snapshot, submission))
+        .anyMatch(snapshot ->
+            snapshot.parentId() == null
+                ? !isFiltered
+                : streamChangedFiles(table, snapshot).findAny().isPresent())) {
+      throw createError(submission, "it may not copy the rows that another writer has since changed", false);
+    }
+    boolean acceptsCreation = isFiltered || submission.getRepeatedWrite().getIsTableRecreated();
+    if (!reachesSnapshot(table, history, firstSnapshotId)
+        && !(acceptsCreation && reachesCreation(history))) {
+      throw createMissingHistoryError(submission);
+    }
+  }
+
+  /**
    * Throws if a repeated DELETE, UPDATE or MERGE may change a row that another writer has written
-   * since its first execution. {@code changedPaths} are the data files from which it deletes rows.
+   * since its first execution, or insert one that another writer has deleted.
+   *
+   * @param changedPaths the data files from which it deletes rows
+   * @param insertedFiles its new data files, or none if it inserts no row
    */
   static void verifyRowChanges(
-      Table table, Submission submission, @Nullable CatalogEntry entry, Set<String> changedPaths) {
+      Table table,
+      Submission submission,
+      @Nullable CatalogEntry entry,
+      Set<String> changedPaths,
+      List<DataFile> insertedFiles) {
     if (!submission.hasRepeatedWrite()
-        || changedPaths.isEmpty()
-        || isSameSeries(submission, entry)) {
+        || (changedPaths.isEmpty() && insertedFiles.isEmpty())
+        || hasNoForeignWrites(submission, entry)) {
       return;
     }
     RepeatedWrite repetition = submission.getRepeatedWrite();
     long firstSnapshotId = getFirstSnapshotId(repetition);
     List<Snapshot> laterSnapshots = listSnapshotsAfter(table, firstSnapshotId);
-    if (findForeignPaths(table, submission, entry, laterSnapshots).stream()
-        .anyMatch(changedPaths::contains)) {
+    var foreign = new ForeignChanges(table);
+    for (Snapshot snapshot : laterSnapshots.reversed()) {
+      if (isCompaction(snapshot) || isOwn(snapshot, submission)) {
+        foreign.addCopy(snapshot, isSharedRewrite(snapshot, entry));
+      } else {
+        foreign.addWrite(snapshot);
+      }
+    }
+    if (changedPaths.stream().anyMatch(foreign::mayHaveRowsIn)) {
       throw createError(
           submission, "it would change rows in a file with another writer's later rows", false);
+    } else if (insertedFiles.stream().anyMatch(foreign::mayHaveDeletedRowsOf)) {
+      throw createError(submission, "it may insert rows that another writer has since deleted", false);
     } else if (!repetition.getIsTableRecreated()
         && !reachesSnapshot(table, laterSnapshots, firstSnapshotId)
         && !reachesCreation(laterSnapshots)) {
@@ -249,64 +305,31 @@ final class LaterWrites {
     }
   }
 
-  /** Returns the data files that other writers added in {@code history}, and their copies. */
-  private static Set<String> findForeignPaths(
-      Table table, Submission submission, @Nullable CatalogEntry entry, List<Snapshot> history) {
-    Set<String> paths = new HashSet<>();
-    for (Snapshot snapshot : history.reversed()) {
-      SnapshotChanges changes = SnapshotChanges.builderFor(table).snapshot(snapshot).build();
-      if (isCompaction(snapshot)) {
-        addCompactedPaths(table, changes, paths);
-      } else if (!isOwn(snapshot, submission)
-          || (snapshot.parentId() == null
-              && (!paths.isEmpty() || isSharedRewrite(snapshot, entry)))) {
-        changes.addedDataFiles().forEach(file -> paths.add(file.location()));
-      }
-    }
-    return paths;
-  }
-
-  /** Returns whether {@code root} copied a built-in table that several runs have written. */
-  private static boolean isSharedRewrite(Snapshot root, @Nullable CatalogEntry entry) {
-    return entry != null
+  /** Returns whether {@code snapshot} copied a built-in table that several runs have written. */
+  private static boolean isSharedRewrite(Snapshot snapshot, @Nullable CatalogEntry entry) {
+    return snapshot.parentId() == null
+        && entry != null
         && entry.hasTable()
         && entry.getSpansRuns()
-        && !entry.getOriginRunKey().equals(getSummary(root).get(RUN_KEY_PROPERTY));
+        && !entry.getOriginRunKey().equals(getSummary(snapshot).get(RUN_KEY_PROPERTY));
   }
 
   /** Returns whether only this run has written {@code entry} since the statement's first write. */
-  private static boolean isSameSeries(Submission submission, @Nullable CatalogEntry entry) {
+  private static boolean hasNoForeignWrites(Submission submission, @Nullable CatalogEntry entry) {
     String seriesId = submission.getRepeatedWrite().getWriteSeriesId();
     return entry != null
-        && !seriesId.isEmpty()
-        && seriesId.equals(entry.getState().getWriteSeriesId());
+        && entry.hasTable()
+        && (Catalog.isWrittenOnlyByRun(
+                entry, submission.getRunKey(), Principal.decodeName(submission.getPrincipal()))
+            || (!seriesId.isEmpty() && seriesId.equals(entry.getState().getWriteSeriesId())));
   }
 
   /** Without its history, any later write to the table may have changed the overwritten rows. */
   private static void verifyOverwriteWithoutHistory(
       Submission submission, @Nullable CatalogEntry entry) {
-    boolean isSameSeries = isSameSeries(submission, entry);
-    if (!isSameSeries || !submission.getRepeatedWrite().getDiscardsOwnWrites()) {
-      throw createError(submission, MISSING_HISTORY_CAUSE, isSameSeries);
-    }
-  }
-
-  /** Adds each output file of {@code compaction} that may contain rows of {@code paths}. */
-  private static void addCompactedPaths(
-      Table table, SnapshotChanges compaction, Set<String> paths) {
-    PartitionSet partitions = PartitionSet.create(table.specs());
-    Set<Integer> specIds = new HashSet<>();
-    for (ContentFile<?> file : compaction.removedDataFiles()) {
-      if (paths.contains(file.location())) {
-        partitions.add(file.specId(), file.partition());
-        specIds.add(file.specId());
-      }
-    }
-    for (ContentFile<?> file : compaction.addedDataFiles()) {
-      if (partitions.contains(file.specId(), file.partition())
-          || specIds.stream().anyMatch(specId -> specId != file.specId())) {
-        paths.add(file.location());
-      }
+    boolean isOnlyWriter = hasNoForeignWrites(submission, entry);
+    if (!isOnlyWriter || !submission.getRepeatedWrite().getDiscardsOwnWrites()) {
+      throw createError(submission, MISSING_HISTORY_CAUSE, isOnlyWriter);
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order and repetition of modifications in runs, which every catalog must give. */
@@ -177,6 +178,31 @@ abstract class RepeatedWriteContract extends WriteFixture {
             "a WRITE_ALREADY_COMMITTED");
     assertThat(runSql("SELECT DISTINCT v FROM @t WHERE v IN (3, 77) ORDER BY v"))
         .isEqualTo("[[3], [77]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          FROM @t WHERE v NOT IN (SELECT v FROM feed) UNION ALL | UPDATE @t SET n = 7 | WRITE_ALREADY_COMMITTED
+          FROM @t WHERE v NOT IN (SELECT v FROM feed) UNION ALL | CREATE OR REPLACE TABLE @t AS SELECT v, n + 7 AS n FROM @t | WRITE_ALREADY_COMMITTED
+          FROM @t WHERE v NOT IN (SELECT v FROM feed) UNION ALL | SELECT 1 | executed
+          FROM @t WHERE v > 9 UNION ALL | UPDATE @t SET n = 7 | WRITE_ALREADY_COMMITTED
+          FROM @t WHERE v > 9 UNION ALL | CREATE OR REPLACE TABLE @t AS FROM @t UNION ALL SELECT 10, 7 | executed
+          FROM @t UNION | UPDATE @t SET n = 7 | executed
+          """)
+  void repeatsARewriteOnlyIfItCopiesForeignRows(String copy, String foreignSql, String expectedOutcome) {
+    runSql("CREATE TABLE @t (v INTEGER, n INTEGER)");
+    String rewrite = "a: CREATE OR REPLACE TABLE @t AS " + copy + " SELECT v, 0 FROM feed";
+    writeFeed(1, 1);
+    runNight(1, rewrite);
+    runNight(2, "b: " + foreignSql);
+    String expectedRows = runSql("FROM @t WHERE n = 7");
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a"), rewrite))).containsExactly("a " + expectedOutcome);
+    assertThat(runSql("FROM @t WHERE n = 7")).isEqualTo(expectedRows);
   }
 
   @Test

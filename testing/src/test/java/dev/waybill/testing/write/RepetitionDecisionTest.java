@@ -7,6 +7,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementInfo;
+import dev.waybill.testing.ExpectedFailure;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,12 +17,15 @@ import java.util.List;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repetitions whose statements cannot be decided one by one. */
 class RepetitionDecisionTest extends WriteFixture {
   private static final String PARTITIONED =
       "CREATE TABLE t (v BIGINT, p INTEGER) PARTITIONED BY (p)";
+  private static final String MERGE =
+      "a: MERGE INTO t USING feed ON t.v = feed.v WHEN MATCHED THEN UPDATE SET p = day WHEN NOT MATCHED THEN INSERT VALUES (feed.v, day)";
 
   @Test
   void reusesAnAppendAfterAnotherFileRebuiltItsTable() {
@@ -152,6 +156,74 @@ class RepetitionDecisionTest extends WriteFixture {
           .containsExactly(name + " WRITE_ALREADY_COMMITTED");
     }
     assertThat(runSql("FROM t ORDER BY id")).isEqualTo("[[1, 2], [7, 2]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DELETE FROM t WHERE v = 1        | WRITE_ALREADY_COMMITTED | []
+          INSERT OVERWRITE t VALUES (7, 1) | WRITE_ALREADY_COMMITTED | [[7]]
+          INSERT INTO t VALUES (7, 1)      | executed                | [[1], [2], [7]]
+          """)
+  void insertsNoRowThatAnotherRunHasDeleted(String foreignSql, String expectedOutcome, String expectedRows) {
+    runSql(PARTITIONED);
+    writeFeed(1, 1);
+    runNight(1, MERGE);
+    runNight(2, "b: " + foreignSql);
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a"), MERGE))).containsExactly("a " + expectedOutcome);
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void keepsAForeignRowThatALaterStatementOfTheRunHasUpdated() {
+    runSql("CREATE TABLE t AS SELECT 1 AS v, 0 AS n");
+    String reset = "a: UPDATE t SET n = 10 WHERE v IN (SELECT v FROM feed)";
+    writeFeed(1, 1);
+    runNight(1, reset);
+    runNight(2, "a: UPDATE t SET n = 1000");
+    runNight(1, reset, "b: UPDATE t SET n = n + 1");
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a"), reset)))
+        .containsExactly("a WRITE_ALREADY_COMMITTED");
+    assertThat(runSql("FROM t")).isEqualTo("[[1, 1001]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a: DELETE FROM t WHERE p = 1; INSERT INTO t FROM feed",
+        "a: TRUNCATE t; INSERT INTO t FROM feed",
+        MERGE + "; DELETE FROM t WHERE v = 1"
+      })
+  void refusesARerunThatWouldSkipANamedRemoval(String script) {
+    runSql(PARTITIONED);
+    writeFeed(1, 1);
+    runNight(1, script);
+    String expectedRows = runSql("FROM t");
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a#1", "a"), script)))
+        .anyMatch(outcome -> outcome.endsWith("WRITE_ALREADY_COMMITTED"));
+    assertThat(runSql("FROM t")).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void keepsTheRowsOfAForeignRewriteWhenAFilteringRewriteRepeats() {
+    runSql("CREATE TABLE t (v INTEGER, day BIGINT)");
+    String rewrite = "a: CREATE OR REPLACE TABLE t AS FROM t WHERE day <> 1 UNION ALL FROM feed";
+    writeFeed(1, 1);
+    runNight(1, rewrite);
+    runSql("CREATE OR REPLACE TABLE t AS FROM t UNION ALL SELECT 7, 1");
+    writeFeed(1, 2);
+
+    runNight(1, List.of("a"), rewrite);
+
+    ExpectedFailure.verifyOutcome(runSql("SELECT v FROM t WHERE v = 7"), "[[7]]", "[]");
   }
 
   @Test
