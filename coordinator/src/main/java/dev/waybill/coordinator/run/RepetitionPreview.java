@@ -269,7 +269,8 @@ final class RepetitionPreview {
     target
         .streamRemovalsBeforeAppend(committed)
         .filter(RepetitionPreview::isNamed)
-        .filter(removal -> findExpectedVersion(removal).filter(PendingVersions::isPending).isEmpty())
+        .filter(
+            removal -> findExpectedVersion(removal).filter(PendingVersions::isPending).isEmpty())
         .findFirst()
         .ifPresent(removal -> refuseBesideUnchanged(statement, removal));
   }

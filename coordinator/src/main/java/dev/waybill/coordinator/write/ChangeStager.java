@@ -71,7 +71,11 @@ final class ChangeStager {
         var changes = new RowChanges(staged, files, rowChange, obsoletePaths::add);
         RowDelta update = changes.createUpdate();
         LaterWrites.verifyRowChanges(
-            table, request.submission(), request.entry(), changes.getChangedPaths(), affectedRowCount > 0 ? files.listDataFiles(staged) : List.of());
+            table,
+            request.submission(),
+            request.entry(),
+            changes.getChangedPaths(),
+            affectedRowCount > 0 ? files.listDataFiles(staged) : List.of());
         affectedRowCount += changes.getDeletedRowCount();
         commitSnapshot(update);
       }

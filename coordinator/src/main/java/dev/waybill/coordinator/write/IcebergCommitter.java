@@ -179,7 +179,10 @@ public final class IcebergCommitter implements TableCommitter {
       LaterWrites.verifyTableRemoval(new StagedTable(current, "").getTable(), request.submission());
     }
     LaterWrites.verifyRewrite(
-        tables.addCatalogs(request.submission()), request.submission(), request.plan(), request.entry());
+        tables.addCatalogs(request.submission()),
+        request.submission(),
+        request.plan(),
+        request.entry());
     if (base == null
         || !TableDefinitions.computeDigest(base.metadata(), change)
             .equals(write.getDefinitionDigest())) {

@@ -255,7 +255,8 @@ final class LaterWrites {
             snapshot.parentId() == null
                 ? !isFiltered
                 : streamChangedFiles(table, snapshot).findAny().isPresent())) {
-      throw createError(submission, "it may not copy the rows that another writer has since changed", false);
+      throw createError(
+          submission, "it may not copy the rows that another writer has since changed", false);
     }
     boolean acceptsCreation = isFiltered || submission.getRepeatedWrite().getIsTableRecreated();
     if (!reachesSnapshot(table, history, firstSnapshotId)
@@ -297,7 +298,8 @@ final class LaterWrites {
       throw createError(
           submission, "it would change rows in a file with another writer's later rows", false);
     } else if (insertedFiles.stream().anyMatch(foreign::mayHaveDeletedRowsOf)) {
-      throw createError(submission, "it may insert rows that another writer has since deleted", false);
+      throw createError(
+          submission, "it may insert rows that another writer has since deleted", false);
     } else if (!repetition.getIsTableRecreated()
         && !reachesSnapshot(table, laterSnapshots, firstSnapshotId)
         && !reachesCreation(laterSnapshots)) {

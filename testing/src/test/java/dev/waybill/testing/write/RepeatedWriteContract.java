@@ -192,7 +192,8 @@ abstract class RepeatedWriteContract extends WriteFixture {
           FROM @t WHERE v > 9 UNION ALL | CREATE OR REPLACE TABLE @t AS FROM @t UNION ALL SELECT 10, 7 | executed
           FROM @t UNION | UPDATE @t SET n = 7 | executed
           """)
-  void repeatsARewriteOnlyIfItCopiesForeignRows(String copy, String foreignSql, String expectedOutcome) {
+  void repeatsARewriteOnlyIfItCopiesForeignRows(
+      String copy, String foreignSql, String expectedOutcome) {
     runSql("CREATE TABLE @t (v INTEGER, n INTEGER)");
     String rewrite = "a: CREATE OR REPLACE TABLE @t AS " + copy + " SELECT v, 0 FROM feed";
     writeFeed(1, 1);
@@ -201,7 +202,8 @@ abstract class RepeatedWriteContract extends WriteFixture {
     String expectedRows = runSql("FROM @t WHERE n = 7");
     writeFeed(1, 2);
 
-    assertThat(describeOutcomes(runNight(1, List.of("a"), rewrite))).containsExactly("a " + expectedOutcome);
+    assertThat(describeOutcomes(runNight(1, List.of("a"), rewrite)))
+        .containsExactly("a " + expectedOutcome);
     assertThat(runSql("FROM @t WHERE n = 7")).isEqualTo(expectedRows);
   }
 

@@ -167,14 +167,16 @@ class RepetitionDecisionTest extends WriteFixture {
           INSERT OVERWRITE t VALUES (7, 1) | WRITE_ALREADY_COMMITTED | [[7]]
           INSERT INTO t VALUES (7, 1)      | executed                | [[1], [2], [7]]
           """)
-  void insertsNoRowThatAnotherRunHasDeleted(String foreignSql, String expectedOutcome, String expectedRows) {
+  void insertsNoRowThatAnotherRunHasDeleted(
+      String foreignSql, String expectedOutcome, String expectedRows) {
     runSql(PARTITIONED);
     writeFeed(1, 1);
     runNight(1, MERGE);
     runNight(2, "b: " + foreignSql);
     writeFeed(1, 2);
 
-    assertThat(describeOutcomes(runNight(1, List.of("a"), MERGE))).containsExactly("a " + expectedOutcome);
+    assertThat(describeOutcomes(runNight(1, List.of("a"), MERGE)))
+        .containsExactly("a " + expectedOutcome);
     assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo(expectedRows);
   }
 
