@@ -19,6 +19,7 @@ record BlockRequest(
   /**
    * The records in {@code [startOffset, endOffset)}.
    *
+   * @param totalLineNumber the line of the last record if that is labelled as a total, or else 0
    * @param error if not null, why the record on line {@code lineCount} of the block is malformed
    */
   record Result(
@@ -26,6 +27,7 @@ record BlockRequest(
       long endOffset,
       long rowCount,
       long lineCount,
+      long totalLineNumber,
       ColumnProfile rows,
       @Nullable String error) {}
 
@@ -44,13 +46,16 @@ record BlockRequest(
       while (reader.profileRecord(rows)) {
         rowCount++;
       }
-      if (file.isCompressed() || offset + records.getByteCount() == file.size()) {
-        reader.verifyLastRecord();
-      }
       return new Result(
-          offset, offset + records.getByteCount(), rowCount, records.getLineCount(), rows, null);
+          offset,
+          offset + records.getByteCount(),
+          rowCount,
+          records.getLineCount(),
+          reader.getTotalLineNumber(),
+          rows,
+          null);
     } catch (RecordException e) {
-      return new Result(offset, offset, 0, e.getLineNumber(), rows, e.getReason());
+      return new Result(offset, offset, 0, e.getLineNumber(), 0, rows, e.getReason());
     } catch (IOException e) {
       throw file.translateFailure(e);
     } catch (UncheckedIOException e) {

@@ -75,12 +75,13 @@ final class CsvFields extends CsvCallbackHandler<CsvFields> {
   }
 
   /** Ignores leading whitespace. */
-  boolean startsWithLetter() {
-    int index = 0;
-    while (index < getLength(0) && Character.isWhitespace(bytes.getArray()[index])) {
-      index++;
+  boolean startsWithLetter(int fieldIndex) {
+    int offset = offsets[fieldIndex];
+    int endOffset = offsets[fieldIndex + 1];
+    while (offset < endOffset && Character.isWhitespace(bytes.getArray()[offset])) {
+      offset++;
     }
-    return index < getLength(0) && Character.isLetter(bytes.getArray()[index]);
+    return offset < endOffset && Character.isLetter(bytes.getArray()[offset]);
   }
 
   boolean isEmpty(int fieldIndex) {

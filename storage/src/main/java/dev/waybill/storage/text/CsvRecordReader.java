@@ -28,7 +28,6 @@ final class CsvRecordReader implements RecordReader {
   /** The index of each of {@code columns} in a record, or -1 if the file lacks it. */
   private final int[] fieldIndexes;
 
-  /** The line of the latest row if that is labelled as a total, or else 0. */
   private long totalLineNumber;
 
   CsvRecordReader(
@@ -52,12 +51,7 @@ final class CsvRecordReader implements RecordReader {
       return false;
     }
     fields.verifyEncoding();
-    totalLineNumber =
-        fields.startsWithLetter()
-                && !fields.isQuoted(0)
-                && TOTAL_LABEL.matcher(fields.getTrimmedText(0)).lookingAt()
-            ? fields.getLineNumber()
-            : 0;
+    totalLineNumber = hasTotalLabel() ? fields.getLineNumber() : 0;
     List<String> names = syntax.columnNames();
     if (fields.getFieldCount() < names.size()) {
       throw createMismatchError(
@@ -80,12 +74,8 @@ final class CsvRecordReader implements RecordReader {
   }
 
   @Override
-  public void verifyLastRecord() {
-    if (totalLineNumber > 0) {
-      throw new RecordException(
-          totalLineNumber,
-          "the last line may be a total of the other rows; remove it, or quote its first value if it is a row");
-    }
+  public long getTotalLineNumber() {
+    return totalLineNumber;
   }
 
   @Override
@@ -118,6 +108,17 @@ final class CsvRecordReader implements RecordReader {
       }
     }
     return false;
+  }
+
+  /** Returns whether the first value of the record is a word such as {@code Total}. */
+  private boolean hasTotalLabel() {
+    int index = 0;
+    while (index < fields.getFieldCount() - 1 && fields.isEmpty(index)) {
+      index++;
+    }
+    return fields.startsWithLetter(index)
+        && !fields.isQuoted(index)
+        && TOTAL_LABEL.matcher(fields.getTrimmedText(index)).lookingAt();
   }
 
   private void profileField(int fieldIndex, ColumnProfile profile) {

@@ -43,6 +43,7 @@ record FileProfile(FileLayout layout, ColumnProfile rows) {
     List<Long> offsets = new ArrayList<>(List.of((long) syntax.markLength()));
     List<Long> rowIndexes = new ArrayList<>(List.of(0L));
     var lineCount = new AtomicLong();
+    var totalLineNumber = new AtomicLong();
     // An iterator would retain the results of all concurrent requests until the last has ended.
     requests.stream()
         .gather(
@@ -61,11 +62,21 @@ record FileProfile(FileLayout layout, ColumnProfile rows) {
             throw new RecordException(block.lineCount(), block.error())
                 .addFileContext(file.uri(), lineCount.get());
           }
+          if (block.rowCount() > 0) {
+            totalLineNumber.set(
+                block.totalLineNumber() == 0 ? 0 : lineCount.get() + block.totalLineNumber());
+          }
           rows.addProfile(block.rows(), file.uri(), lineCount.getAndAdd(block.lineCount()));
           rows.limitNestedNodes();
           offsets.add(block.endOffset());
           rowIndexes.add(rowIndexes.getLast() + block.rowCount());
         });
+    if (totalLineNumber.get() > 0) {
+      throw new RecordException(
+              totalLineNumber.get(),
+              "the last line may be a total of the other rows; remove it, or quote its first value if it is a row")
+          .addFileContext(file.uri(), 0);
+    }
     return new FileProfile(new FileLayout(syntax, offsets, rowIndexes, 0), rows);
   }
 }

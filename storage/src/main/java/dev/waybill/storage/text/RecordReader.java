@@ -14,6 +14,8 @@ interface RecordReader {
   /** Appends the next record's value of each requested column to its builder. */
   boolean appendRecord(VectorBuilder[] builders) throws IOException;
 
-  /** Is called after the last record of a file was profiled. */
-  default void verifyLastRecord() {}
+  /** Returns the line of the latest profiled record if that is labelled as a total, or else 0. */
+  default long getTotalLineNumber() {
+    return 0;
+  }
 }

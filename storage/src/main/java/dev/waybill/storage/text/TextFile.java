@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** One version of a CSV or JSON Lines file. Offsets count uncompressed bytes. */
 record TextFile(String uri, long size, String version) {
@@ -61,7 +61,11 @@ record TextFile(String uri, long size, String version) {
     }
     var compressed = new RangeInputStream(reader, 0, size);
     try {
-      var input = new GZIPInputStream(compressed, BUFFER_BYTES);
+      // The JDK's decoder takes a truncated header of a later member for the end of the file.
+      var input =
+          new GzipCompressorInputStream(
+              new BufferedInputStream(compressed, BUFFER_BYTES),
+              /* decompressConcatenated= */ true);
       input.skipNBytes(startOffset);
       return input;
     } catch (IOException | RuntimeException e) {

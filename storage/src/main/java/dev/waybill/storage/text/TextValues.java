@@ -177,8 +177,8 @@ final class TextValues {
   /** Puts the year of a date, which a time may follow, first. Only a day precedes a period. */
   static String reorderDate(String text, boolean isDayFirst) {
     Matcher date = LOCAL_DATE.matcher(text);
-    return date.matches() && (isDayFirst || !date.group(2).equals("."))
-        ? date.replaceFirst(isDayFirst ? "$4-$3-$1$5" : "$4-$1-$3$5")
+    return date.matches()
+        ? date.replaceFirst(isDayFirst || date.group(2).equals(".") ? "$4-$3-$1$5" : "$4-$1-$3$5")
         : "";
   }
 

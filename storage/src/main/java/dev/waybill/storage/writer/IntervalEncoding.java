@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** How a file stores its INTERVAL columns. */
 enum IntervalEncoding {
@@ -20,21 +21,26 @@ enum IntervalEncoding {
   /** Parquet's INTERVAL type: unsigned 32-bit months, days and milliseconds. */
   STANDARD;
 
-  /** Returns whether the files have intervals, and {@link #STANDARD} holds them all exactly. */
+  /**
+   * Returns whether the files have an INTERVAL column, and {@link #STANDARD} holds all their
+   * intervals exactly, including nested ones.
+   */
   static boolean shouldUseStandard(List<Field> fields, List<String> uris) {
-    int[] columnIndexes =
-        IntStream.range(0, fields.size())
-            .filter(index -> fields.get(index).type().isInterval())
-            .toArray();
-    if (columnIndexes.length == 0) {
+    if (fields.stream().noneMatch(field -> field.type().isInterval())) {
       return false;
     }
+    int[] columnIndexes =
+        IntStream.range(0, fields.size())
+            .filter(index -> fields.get(index).type().containsType(Type::isInterval))
+            .toArray();
     var isExact = new AtomicBoolean(true);
     ParquetFiles.readBatches(
         uris,
         batch -> {
           if (!Arrays.stream(columnIndexes)
-              .allMatch(index -> fitsStandard(batch.getColumn(index), batch.rowCount()))) {
+              .allMatch(index ->
+                  fitsStandard(
+                      fields.get(index).type(), batch.getColumn(index), batch.rowCount()))) {
             isExact.set(false);
           }
         });
@@ -53,16 +59,19 @@ enum IntervalEncoding {
     return texts.build();
   }
 
-  private static boolean fitsStandard(Vector intervals, int rowCount) {
-    for (int row = 0; row < rowCount; row++) {
-      if (Values.getValue(Type.INTERVAL, intervals, row)
-              instanceof Interval(int months, int days, long micros)
-          && (months < 0
-              || days < 0
-              || Integer.toUnsignedLong((int) (micros / 1000)) * 1000 != micros)) {
-        return false;
-      }
-    }
-    return true;
+  private static boolean fitsStandard(Type type, Vector values, int rowCount) {
+    return IntStream.range(0, rowCount)
+        .allMatch(row -> fitsStandard(Values.getValue(type, values, row)));
+  }
+
+  private static boolean fitsStandard(@Nullable Object value) {
+    return switch (value) {
+      case Interval(int months, int days, long micros) ->
+          months >= 0
+              && days >= 0
+              && Integer.toUnsignedLong((int) (micros / 1000)) * 1000 == micros;
+      case List<?> elements -> elements.stream().allMatch(IntervalEncoding::fitsStandard);
+      case null, default -> true;
+    };
   }
 }

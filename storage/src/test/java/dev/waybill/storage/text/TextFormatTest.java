@@ -16,6 +16,7 @@ import dev.waybill.storage.table.FileCatalog;
 import dev.waybill.storage.table.SnapshotSet;
 import dev.waybill.storage.table.TableSnapshot;
 import dev.waybill.storage.table.TableSnapshotCodec;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -25,6 +26,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -184,6 +186,56 @@ class TextFormatTest {
 
     assertThatThrownBy(() -> loadTable("t.csv", content))
         .hasMessageContaining("total of the other rows");
+  }
+
+  @Test
+  void detectsATotalBeforeABlockOfEmptyLines() {
+    String content =
+        "a,b\n" + "x,\"y\"\n".repeat(((4 << 20) - 20) / 6) + "Total,1" + "\n".repeat(40);
+
+    assertThatThrownBy(() -> loadTable("t.csv", content))
+        .hasMessageContaining("total of the other rows");
+  }
+
+  @Test
+  void detectsATotalAfterEmptyFields() {
+    assertThatThrownBy(() -> loadTable("t.csv", "id,item,amount\n1,a,3\n,Total,3\n"))
+        .hasMessageContainingAll("line 3 of", "total of the other rows");
+  }
+
+  @Test
+  void decidesNoOtherDateByADottedDate() throws IOException {
+    loadTable("t/de.csv", "id,day\n1,02.01.2024");
+    loadTable("t/us.csv", "id,day\n2,01/02/2024");
+
+    assertThat(
+            ScanFixture.loadTable(directory.resolve("t")).schema().unsupportedColumns().get("day"))
+        .contains("'01/02/2024' on line 2", "us.csv");
+
+    loadTable("t/later.csv", "id,day\n3,1/31/2024");
+    assertThat(ScanFixture.readRows(ScanFixture.loadTable(directory.resolve("t"))))
+        .contains(createRow(1L, LocalDate.of(2024, 1, 2)), createRow(2L, LocalDate.of(2024, 1, 2)));
+  }
+
+  @Test
+  void refusesAGzipFileThatEndsInsideALaterMember() throws IOException {
+    var members = new ByteArrayOutputStream();
+    int lastMemberOffset = 0;
+    for (String text : List.of("v\n1\n", "2\n")) {
+      lastMemberOffset = members.size();
+      try (var output = new GZIPOutputStream(members)) {
+        output.write(text.getBytes(UTF_8));
+      }
+    }
+    Path complete = Files.write(directory.resolve("t.csv.gz"), members.toByteArray());
+    assertThat(ScanFixture.readRows(ScanFixture.loadTable(complete))).hasToString("[[1], [2]]");
+
+    for (int size = lastMemberOffset + 1; size < members.size(); size++) {
+      Path file =
+          Files.write(
+              directory.resolve(size + ".csv.gz"), Arrays.copyOf(members.toByteArray(), size));
+      assertThatThrownBy(() -> ScanFixture.loadTable(file)).hasMessageContaining(size + ".csv.gz");
+    }
   }
 
   @Test

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Interval;
+import dev.waybill.common.type.ListType;
+import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Values;
@@ -26,6 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.parquet.format.Encoding;
@@ -158,6 +161,40 @@ class ParquetWriterTest {
 
     assertThatThrownBy(() -> appendFile(concatenator, store, "part"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.SCHEMA_CONFLICT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 5000, true", "-2, 5000, false", "0, -1000, false", "0, 1500, false"})
+  void keepsNestedIntervalsExact(int days, long micros, boolean isStandardExpected)
+      throws IOException {
+    var interval = new Interval(0, days, micros);
+    var valuesByType =
+        Map.of(
+            new ListType(Type.INTERVAL), List.of(interval),
+            new ListType(new StructType(List.of(new Field("a", Type.INTERVAL)))),
+                List.of(List.of(interval)));
+    for (var nested : valuesByType.entrySet()) {
+      List<Field> fields =
+          List.of(new Field("top", Type.INTERVAL), new Field("nested", nested.getKey()));
+      List<Object> row = List.of(new Interval(0, 1, 0), nested.getValue());
+      Path part =
+          Files.write(
+              Files.createTempFile(directory, "part", ".parquet"),
+              ScanFixture.encodeRows(fields, List.of(row), 1 << 20));
+      List<String> uris = List.of(part.toUri().toString());
+
+      assertThat(ParquetConcatenator.hasStandardIntervals(fields, uris))
+          .isEqualTo(isStandardExpected);
+      Path result = Files.createTempFile(directory, "result", ".parquet");
+      try (OutputStream output = Files.newOutputStream(result)) {
+        if (isStandardExpected) {
+          ParquetConcatenator.rewriteIntervals(fields, uris, output);
+        } else {
+          Files.copy(part, output);
+        }
+      }
+      assertThat(ScanFixture.readRows(result)).containsExactly(row);
+    }
   }
 
   @ParameterizedTest
