@@ -3,6 +3,7 @@
 - **Found by:** The independent tester of the core (a model). Script: `bugs/core/rerun_discards_later_writes.py`.
 - **Symptom:** With `--rerun` of both `DELETE FROM t WHERE day = 1` and the following `INSERT`, the day's rows were
   duplicated. After a repeated `MERGE`, a named `DELETE` was skipped too.
+  A repeated overwrite or `DELETE` removed the rows of a named `INSERT` after it (`bugs/core/rerun_leaves_stale_writes.py`).
 - **Cause:** A named modification repeats only if its own text or inputs have changed, which makes the command safe to
   retry.
 - **Fix:** The preview refuses such a submission before any write repeats. Its error names both statements, and
@@ -11,4 +12,4 @@
   twice to the earlier rows.
 - **Cost:** A rerun that names an unchanged `DELETE`, `UPDATE` or `MERGE` beside a changed write of the same table must
   omit that name.
-- **Test:** `RepetitionDecisionTest.refusesARerunThatWouldSkipANamedRemoval`.
+- **Test:** `RepetitionDecisionTest.refusesARerunThatWouldSkipANamedWrite`.

@@ -57,6 +57,7 @@ final class RepetitionPreview {
   private final Map<String, Optional<CatalogEntry>> expectedEntries = new HashMap<>();
   private final Map<String, ActiveStatement> repeatedCreations = new HashMap<>();
   private final Map<String, ActiveStatement> repeatedModifications = new HashMap<>();
+  private final Map<String, ActiveStatement> repeatedRemovals = new HashMap<>();
 
   /** The names that a CREATE is expected to compute from their current tables. */
   private final Set<String> rewrittenNames = new HashSet<>();
@@ -101,6 +102,7 @@ final class RepetitionPreview {
     repeatedCreations.clear();
     rewrittenNames.clear();
     repeatedModifications.clear();
+    repeatedRemovals.clear();
     evaluateStatements(0, unrepeatableWrites.size());
   }
 
@@ -230,8 +232,12 @@ final class RepetitionPreview {
             WrittenVersions.createReusedOutcome(statement, reuse.summary(), catalog, previous)
                 .build();
         expectedVersions.put(statement, WrittenVersions.selectVersion(outcome, previous));
-        if (statement.record.getWrite().getChangesSelectedRows() && isNamed(statement)) {
-          Optional.ofNullable(repeatedModifications.get(target.getName()))
+        if (isNamed(statement) && !statement.record.getWrite().getKeepsRows()) {
+          boolean isRowChange = statement.record.getWrite().getChangesSelectedRows();
+          boolean isAppend = WriteTarget.isAppend(statement, reuse.summary());
+          Optional.ofNullable(
+                  (isRowChange ? repeatedModifications : repeatedRemovals).get(target.getName()))
+              .filter(_ -> isRowChange || isAppend)
               .ifPresent(write -> refuseBesideUnchanged(write, statement));
         }
       }
@@ -265,6 +271,9 @@ final class RepetitionPreview {
     if (!committed.getCatalogChange().getIsBlindOverwrite()
         && !statement.record.getWrite().getKeepsRows()) {
       repeatedModifications.putIfAbsent(target.getName(), statement);
+    }
+    if (WriteTarget.removesRows(statement, committed)) {
+      repeatedRemovals.putIfAbsent(target.getName(), statement);
     }
     target
         .streamRemovalsBeforeAppend(committed)

@@ -174,6 +174,7 @@ final class StatementHistory {
     return statement.record.hasWrite()
         ? QueryRecords.isCommittedWrite(summary)
             || summary.hasCatalogChange()
+            || summary.getIsCommitUnknown()
             || isSkippedInVersion1(summary)
         : summary.hasResult();
   }

@@ -199,8 +199,7 @@ final class WriteTarget {
         .filter(writer ->
             writer.lastCommit != null
                 && getOrderKey(writer.lastCommit) <= getOrderKey(write)
-                && (writer.record.getWrite().getChangesSelectedRows()
-                    || writer.lastCommit.getCatalogChange().getIsBlindOverwrite()));
+                && removesRows(writer, writer.lastCommit));
   }
 
   private Stream<ActiveStatement> streamLaterWrites() {
@@ -285,7 +284,12 @@ final class WriteTarget {
         || writer.record.getReadNamesList().contains(write.getName());
   }
 
-  private static boolean isAppend(ActiveStatement writer, QuerySummary write) {
+  static boolean removesRows(ActiveStatement writer, QuerySummary write) {
+    return writer.record.getWrite().getChangesSelectedRows()
+        || write.getCatalogChange().getIsBlindOverwrite();
+  }
+
+  static boolean isAppend(ActiveStatement writer, QuerySummary write) {
     CatalogChange change = write.getCatalogChange();
     return change.getIsInPlace() && !change.getIsBlindOverwrite() && !readsOwnTable(writer);
   }

@@ -125,7 +125,7 @@ public final class LogRepair {
       segments.get(segmentIndex).forEach(this::salvageRecord);
     }
     segments.getLast().forEach(this::salvageRecord);
-    List.copyOf(unresolvedQueries.values()).forEach(this::restoreRewrite);
+    restoreReplacements();
     endUnresolvedQueries();
     unresolved.getSubmissions().forEach(this::fillEarlierGenerations);
     unarchivedRuns.values().stream()
@@ -138,6 +138,7 @@ public final class LogRepair {
     keepDisplacedTables(snapshot);
     removeArchivedAuditEvents(snapshot);
     findMissingFiles();
+    recoverDirectories(snapshot);
     if (!state.getAccessPolicy().getUsers().isEmpty()) {
       findings.add("A lost entry may have revoked a token or a grant. Review 'waybill users list'");
     }
@@ -261,17 +262,29 @@ public final class LogRepair {
     }
   }
 
-  /** If a CREATE has replaced the table that it read, only its own files have those rows. */
-  private void restoreRewrite(UnresolvedQueries.Query query) {
-    Submission submission = query.submission();
-    CatalogEntry base = state.getCatalog().entries().get(submission.getWrite().getName());
-    if (submission.getWrite().getKind() == TableWrite.Kind.MODIFY
-        && base != null
-        && (releasedTableIds.contains(base.getQueryId()) || tables.countMissingFiles(base) > 0)) {
+  /**
+   * If a CREATE may have replaced a table that is now deleted, only its own files have the rows.
+   */
+  private void restoreReplacements() {
+    List<Submission> replacements =
+        unresolvedQueries.values().stream()
+            .map(UnresolvedQueries.Query::submission)
+            .filter(this::replacesDeletedTable)
+            .toList();
+    for (Submission submission : replacements) {
       tables
-          .findLatestState(submission.getQueryId())
-          .ifPresent(latest -> restoreCreation(submission.getQueryId(), base.getName(), latest));
+          .findLatestState(submission.getQueryId(), this::hasFailed)
+          .ifPresent(latest ->
+              restoreCreation(submission.getQueryId(), submission.getWrite().getName(), latest));
     }
+  }
+
+  private boolean replacesDeletedTable(Submission submission) {
+    TableWrite write = submission.getWrite();
+    CatalogEntry base = state.getCatalog().entries().get(write.getName());
+    return (write.getKind() == TableWrite.Kind.MODIFY || write.getKind() == TableWrite.Kind.CREATE)
+        && base != null
+        && (releasedTableIds.contains(base.getQueryId()) || tables.countMissingFiles(base) > 0);
   }
 
   /** {@code tableState} is null if the files of the table that {@code queryId} created are gone. */
@@ -369,13 +382,15 @@ public final class LogRepair {
                     ? "Other records show that it succeeded, so repeat its run with --keep-writes"
                     : "Inspect its table");
     findings.add(finding);
-    commitSummary(
-        startSummary(submission)
-            .setIsCommitUnknown(true)
-            .setFailure(
-                QueryRecords.encodeFailure(
-                    new WaybillException(ErrorCode.COMMIT_STATE_UNKNOWN, finding)))
-            .build());
+    commitSummary(describeUnknownCommit(submission, finding).build());
+  }
+
+  private static QuerySummary.Builder describeUnknownCommit(Submission submission, String message) {
+    return startSummary(submission)
+        .setIsCommitUnknown(true)
+        .setFailure(
+            QueryRecords.encodeFailure(
+                new WaybillException(ErrorCode.COMMIT_STATE_UNKNOWN, message)));
   }
 
   private void commitFailure(Submission submission) {
@@ -387,6 +402,7 @@ public final class LogRepair {
 
   /**
    * A repeated run finds the query of {@code later} only if all earlier generations have a summary.
+   * One with a result directory may have committed, and is left to {@link #recoverDirectories}.
    */
   private void fillEarlierGenerations(Submission later) {
     if (later.getRunKey().isEmpty() || later.getPrincipal().isEmpty() || later.hasRejection()) {
@@ -401,14 +417,25 @@ public final class LogRepair {
             .toList();
     if (earlierIds.size() < MAX_GENERATION_COUNT) {
       earlierIds.stream()
-          .filter(queryId -> !hasSummary(queryId))
+          .filter(queryId -> !hasSummary(queryId) && !tables.hasDirectory(queryId))
           .forEach(queryId -> commitFailure(later.toBuilder().setQueryId(queryId).build()));
     }
   }
 
   private boolean hasSummary(String queryId) {
+    return findSummary(queryId).isPresent();
+  }
+
+  private boolean hasFailed(String queryId) {
+    return findSummary(queryId)
+        .filter(summary -> summary.hasFailure() && !summary.getIsCommitUnknown())
+        .isPresent();
+  }
+
+  private Optional<QuerySummary> findSummary(String queryId) {
     var id = new QueryId(queryId);
-    return state.getFinishedQueries().containsKey(id) || archive.readSummary(id).isPresent();
+    return Optional.ofNullable(state.getFinishedQueries().get(id))
+        .or(() -> archive.readSummary(id));
   }
 
   private static QuerySummary.Builder startSummary(Submission submission) {
@@ -441,7 +468,7 @@ public final class LogRepair {
           || tables.countMissingFiles(table) > 0) {
         snapshot.addDroppedTables(table);
       } else {
-        String name = "%s_recovered_%.8s".formatted(table.getName(), table.getQueryId());
+        String name = deriveRecoveredName(table.getName(), table.getQueryId());
         findings.add(
             "A lost entry may have renamed an earlier table %s, so it is kept as %s. Rename or drop it"
                 .formatted(table.getName(), name));
@@ -465,10 +492,7 @@ public final class LogRepair {
   }
 
   private void findMissingFiles() {
-    Set<String> tableIds = new HashSet<>(releasedTableIds);
-    state.getDroppedTableQueryIds().forEach(queryId -> tableIds.add(queryId.value()));
     for (CatalogEntry entry : new TreeMap<>(state.getCatalog().entries()).values()) {
-      tableIds.add(entry.getQueryId());
       int missingCount = tables.countMissingFiles(entry);
       if (missingCount > 0) {
         findings.add(
@@ -476,22 +500,62 @@ public final class LogRepair {
                 .formatted(entry.getName(), missingCount));
       }
     }
+  }
+
+  /** A result directory can be the only evidence of a query, or of a table. */
+  private void recoverDirectories(StateSnapshot.Builder snapshot) {
+    Set<String> tableIds = new HashSet<>(releasedTableIds);
+    state.getDroppedTableQueryIds().forEach(queryId -> tableIds.add(queryId.value()));
+    state.getCatalog().entries().values().forEach(entry -> tableIds.add(entry.getQueryId()));
     for (QueryId queryId : archive.listResultQueryIds()) {
-      String uri = tables.store().resolveUri(StoreKeys.getResultDirectory(queryId.value()));
-      Optional<QuerySummary> summary =
-          Optional.ofNullable(state.getFinishedQueries().get(queryId))
-              .or(() -> archive.readSummary(queryId));
-      if (summary.isEmpty()) {
-        findings.add(
-            "Query %s lost all its records. Its files remain in %s".formatted(queryId, uri));
-      } else if (!tableIds.contains(queryId.value())
-          && summary.get().getCatalogChange().hasState()
-          && !summary.get().getCatalogChange().getIsInPlace()
-          && tables.findLatestState(queryId.value()).isPresent()) {
-        findings.add(
-            "Table %s is missing from the catalog. Its files remain in %s"
-                .formatted(summary.get().getCatalogChange().getName(), uri));
+      String id = queryId.value();
+      String uri = tables.store().resolveUri(StoreKeys.getResultDirectory(id));
+      Optional<QuerySummary> summary = findSummary(id);
+      if (summary.isEmpty() && unresolvedQueries.containsKey(id)) {
+        findings.add("Query %s lost all its records. Its files remain in %s".formatted(id, uri));
+        continue;
       }
+      boolean mayOwnTable =
+          !tableIds.contains(id)
+              && summary
+                  .map(QuerySummary::getCatalogChange)
+                  .map(change -> change.hasState() && !change.getIsInPlace())
+                  .orElse(true);
+      Optional<TableState> table =
+          mayOwnTable ? tables.findLatestState(id, this::hasFailed) : Optional.empty();
+      if (summary.isEmpty()) {
+        String finding =
+            "Query %s lost all its records. Its files remain in %s. If it was a write of a run, a repetition fails with COMMIT_STATE_UNKNOWN"
+                .formatted(id, uri);
+        findings.add(finding);
+        snapshot.addRecords(
+            LogRecord.newBuilder()
+                .setQueryFinished(
+                    describeUnknownCommit(Submission.newBuilder().setQueryId(id).build(), finding)
+                        .setHasTableFiles(table.isEmpty())));
+      }
+      table.ifPresent(latest -> {
+        String name =
+            summary
+                .map(creation -> creation.getCatalogChange().getName())
+                .filter(original -> !TemporaryNames.isTemporary(original))
+                .orElse("table");
+        findings.add(
+            "The table in %s is missing from the catalog, so it is kept as %s. Rename or drop it"
+                .formatted(uri, deriveRecoveredName(name, id)));
+        snapshot.addCatalogEntries(
+            CatalogEntry.newBuilder()
+                .setName(deriveRecoveredName(name, id))
+                .setQueryId(id)
+                .setContentId(id)
+                .setSpansRuns(true)
+                .setTable(SavedResult.getDefaultInstance())
+                .setState(latest));
+      });
     }
+  }
+
+  private static String deriveRecoveredName(String name, String queryId) {
+    return "%s_recovered_%.8s".formatted(name, queryId);
   }
 }

@@ -97,7 +97,7 @@ public final class QueryRecords {
     Submission original = summary.getSubmission();
     var submission = Submission.newBuilder().setQueryId(original.getQueryId());
     var tombstone = QuerySummary.newBuilder();
-    if (isCommittedWrite(summary)) {
+    if (isCommittedWrite(summary) || summary.getIsCommitUnknown()) {
       tombstone.mergeFrom(summary).clearStages();
       submission
           .setRunKey(original.getRunKey())

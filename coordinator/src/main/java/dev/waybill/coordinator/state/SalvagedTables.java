@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -31,6 +32,10 @@ record SalvagedTables(ObjectStore store) {
             .filter(name ->
                 !name.isEmpty() && store.findObject(getKey(entry.getQueryId(), name)).isEmpty())
             .count();
+  }
+
+  boolean hasDirectory(String queryId) {
+    return !store.listChildren(StoreKeys.getResultDirectory(queryId)).isEmpty();
   }
 
   /** Returns the query id and run key of each write of a run that {@code entry} contains. */
@@ -52,14 +57,21 @@ record SalvagedTables(ObjectStore store) {
             .toList();
   }
 
-  /** Returns the latest version that has a metadata file in the directory of {@code queryId}. */
-  Optional<TableState> findLatestState(String queryId) {
+  /**
+   * Returns the latest version that has a metadata file in the directory of {@code queryId}. A
+   * write stores that file before its commit, so those of the queries that {@code isFailed} accepts
+   * are ignored.
+   */
+  Optional<TableState> findLatestState(String queryId, Predicate<String> isFailed) {
     String prefix = getKey(queryId, "");
     return store.listObjects(prefix + "metadata").stream()
         .map(ObjectInfo::key)
         .filter(key -> key.endsWith("metadata.json"))
         .flatMap(key ->
             readMetadata(key).map(TableMetadata::currentSnapshot).stream()
+                .filter(snapshot ->
+                    Stream.ofNullable(snapshot.summary().get("waybill.query-id"))
+                        .noneMatch(isFailed))
                 .map(snapshot -> describeState(key.substring(prefix.length()), snapshot)))
         .max(Comparator.comparingLong(TableState::getSequenceNumber));
   }

@@ -13,6 +13,7 @@ import dev.waybill.coordinator.state.DurableState;
 import dev.waybill.coordinator.state.LogRepair;
 import dev.waybill.coordinator.state.QueryArchive;
 import dev.waybill.storage.store.BackgroundThreads;
+import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.CommandProcess;
@@ -247,6 +248,84 @@ class LogRepairTest extends RunFixture {
     assertThat(countHistoryRows()).isEqualTo(3L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAReplacementThatLostItsOutcome(boolean hasUncommittedInsertion) throws IOException {
+    QueryId replacedId = cluster.runQuery("CREATE TABLE t AS SELECT 0 AS v", Map.of()).queryId();
+    QueryId lostId =
+        cluster.runQuery("CREATE OR REPLACE TABLE t AS SELECT 1 AS v", Map.of()).queryId();
+    Polling.waitUntil(
+        "the replaced version is deleted",
+        () -> Files.notExists(directory.resolve("store/results/" + replacedId + "/metadata")));
+    QueryId failedId =
+        runForDay("monday", 1, "a: INSERT INTO t FROM missing").statements().getFirst().queryId();
+    if (hasUncommittedInsertion) {
+      writeUncommittedMetadata(lostId, failedId);
+    }
+
+    loseEntriesAndRepair(lostId, /* losesAllRecords= */ false);
+
+    assertThat(cluster.queryRows("FROM t", Map.of())).hasToString("[[1]]");
+  }
+
+  @Test
+  void repeatsNoLostAppendWhoseSnapshotHasExpired() throws IOException {
+    String append = "append: INSERT INTO history VALUES (1)";
+    int entryCount = listEntries().size();
+    runForDay("monday", 1, append);
+    Polling.waitUntil(
+        "the run is archived", () -> Files.exists(directory.resolve("store/run-ids")));
+    cluster.runQuery("SELECT 1", Map.of());
+    List<Path> lostEntries = listEntries().stream().skip(entryCount).toList();
+    runForDay("tuesday", 1, "a: INSERT INTO history VALUES (2); VACUUM history RETAIN 0 HOURS");
+    cluster.close();
+    for (Path entry : lostEntries) {
+      Files.delete(entry);
+    }
+    repairAndRestart();
+
+    assertThat(TestRuns.describeOutcomes(runForDay("monday", 1, append)))
+        .containsExactly("append COMMIT_STATE_UNKNOWN");
+    assertThat(runKeepingWrites("monday", append).state()).isEqualTo(QueryState.SUCCEEDED);
+    assertThat(countHistoryRows()).isEqualTo(3L);
+  }
+
+  @Test
+  void recoversTheTablesOfACorruptSnapshot() throws IOException {
+    cluster.runQuery("INSERT INTO history VALUES (1)", Map.of());
+    cluster.close();
+    List<Path> entries = listEntries();
+    Path snapshots = Files.createDirectories(directory.resolve("store/log/snapshots"));
+    Files.write(snapshots.resolve(entries.getLast().getFileName()), new byte[0]);
+    for (Path entry : entries) {
+      Files.delete(entry);
+    }
+    repairAndRestart();
+
+    assertThat(service.listTables())
+        .filteredOn(table -> table.name().startsWith("table_recovered_"))
+        .map(
+            table -> cluster.queryRows("FROM " + table.name() + " ORDER BY v", Map.of()).toString())
+        .containsExactly("[[0], [1]]");
+  }
+
+  /** Adds what a write leaves if it fails after staging: a later snapshot without its files. */
+  private void writeUncommittedMetadata(QueryId tableId, QueryId writeId) {
+    ObjectStore table = ObjectStores.open(directory.resolve("store/results/" + tableId).toString());
+    String key =
+        table.listObjects("metadata").stream()
+            .map(ObjectInfo::key)
+            .filter(name -> name.endsWith("metadata.json"))
+            .findAny()
+            .orElseThrow();
+    String json =
+        new String(table.readObject(key).orElseThrow(), StandardCharsets.UTF_8)
+            .replace("sequence-number\":1", "sequence-number\":2")
+            .replace("query-id\":\"" + tableId, "query-id\":\"" + writeId)
+            .replace(".avro", ".deleted.avro");
+    table.putObject("metadata/failed/metadata.json", json.getBytes(StandardCharsets.UTF_8));
+  }
+
   /** Loses the last entry that names {@code queryId}, or all of them. */
   private void loseEntriesAndRepair(QueryId queryId, boolean losesAllRecords) throws IOException {
     cluster.close();
@@ -262,6 +341,10 @@ class LogRepairTest extends RunFixture {
     for (Path entry : losesAllRecords ? entries : List.of(entries.getLast())) {
       Files.delete(entry);
     }
+    repairAndRestart();
+  }
+
+  private void repairAndRestart() {
     new LogRepair(ObjectStores.open(directory.resolve("store").toString())).applyRepair();
     startCoordinator();
     addWorker();

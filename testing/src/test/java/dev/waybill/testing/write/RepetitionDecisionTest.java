@@ -200,9 +200,11 @@ class RepetitionDecisionTest extends WriteFixture {
       strings = {
         "a: DELETE FROM t WHERE p = 1; INSERT INTO t FROM feed",
         "a: TRUNCATE t; INSERT INTO t FROM feed",
+        "a: INSERT OVERWRITE t FROM feed; INSERT INTO t VALUES (9, 1)",
+        "a: DELETE FROM t WHERE p IN (SELECT day FROM feed WHERE v > 0); INSERT INTO t VALUES (9, 1)",
         MERGE + "; DELETE FROM t WHERE v = 1"
       })
-  void refusesARerunThatWouldSkipANamedRemoval(String script) {
+  void refusesARerunThatWouldSkipANamedWrite(String script) {
     runSql(PARTITIONED);
     writeFeed(1, 1);
     runNight(1, script);

@@ -154,7 +154,7 @@ public final class ResultCleaner {
   private QuerySummary createTombstone(QuerySummary summary) {
     QuerySummary.Builder tombstone = QueryRecords.createTombstone(summary).toBuilder();
     QueryId queryId = QueryRecords.getQueryId(summary);
-    tombstone.setHasTableFiles(findTable(queryId).isPresent());
+    tombstone.setHasTableFiles(summary.getHasTableFiles() || findTable(queryId).isPresent());
     if (summary.getResult().getFilesList().stream()
         .anyMatch(file -> file.getName().contains("/"))) {
       tombstone.setWriteDirectories(
