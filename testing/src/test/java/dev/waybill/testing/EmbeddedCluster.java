@@ -52,13 +52,24 @@ public final class EmbeddedCluster implements AutoCloseable {
       int workerCount,
       int threadCount,
       long workerMemoryBytes) {
+    this(directory, dataDirectory, Map.of(), workerCount, threadCount, workerMemoryBytes);
+  }
+
+  /** {@code catalogUrls} has the URL of each REST catalog by name. */
+  public EmbeddedCluster(
+      Path directory,
+      Path dataDirectory,
+      Map<String, String> catalogUrls,
+      int workerCount,
+      int threadCount,
+      long workerMemoryBytes) {
     this.directory = directory;
     coordinator =
         CoordinatorServer.start(
             new CoordinatorConfig(
                 getStoreDirectory().toString(),
                 List.of(dataDirectory.toString()),
-                Map.of(),
+                catalogUrls,
                 /* allowsExternalFiles= */ false,
                 new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), 0),
                 "embedded",
