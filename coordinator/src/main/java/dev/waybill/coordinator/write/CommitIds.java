@@ -7,12 +7,17 @@ import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.Submission;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadata.MetadataLogEntry;
 import org.apache.iceberg.util.SnapshotUtil;
 
 /** Marks each snapshot with its statement, so that no later execution commits it again. */
@@ -42,8 +47,7 @@ final class CommitIds {
   /** Returns the snapshot that {@code submission} has committed, even if it was rolled back. */
   static Optional<Snapshot> findSnapshot(TableMetadata table, Submission submission) {
     String commitId = getCommitId(submission);
-    return table.snapshots().stream()
-        .filter(snapshot -> snapshot.summary() != null)
+    return streamSummarizedSnapshots(table)
         .filter(snapshot ->
             snapshot.summary().containsKey(COMMIT_ID_PROPERTY)
                 ? commitId.equals(snapshot.summary().get(COMMIT_ID_PROPERTY))
@@ -57,29 +61,65 @@ final class CommitIds {
    * snapshot can have expired, or the table that it dropped can have been created again.
    */
   static void verifyHistory(TableMetadata table, CommitRequest request) {
-    Long loggedId = request.entry() == null ? null : request.entry().getState().getSnapshotId();
-    Predicate<Snapshot> precedesStatement =
-        snapshot ->
-            snapshot.timestampMillis() <= request.submission().getTimeMillis()
-                || (loggedId != null
-                    && (loggedId == snapshot.snapshotId() || loggedId.equals(snapshot.parentId())));
-    List<Snapshot> ancestors =
-        SnapshotUtil.ancestorIds(table.currentSnapshot(), table::snapshot).stream()
-            .map(table::snapshot)
-            .toList();
+    CommitRequest.InheritedRun run = Objects.requireNonNull(request.inheritedRun());
     CatalogChange change = request.plan().getCatalogChange();
-    boolean isComplete =
-        ancestors.isEmpty()
-            || (change.getIsDrop()
-                ? table.snapshots().stream().anyMatch(precedesStatement)
-                : ancestors.getLast().parentId() == null
-                    || ancestors.stream().anyMatch(precedesStatement));
-    if (!isComplete) {
+    // Before log format 4, the commit id depends on the time at which the statement starts.
+    Submission accepted =
+        request.submission().toBuilder().setTimeMillis(run.record().getTimeMillis()).build();
+    if (!hasHistorySinceRun(table, run, change.getIsDrop())
+        || streamSummarizedSnapshots(table)
+            .anyMatch(snapshot -> isUnmarkedCommit(snapshot, accepted))) {
       throw new WaybillException(
           ErrorCode.COMMIT_STATE_UNKNOWN,
-          "An earlier leader accepted the statement, and the history of %s starts after that, so it is unknown whether the statement has committed"
+          "An earlier leader accepted the statement, and the history of %s starts after that or has a commit of its query id, so it is unknown whether the statement has committed"
               .formatted(change.getName()));
     }
+  }
+
+  /** A DROP leaves no snapshot, so any evidence that the table precedes it suffices. */
+  private static boolean hasHistorySinceRun(
+      TableMetadata table, CommitRequest.InheritedRun run, boolean isDrop) {
+    if (table.currentSnapshot() == null) {
+      return true;
+    }
+    long runMillis = run.record().getTimeMillis();
+    Long loggedId = run.loggedSnapshotId();
+    List<Snapshot> history = isDrop ? table.snapshots() : listContiguousSnapshots(table);
+    if (history.stream()
+        .anyMatch(snapshot ->
+            snapshot.timestampMillis() <= runMillis
+                || (loggedId != null
+                    && (loggedId == snapshot.snapshotId()
+                        || loggedId.equals(snapshot.parentId()))))) {
+      return true;
+    }
+    // A snapshot without a parent may be a replacement, or belong to a newer table of that name.
+    // Only the metadata log shows that it directly follows the version at the run's submission.
+    long oldestMillis = history.stream().mapToLong(Snapshot::timestampMillis).min().orElseThrow();
+    LongPredicate precedesRun = millis -> millis <= runMillis;
+    long[] versionMillis =
+        table.previousFiles().stream().mapToLong(MetadataLogEntry::timestampMillis).toArray();
+    return LongStream.of(versionMillis).anyMatch(precedesRun)
+        && (isDrop
+            || LongStream.of(versionMillis)
+                .allMatch(precedesRun.or(millis -> millis >= oldestMillis)));
+  }
+
+  /**
+   * Returns the snapshots since which the main branch has lost none. The snapshot log continues
+   * across a replacement, and an expiry removes all of its entries up to the expired one.
+   */
+  private static List<Snapshot> listContiguousSnapshots(TableMetadata table) {
+    return Stream.concat(
+            SnapshotUtil.ancestorIds(table.currentSnapshot(), table::snapshot).stream(),
+            table.snapshotLog().stream().map(HistoryEntry::snapshotId))
+        .map(table::snapshot)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private static Stream<Snapshot> streamSummarizedSnapshots(TableMetadata table) {
+    return table.snapshots().stream().filter(snapshot -> snapshot.summary() != null);
   }
 
   /** Returns the rows that the statement of {@code snapshot} inserted, updated or deleted. */

@@ -6,15 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.type.PartitionField;
+import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.EmbeddedCluster;
+import dev.waybill.testing.ExpectedFailure;
+import dev.waybill.testing.TestRuns;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Unfinished writes in stores that are copied, moved or restored. */
@@ -87,6 +94,88 @@ class StoreCopyTest extends CommitFixture {
     assertThatThrownBy(() -> awaitRows(queryId))
         .hasFieldOrPropertyWithValue("code", ErrorCode.COMMIT_STATE_UNKNOWN);
     assertThat(runSql("FROM lake.db.t")).isEqualTo("[[2]]");
+  }
+
+  /** Statements after the first are queued at the backup. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2 | FROM range(3); DROP TABLE IF EXISTS $t; CREATE TABLE $t AS SELECT 2 AS v | INSERT INTO $t VALUES (3)
+          2 | FROM range(3); INSERT INTO $t VALUES (2) | INSERT INTO $t VALUES (3); VACUUM $t RETAIN 0 DAYS
+          2 | OPTIMIZE $t; INSERT INTO $t VALUES (2) | INSERT INTO $t VALUES (3); VACUUM $t RETAIN 0 DAYS
+          2 | CREATE OR REPLACE TABLE $t AS SELECT 2 AS v | CREATE OR REPLACE TABLE $t AS SELECT 3 AS v; VACUUM $t RETAIN 0 DAYS
+          1 | INSERT INTO $t VALUES (2) | CREATE OR REPLACE TABLE $t AS FROM $t; VACUUM $t RETAIN 0 DAYS
+          2 | CREATE OR REPLACE TABLE $t AS SELECT 2 AS v | DROP TABLE $t; CREATE TABLE $t AS SELECT 3 AS v
+          """)
+  void refusesARestoredRunWhoseCommitsLeftTheHistory(
+      int formatVersion, String script, String laterScript) throws IOException {
+    runSql(
+        "CREATE TABLE lake.db.t WITH ('format-version' = %d) AS SELECT 1 AS v"
+            .formatted(formatVersion));
+    RunInfo run = stopBeforeRun(script);
+    Path backup = backUpStore();
+    startCluster();
+    assertThat(awaitErrorCodes(run)).isEmpty();
+    runSql(laterScript.replace("$t", "lake.db.t").split(";", -1));
+    String expectedRows = runSql("FROM lake.db.t ORDER BY v");
+
+    restoreStore(backup);
+
+    assertThat(awaitErrorCodes(run)).contains(ErrorCode.COMMIT_STATE_UNKNOWN);
+    assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void refusesARestoredWriteAfterAnotherWriteAndASecondFailover() throws IOException {
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    RunInfo run = stopBeforeRun("FROM range(3); INSERT INTO $t VALUES (2)");
+    Path backup = backUpStore();
+    startCluster();
+    awaitErrorCodes(run);
+    runSql("INSERT INTO lake.db.t VALUES (3)", "VACUUM lake.db.t RETAIN 0 DAYS");
+    // The run's first statement waits while it cannot write its result.
+    Path resultLink =
+        directory.resolve(
+            "store/results/"
+                + TestRuns.awaitRun(cluster.getService(), run).statements().getFirst().queryId());
+    Files.createSymbolicLink(
+        backup.resolve(directory.relativize(resultLink)), directory.resolve("missing"));
+
+    restoreStore(backup);
+    runSql("INSERT INTO lake.db.t VALUES (4)");
+    cluster.close();
+    Files.delete(resultLink);
+    startCluster();
+
+    awaitErrorCodes(run);
+    ExpectedFailure.verifyOutcome(
+        runSql("FROM lake.db.t ORDER BY v"), "[[1], [2], [3], [4]]", "[[1], [2], [2], [3], [4]]");
+  }
+
+  /** The table is absent, or another engine created it without a snapshot. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | CREATE TABLE $t AS SELECT 0 AS v; DROP TABLE $t; CREATE TABLE $t AS SELECT 1 AS v; INSERT INTO $t VALUES (2)
+          true | INSERT INTO $t VALUES (1); OPTIMIZE $t; VACUUM $t RETAIN 0 DAYS; INSERT INTO $t VALUES (2)
+          """)
+  void finishesAnInheritedRunThatRemovesHistoryItself(boolean hasTable, String script) {
+    if (hasTable) {
+      server.catalog.createTable(TableIdentifier.of("db", "t"), SCHEMA);
+    }
+    RunInfo run = stopBeforeRun(script);
+    if (hasTable) {
+      loadTable("t").newAppend().commit();
+    }
+
+    startCluster();
+
+    assertThat(awaitErrorCodes(run)).isEmpty();
+    assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[1], [2]]");
   }
 
   @Test
@@ -176,5 +265,28 @@ class StoreCopyTest extends CommitFixture {
 
     assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[1], [2]]");
     assertFilesExist("lake.db.t");
+  }
+
+  /** Stops a cluster without workers after it has accepted {@code script}. */
+  private RunInfo stopBeforeRun(String script) {
+    cluster.close();
+    cluster = new EmbeddedCluster(directory, directory.resolve("data"), 0, 0, 0);
+    RunInfo run =
+        cluster
+            .getService()
+            .submitRun(
+                addExtraTables(
+                    TestRuns.createRequest(
+                        "night-1", Map.of(), "load: " + script.replace("$t", "lake.db.t"))));
+    cluster.close();
+    return run;
+  }
+
+  private List<ErrorCode> awaitErrorCodes(RunInfo run) {
+    return TestRuns.awaitRun(cluster.getService(), run).statements().stream()
+        .map(statement -> statement.error())
+        .filter(Objects::nonNull)
+        .map(error -> error.code())
+        .toList();
   }
 }

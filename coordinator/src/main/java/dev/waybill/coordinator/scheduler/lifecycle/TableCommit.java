@@ -89,6 +89,9 @@ final class TableCommit {
   private boolean mayHaveBeenSent;
   private boolean isDropApplied;
 
+  /** Whether the preparation shows that no copy of the store has committed the statement. */
+  private boolean isHistoryVerified;
+
   /** The latest logged attempt. */
   private CommitAttempt attempt;
 
@@ -107,6 +110,7 @@ final class TableCommit {
     attempt =
         context.state.findCommitAttempt(query.getId()).orElse(CommitAttempt.getDefaultInstance());
     mayHaveBeenSent = attempt.hasOutcome();
+    isHistoryVerified = mayHaveBeenSent;
     state = mayHaveBeenSent ? State.ATTEMPTED : State.WAITING;
   }
 
@@ -166,9 +170,10 @@ final class TableCommit {
             taskResult,
             findEntry(),
             context.getWallClockMillis(),
-            queries.commits.isInherited(query),
+            queries.commits.inheritedRuns.findRun(query.submission, tableName),
             findPinnedSnapshots(),
             findCreationResult()::join);
+    isHistoryVerified = request.requiresHistory();
     runStep(
         committer -> committer.prepareCommit(request),
         preparation -> {
@@ -242,6 +247,7 @@ final class TableCommit {
           } else if (!sent.getCreatedMetadata().isEmpty() && !sent.getIsStaged()) {
             logAttempt(sent.toBuilder().setIsStaged(true).build());
           } else {
+            queries.commits.inheritedRuns.recordCommit(query.submission, sent, isHistoryVerified);
             finishCommit(sent.getOutcome());
           }
         });

@@ -2,7 +2,6 @@ package dev.waybill.coordinator.scheduler.lifecycle;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
-import dev.waybill.common.id.SubmissionId;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.record.CommitAttempt;
@@ -26,19 +25,16 @@ final class TableCommits {
    */
   private static final int MAX_CONFLICT_COUNT = 32;
 
+  final InheritedRuns inheritedRuns;
+
   private final SchedulerContext context;
   private final QueryManager queries;
-  private final Set<SubmissionId> inheritedSubmissionIds;
   private final Map<ActiveQuery, TableCommit> commits = new LinkedHashMap<>();
 
   TableCommits(SchedulerContext context, QueryManager queries) {
     this.context = context;
     this.queries = queries;
-    inheritedSubmissionIds = Set.copyOf(context.state.getLoggedRuns().getRuns().keySet());
-  }
-
-  boolean isInherited(ActiveQuery query) {
-    return inheritedSubmissionIds.contains(new SubmissionId(query.submission.getSubmissionId()));
+    inheritedRuns = new InheritedRuns(context.state);
   }
 
   /** Resumes the attempted commit of {@code query}, and returns whether it has one. */
