@@ -13,8 +13,7 @@ catalog's other tables. If they overlap, a user needs the same privilege on both
 **Cost.** For such a table, a statement of a non-administrator lists the catalog and loads the tables on which that user
 lacks the privilege. A cleanup loads all of them. The expired files of an overlapping table stay as orphans.
 
-**Open.** A new table with the former name of a renamed one can get the same default location, and owns it. Detecting
-that requires loading every table for every statement. Tables that the catalog does not list or load are not compared.
+Tables that the catalog does not list or load are not compared. A new table with the former name of a renamed one is
+[another bug](bug-renamed-table-shares-its-location.md).
 
-**Test.** `FileOwnershipTest.protectsATableFromAnotherOneWithItsLocation`. Expected to fail:
-`protectsARenamedTableFromANewOneWithItsFormerName`.
+**Test.** `FileOwnershipTest.protectsATableFromAnotherOneWithItsLocation`.

@@ -24,7 +24,12 @@ record ExternalLocations(
   TableSnapshot confineSnapshot(String name, TableSnapshot snapshot) {
     return appliesToTable(name)
         ? IcebergSnapshots.confineFiles(
-            snapshot, listLocations(name, snapshot.uri(), Privilege.READ))
+            snapshot,
+            listLocations(
+                snapshot.uri(),
+                isShared(name, snapshot.uri(), Privilege.READ)
+                    || loader.sharesFilesWithOtherTable(
+                        name, snapshot, other -> !rights.hasPrivilege(Privilege.READ, other))))
         : snapshot;
   }
 
@@ -33,7 +38,8 @@ record ExternalLocations(
     if (plan.hasWrite() && appliesToTable(plan.getCatalogChange().getName())) {
       String rootUri = normalizeUri(plan.getWrite().getRootUri());
       List<String> locations =
-          listLocations(plan.getCatalogChange().getName(), rootUri, Privilege.WRITE);
+          listLocations(
+              rootUri, isShared(plan.getCatalogChange().getName(), rootUri, Privilege.WRITE));
       for (String uri : plan.getWrite().getDirectoryUrisList()) {
         ExternalFiles.verifyInsideLocations(rootUri, normalizeUri(uri), locations);
       }
@@ -47,11 +53,13 @@ record ExternalLocations(
         && !QueryRecords.isAddedTable(submission, name);
   }
 
-  private List<String> listLocations(String name, String rootUri, Privilege privilege) {
-    boolean isShared =
-        loader.findProtectedLocations(submission).overlapsUri(rootUri)
-            || loader.overlapsOtherTable(
-                name, rootUri, other -> !rights.hasPrivilege(privilege, other));
+  private boolean isShared(String name, String rootUri, Privilege privilege) {
+    return loader.findProtectedLocations(submission).overlapsUri(rootUri)
+        || loader.overlapsOtherTable(
+            name, rootUri, other -> !rights.hasPrivilege(privilege, other));
+  }
+
+  private List<String> listLocations(String rootUri, boolean isShared) {
     return Stream.concat(
             isShared ? Stream.empty() : Stream.of(rootUri), rights.listLocations().stream())
         .map(ExternalLocations::normalizeUri)

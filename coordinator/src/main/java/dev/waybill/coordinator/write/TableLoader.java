@@ -21,6 +21,7 @@ import dev.waybill.storage.parquet.ParquetFile;
 import dev.waybill.storage.store.BackgroundThreads;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.storage.table.TableSnapshot;
 import dev.waybill.storage.writer.WrittenFile;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +55,8 @@ public final class TableLoader {
   /** The metadata files of built-in tables, which never change, by URI. */
   private final Cache<String, TableMetadata> metadataFiles;
 
+  private final SharedLocations sharedLocations;
+
   public TableLoader(ObjectStore store, List<ObjectStore> dataRoots, IcebergCatalogs catalogs) {
     this(
         store,
@@ -63,14 +66,17 @@ public final class TableLoader {
             .maximumWeight(MAX_CACHED_SNAPSHOT_COUNT)
             .<String, TableMetadata>weigher(
                 (_, metadata) -> metadata.snapshots().size() + metadata.lastColumnId())
-            .build());
+            .build(),
+        new SharedLocations());
   }
 
   private TableLoader(
       ObjectStore store,
       List<ObjectStore> dataRoots,
       IcebergCatalogs catalogs,
-      Cache<String, TableMetadata> metadataFiles) {
+      Cache<String, TableMetadata> metadataFiles,
+      SharedLocations sharedLocations) {
+    this.sharedLocations = sharedLocations;
     this.metadataFiles = metadataFiles;
     this.store = store;
     this.dataRoots = dataRoots;
@@ -80,7 +86,11 @@ public final class TableLoader {
   /** Returns a loader that also has the catalogs that {@code submission} adds. */
   public TableLoader addCatalogs(Submission submission) {
     return new TableLoader(
-        store, dataRoots, catalogs.addCatalogs(submission.getExtraTablesMap()), metadataFiles);
+        store,
+        dataRoots,
+        catalogs.addCatalogs(submission.getExtraTablesMap()),
+        metadataFiles,
+        sharedLocations);
   }
 
   public ProtectedLocations findProtectedLocations(Submission submission) {
@@ -94,6 +104,16 @@ public final class TableLoader {
    */
   public boolean overlapsOtherTable(String name, String rootUri, Predicate<String> isProtected) {
     return SharedLocations.overlapsOtherTable(getExternalTable(name), rootUri, isProtected);
+  }
+
+  /**
+   * Returns whether {@code snapshot} of the external table {@code name} has a file of another table
+   * in its location whose name satisfies {@code isProtected}. A renamed table keeps its location,
+   * which a new table with its former name can get too.
+   */
+  public boolean sharesFilesWithOtherTable(
+      String name, TableSnapshot snapshot, Predicate<String> isProtected) {
+    return sharedLocations.sharesFiles(getExternalTable(name), snapshot, isProtected);
   }
 
   public boolean isExternal(String name) {

@@ -139,17 +139,15 @@ final class WriteCleanup {
         });
     SetMultimap<String, String> urisByName = HashMultimap.create();
     selectOwnedUris(candidateUris, locations).forEach(uri -> urisByName.put(getFileName(uri), uri));
-    owner.ifPresent(table ->
-        SnapshotExpiry.visitUsedFiles(
-            table,
-            urisByName.keySet().stream().anyMatch(name -> !name.endsWith(".metadata.json")),
-            directories.getFirstSequenceNumber(),
-            path ->
-                urisByName
-                    .get(getFileName(path))
-                    .removeIf(uri ->
-                        CanonicalUris.toPrefix(uri)
-                            .equals(CanonicalUris.toPrefix(table.resolvePath(path))))));
+    owner.ifPresent(
+        table -> removeUsedFiles(urisByName, table, directories.getFirstSequenceNumber()));
+    if (isExternal
+        && !urisByName.values().stream().allMatch(uri -> uri.startsWith(directoryUri + "/"))) {
+      SharedLocations.visitOverlappingTables(
+          tables.getExternalTable(directories.getExternalTableName()),
+          locations,
+          other -> removeUsedFiles(urisByName, other, 0));
+    }
     BackgroundThreads.mapConcurrently(
         List.copyOf(urisByName.values()),
         DELETION_THREAD_COUNT,
@@ -157,6 +155,20 @@ final class WriteCleanup {
           deleteFile(uri);
           return uri;
         });
+  }
+
+  private static void removeUsedFiles(
+      SetMultimap<String, String> urisByName, TargetTable table, long firstSequenceNumber) {
+    SnapshotExpiry.visitUsedFiles(
+        table,
+        urisByName.keySet().stream().anyMatch(name -> !name.endsWith(".metadata.json")),
+        firstSequenceNumber,
+        path ->
+            urisByName
+                .get(getFileName(path))
+                .removeIf(uri ->
+                    CanonicalUris.toPrefix(uri)
+                        .equals(CanonicalUris.toPrefix(table.resolvePath(path)))));
   }
 
   private List<String> selectOwnedUris(List<String> uris, List<String> locations) {

@@ -107,6 +107,20 @@ public final class IcebergSnapshots {
         derived.version());
   }
 
+  /** Returns the UUID of the table of {@code snapshot}. */
+  public static String getTableId(TableSnapshot snapshot) {
+    return getState(snapshot).tableId();
+  }
+
+  /** Returns the metadata file whose versions {@code snapshot} gives access to, if it has one. */
+  public static Optional<String> findMetadataLocation(TableSnapshot snapshot) {
+    return Optional.ofNullable(getState(snapshot).metadataLocation());
+  }
+
+  private static IcebergState getState(TableSnapshot snapshot) {
+    return ((IcebergVersion) Objects.requireNonNull(snapshot.version())).state();
+  }
+
   /** Reads a {@code *.metadata.json} file. */
   public static TableMetadata readMetadata(String location) {
     return IcebergErrors.runRead(

@@ -12,7 +12,6 @@ import dev.waybill.coordinator.access.Grant;
 import dev.waybill.coordinator.access.Privilege;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.storage.store.ObjectStores;
-import dev.waybill.testing.ExpectedFailure;
 import dev.waybill.testing.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -241,12 +240,38 @@ class FileOwnershipTest extends CommitFixture {
     Path file = directory.resolve(listTableFiles().getFirst());
     server.catalog.renameTable(TableIdentifier.of("db", "t"), TableIdentifier.of("db", "u"));
     runSql(CREATE);
+    UserService users = cluster.getService().getAccess().getUsers();
+    users.putUser("analyst", List.of());
+    users.addGrant("analyst", new Grant(Privilege.WRITE, "lake.db.t"));
+    assertThat(runAsAnalyst(SELECT)).isEqualTo("[[1]]");
+    server.catalog.renameTable(TableIdentifier.of("db", "u"), TableIdentifier.of("db", "w"));
+    addFile("", file);
+    long snapshotId = loadTable("t").currentSnapshot().snapshotId();
+
+    assertDenied(SELECT);
+    runSql("TRUNCATE lake.db.t");
+    assertDenied("FROM lake.db.t AT (VERSION => %d)".formatted(snapshotId));
+    vacuumTable();
+
+    assertThat(listTableFiles()).map(directory::resolve).containsExactly(file);
+    assertThat(runAsAnalyst(SELECT)).isEqualTo("[]");
+  }
+
+  @Test
+  void protectsATableFromTheWritePathOfAnotherOne() throws IOException {
+    runSql("CREATE TABLE lake.db.u AS SELECT 7 AS v");
+    Path file = directory.resolve(listTableFiles().getFirst());
+    runSql(CREATE);
+    loadTable("t")
+        .updateProperties()
+        .set("write.data.path", directory.resolve("warehouse/db/u/data").toString())
+        .commit();
     addFile("", file);
     runSql("TRUNCATE lake.db.t");
 
     vacuumTable();
 
-    ExpectedFailure.verifyOutcome(Files.exists(file) ? "kept" : "deleted", "kept", "deleted");
+    assertThat(listTableFiles()).map(directory::resolve).containsExactly(file);
   }
 
   @Test

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.common.id.QueryId;
+import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.EmbeddedCluster;
-import dev.waybill.storage.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +47,8 @@ class LoggedAttemptTest extends CommitFixture {
     copyObjects(FIXTURE.resolve("warehouse"), WAREHOUSE);
     copyObjects(FIXTURE.resolve("store"), clusterDirectory.resolve("store"));
     String metadataLocation = directory.resolve("00000-table.metadata.json").toString();
-    new InMemoryFileIO().addFile(metadataLocation, Files.readAllBytes(FIXTURE.resolve("table.json")));
+    new InMemoryFileIO()
+        .addFile(metadataLocation, Files.readAllBytes(FIXTURE.resolve("table.json")));
     server.catalog.registerTable(TABLE, metadataLocation);
     if (outcome == RequestOutcome.APPLIED) {
       applyRequest();
@@ -56,7 +57,14 @@ class LoggedAttemptTest extends CommitFixture {
     }
 
     cluster.close();
-    cluster = new EmbeddedCluster(clusterDirectory, directory.resolve("data"), Map.of("lake", server.getUrl()), 1, 2, 512L << 20);
+    cluster =
+        new EmbeddedCluster(
+            clusterDirectory,
+            directory.resolve("data"),
+            Map.of("lake", server.getUrl()),
+            1,
+            2,
+            512L << 20);
 
     assertThat(awaitRows(INSERT_ID)).startsWith("[[1, ");
     assertThatThrownBy(this::applyRequest).isInstanceOf(CommitFailedException.class);
@@ -72,6 +80,8 @@ class LoggedAttemptTest extends CommitFixture {
   private static void copyObjects(Path sourceDirectory, Path targetDirectory) {
     ObjectStore source = ObjectStores.open(sourceDirectory.toString());
     ObjectStore target = ObjectStores.open(targetDirectory.toString());
-    source.visitObjects("", object -> target.putObject(object.key(), source.readObject(object.key()).orElseThrow()));
+    source.visitObjects(
+        "",
+        object -> target.putObject(object.key(), source.readObject(object.key()).orElseThrow()));
   }
 }
