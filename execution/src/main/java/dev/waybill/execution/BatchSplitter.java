@@ -4,6 +4,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.DictionaryIdentity;
 import dev.waybill.common.vector.DictionaryVector;
 import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.vector.Selections;
@@ -11,7 +12,6 @@ import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.ViewSelector;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the batches whose copies would be too large: those that repeat long strings through a
@@ -27,7 +27,7 @@ public final class BatchSplitter implements BatchSink {
   private final List<Type> types;
   private final int maxRowCount;
   private final BatchSink output;
-  private final @Nullable BytesVector[] dictionaries;
+  private final DictionaryIdentity[] dictionaries;
   private final long[] maxEntryLengths;
   private List<ViewSelector> selectors = List.of();
 
@@ -36,7 +36,8 @@ public final class BatchSplitter implements BatchSink {
     this.types = types;
     this.output = output;
     maxRowCount = RowWidths.computeRowLimitForColumns(columnCount);
-    dictionaries = new BytesVector[types.size()];
+    dictionaries = new DictionaryIdentity[types.size()];
+    Arrays.setAll(dictionaries, _ -> new DictionaryIdentity());
     maxEntryLengths = new long[types.size()];
   }
 
@@ -69,13 +70,11 @@ public final class BatchSplitter implements BatchSink {
     } while (start < rowCount);
   }
 
-  @SuppressWarnings("ReferenceEquality") // Dictionaries are immutable and compared by identity.
   private long findMaxLength(int columnIndex, DictionaryVector strings, int rowCount) {
     if (strings.entryCount() > MAX_MEASURED_ENTRY_COUNT) {
       return RowWidths.measureMaxRowBytes(new Batch(rowCount, strings));
     }
-    if (strings.dictionary() != dictionaries[columnIndex]) {
-      dictionaries[columnIndex] = strings.dictionary();
+    if (dictionaries[columnIndex].replaceDictionary(strings.dictionary())) {
       maxEntryLengths[columnIndex] =
           RowWidths.measureMaxRowBytes(new Batch(strings.entryCount(), strings.dictionary()));
     }

@@ -10,8 +10,8 @@ public final class RowWidths {
   private static final long MAX_BATCH_BYTES = 4 << 20;
   private static final int MEAN_WIDTH_MARGIN = 4;
 
-  /** With more columns, arrays of {@link Batch#MAX_ROW_COUNT} rows would exceed 8 MiB per batch. */
-  private static final int MAX_FULL_LENGTH_COLUMN_COUNT = 512;
+  /** With more columns, arrays of {@link Batch#MAX_ROW_COUNT} rows would exceed 2 MiB per batch. */
+  private static final int MAX_FULL_LENGTH_COLUMN_COUNT = 128;
 
   private static final int MAX_WIDE_BATCH_VALUE_COUNT = 128 << 10;
 

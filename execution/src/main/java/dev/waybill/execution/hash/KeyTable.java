@@ -195,8 +195,9 @@ public final class KeyTable {
 
   private void readStoredFields(
       ObjIntConsumer<KeyFields> converter, ObjIntConsumer<KeyFields> consumer) {
-    for (int startId = 0; startId < store.getKeyCount(); startId += Batch.MAX_ROW_COUNT) {
-      int count = Math.min(Batch.MAX_ROW_COUNT, store.getKeyCount() - startId);
+    int rowLimit = RowWidths.computeRowLimitForColumns(keyTypes.length);
+    for (int startId = 0; startId < store.getKeyCount(); startId += rowLimit) {
+      int count = Math.min(rowLimit, store.getKeyCount() - startId);
       KeyFields fields = decoder.readFields(store, layout, startId, count);
       converter.accept(fields, count);
       consumer.accept(fields, count);

@@ -2,11 +2,11 @@ package dev.waybill.execution.hash;
 
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.DictionaryIdentity;
 import dev.waybill.common.vector.DictionaryVector;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.StringVector;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Replaces one thread's strings with their ids in a {@link StringTable}. */
 final class StringEncoder {
@@ -31,7 +31,7 @@ final class StringEncoder {
   private final StringWords words = new StringWords();
   private int[] rows = new int[0];
   private int[] ids = new int[0];
-  private @Nullable BytesVector dictionary;
+  private final DictionaryIdentity dictionary = new DictionaryIdentity();
   private long dictionaryRowCount;
   private boolean hasEntryIds;
   private boolean isIdentityTranslation;
@@ -49,7 +49,7 @@ final class StringEncoder {
 
   /** Discards the cached ids, which a change of the table has invalidated. */
   void clearCache() {
-    dictionary = null;
+    dictionary.clearDictionary();
   }
 
   /**
@@ -95,6 +95,7 @@ final class StringEncoder {
     for (int wordIndex = 1; wordIndex < words.getWordCount(); wordIndex++) {
       words.readWords(wordIndex, fields.allocateValues(firstIndex + wordIndex, rowCount));
     }
+    words.releaseSource();
     int longCount = words.getLongCount();
     if (longCount > 0) {
       int[] longRows = words.getLongIndexes();
@@ -124,10 +125,8 @@ final class StringEncoder {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // A dictionary is identified by its reference.
   private boolean prepareCache(DictionaryVector strings, int rowCount) {
-    if (strings.dictionary() != dictionary) {
-      dictionary = strings.dictionary();
+    if (dictionary.replaceDictionary(strings.dictionary())) {
       dictionaryRowCount = 0;
       hasEntryIds = false;
     }

@@ -98,6 +98,7 @@ final class StringTable {
       for (int wordIndex = 0; wordIndex < store.getWordCount(); wordIndex++) {
         words.readWords(wordIndex, batch.allocateWords(wordIndex));
       }
+      words.releaseSource();
       hashLongStrings(source, rows);
       mapWords(source, rows, count, batch, ids);
       if (words.getLongCount() > 0) {

@@ -25,7 +25,9 @@ final class StringWords {
   private static final long[] BYTE_MASKS =
       IntStream.range(0, 128).mapToLong(StringWords::computeByteMask).toArray();
 
-  private byte[] data = new byte[0];
+  private static final byte[] NO_BYTES = {};
+
+  private byte[] data = NO_BYTES;
   private int[] gatheredStarts = new int[0];
   private int[] starts = gatheredStarts;
   private int[] lengths = new int[0];
@@ -79,6 +81,12 @@ final class StringWords {
       maxShortLength = flagLongStrings(lengths, count, longIndexes);
       longCount = Selections.selectFlaggedRows(longIndexes, count);
     }
+  }
+
+  /** Ends the current batch, so that its source, which may be a dictionary, can be collected. */
+  void releaseSource() {
+    data = NO_BYTES;
+    starts = gatheredStarts;
   }
 
   /** Returns the number of words that the current batch requires. */

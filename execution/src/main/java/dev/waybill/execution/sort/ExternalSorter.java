@@ -26,11 +26,6 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
 
   private static final int MAX_MERGE_WIDTH = 64;
 
-  /**
-   * A merge holds at least five batches, whatever its reservation, so wide rows get smaller ones.
-   */
-  private static final int MAX_BATCH_VALUE_COUNT = 512 << 10;
-
   /** A sorted file, whose rows have been merged {@code level} times. */
   private record Run(SpillFile file, int level) {}
 
@@ -69,12 +64,15 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
     inputRowCount += batch.rowCount();
     maxRowBytes = Math.max(maxRowBytes, RowWidths.measureMaxRowBytes(batch));
     inputStringBytes += buffer.getStringBytes() - previousBytes;
-    // Arrays double before the sort starts, so growth and sorting can share one margin.
+    // Arrays double before the sort starts, so growth and sorting can share one margin. An array
+    // stays reachable while it is copied.
     long retainedBytes = buffer.getRetainedBytes() + callerBytes;
     long requiredBytes =
         retainedBytes
             + buffer.getExpansionBytes()
-            + Math.max(retainedBytes, (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount());
+            + Math.max(
+                retainedBytes + buffer.getMaxColumnBytes(),
+                (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount());
     if ((requiredBytes > MAX_ARRAY_LENGTH && hasFullArray()) || !reserveMemory(requiredBytes)) {
       spillBuffer();
     }
@@ -96,7 +94,7 @@ public final class ExternalSorter implements BatchSink, AutoCloseable {
     return Integer.highestOneBit(
         Math.min(
             RowWidths.computeMeanRowLimit(inputStringBytes, inputRowCount),
-            Math.ceilDiv(MAX_BATCH_VALUE_COUNT, Math.max(1, order.columns().size()))));
+            RowWidths.computeRowLimitForColumns(order.columns().size())));
   }
 
   public boolean hasSpilled() {

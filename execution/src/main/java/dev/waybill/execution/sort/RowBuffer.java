@@ -64,6 +64,15 @@ final class RowBuffer {
     return bytes;
   }
 
+  /** Returns the retained size of the largest column. */
+  long getMaxColumnBytes() {
+    long bytes = 0;
+    for (AdaptiveColumnBuilder column : columns) {
+      bytes = Math.max(bytes, column.getRetainedBytes());
+    }
+    return bytes;
+  }
+
   /** Returns an upper bound of the growth if all encoded columns stop encoding. */
   long getExpansionBytes() {
     long bytes = 0;

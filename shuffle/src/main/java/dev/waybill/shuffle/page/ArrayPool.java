@@ -1,5 +1,6 @@
 package dev.waybill.shuffle.page;
 
+import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
 import java.util.ArrayDeque;
@@ -19,14 +20,14 @@ public final class ArrayPool {
   private static final int MAX_ARRAY_COUNT = 256;
 
   /**
-   * An idle array. Beyond the limit it is only weakly reachable, and reusable until it is
-   * collected.
+   * An idle array, which is reusable until it is collected. It is softly reachable, because a task
+   * that does not use this pool may need the memory, and beyond the limit only weakly.
    */
   private static final class Entry extends WeakReference<Object> {
     final Class<?> arrayClass;
     final int length;
     final long byteCount;
-    @Nullable Object retainedArray;
+    final SoftReference<Object> retention;
 
     Entry(Object array, int length) {
       super(array);
@@ -35,7 +36,7 @@ public final class ArrayPool {
       byteCount =
           (long) length
               * (array instanceof long[] ? Long.BYTES : array instanceof int[] ? Integer.BYTES : 1);
-      retainedArray = array;
+      retention = new SoftReference<>(array);
     }
   }
 
@@ -82,7 +83,7 @@ public final class ArrayPool {
       idleBytes += entry.byteCount;
       while (idleBytes > limitBytes || idleArrays.size() > MAX_ARRAY_COUNT) {
         Entry oldest = idleArrays.removeLast();
-        oldest.retainedArray = null;
+        oldest.retention.clear();
         idleBytes -= oldest.byteCount;
         evictedArrays.addFirst(oldest);
         if (evictedArrays.size() > MAX_ARRAY_COUNT) {
@@ -104,7 +105,7 @@ public final class ArrayPool {
     Entry entry = removeEntry(idleArrays, arrayClass, length);
     if (entry != null) {
       idleBytes -= entry.byteCount;
-      return entry.retainedArray;
+      return entry.retention.get();
     }
     entry = removeEntry(evictedArrays, arrayClass, length);
     return entry == null ? null : entry.get();

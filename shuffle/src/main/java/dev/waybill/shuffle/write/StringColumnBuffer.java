@@ -5,6 +5,7 @@ import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.BytesVectorBuilder;
+import dev.waybill.common.vector.DictionaryIdentity;
 import dev.waybill.common.vector.DictionaryVector;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.shuffle.page.ArrayPool;
@@ -35,7 +36,7 @@ final class StringColumnBuffer extends ColumnBuffer {
   private byte[] sortedBytes = {};
 
   /** The input dictionary that {@link #idsBySourceId} translates; -1 is an entry not yet seen. */
-  private @Nullable BytesVector sourceDictionary;
+  private final DictionaryIdentity sourceDictionary = new DictionaryIdentity();
 
   private int[] idsBySourceId = {};
 
@@ -56,6 +57,7 @@ final class StringColumnBuffer extends ColumnBuffer {
         return;
       }
       isPlain = true;
+      idsBySourceId = new int[0];
       plainOffsets = pool.acquireInts(capacity + 1);
       plainOffsets[0] = 0;
       for (int start = 0; start < rowOffset; start += Batch.MAX_ROW_COUNT) {
@@ -218,10 +220,9 @@ final class StringColumnBuffer extends ColumnBuffer {
     return true;
   }
 
-  @SuppressWarnings("ReferenceEquality") // Dictionaries are immutable and compared by identity.
   private boolean tryTranslateIds(DictionaryVector source, int count, int rowOffset) {
-    if (source.dictionary() != sourceDictionary || source.entryCount() != idsBySourceId.length) {
-      sourceDictionary = source.dictionary();
+    if (sourceDictionary.replaceDictionary(source.dictionary())
+        || source.entryCount() != idsBySourceId.length) {
       idsBySourceId = new int[source.entryCount()];
       Arrays.fill(idsBySourceId, -1);
     }

@@ -4,6 +4,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.RowWidths;
 import dev.waybill.storage.cache.CacheKey;
 import dev.waybill.storage.cache.ContentCache;
 import dev.waybill.storage.parquet.ParquetColumn;
@@ -75,7 +76,8 @@ final class OpenSplit {
 
   static int getMaxBatchRowCount(int columnCount, long storedRowBytes) {
     long rowBytes = Math.max(storedRowBytes, Long.BYTES * (columnCount + 1L));
-    return Math.clamp(TARGET_BATCH_BYTES / rowBytes, 1, Batch.MAX_ROW_COUNT);
+    return Math.clamp(
+        TARGET_BATCH_BYTES / rowBytes, 1, RowWidths.computeRowLimitForColumns(columnCount));
   }
 
   ParquetFile getFile() {

@@ -231,6 +231,10 @@ final class ColumnWriter {
       RleEncoder.encodeValues(pageIntegers, pageValueCount, bitWidth, body);
       return Encoding.RLE_DICTIONARY;
     }
+    dictionary.releaseLookupTable();
+    if (!encodings.contains(Encoding.RLE_DICTIONARY)) {
+      dictionary.releaseEntries();
+    }
     body.writeBytes(pageValues.getArray(), 0, pageValues.getSize());
     return Encoding.PLAIN;
   }

@@ -15,7 +15,7 @@ final class DictionaryEncoder {
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final int valueWidth;
-  private final ByteOutput entries = new ByteOutput();
+  private ByteOutput entries = new ByteOutput();
   private int[] entryOffsets = new int[17];
 
   /** The bits of each entry of up to 8 bytes, or the hash of a longer entry. */
@@ -44,6 +44,19 @@ final class DictionaryEncoder {
     return entries.getArray().length
         + (long) (Long.BYTES + Integer.BYTES) * entryKeys.length
         + (long) Short.BYTES * slots.length;
+  }
+
+  /** Ends the encoding: {@link #tryEncodeValues} must not be called afterwards. */
+  void releaseLookupTable() {
+    entryOffsets = new int[0];
+    entryKeys = new long[0];
+    slots = new short[0];
+  }
+
+  /** Discards the entries of a dictionary that no page uses. */
+  void releaseEntries() {
+    entries = new ByteOutput();
+    entryCount = 0;
   }
 
   /** Stores the ids of the {@code count} values, or returns false if too many are distinct. */

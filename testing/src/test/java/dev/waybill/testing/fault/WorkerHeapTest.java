@@ -1,12 +1,10 @@
 package dev.waybill.testing.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import dev.waybill.benchmark.reference.DuckDb;
 import dev.waybill.cli.client.WaybillClient;
-import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryRequest;
@@ -108,12 +106,12 @@ class WorkerHeapTest {
             10_000,
             "PIVOT (SELECT id % 1000 AS x, id // 2 AS g, id / 7 AS v FROM events WHERE id < 20000) ON x IN ("
                 + repeatTerm("%d", 1000)
-                + ") USING sum(v) GROUP BY g"));
-  }
-
-  static Stream<Arguments> listKnownFailures() {
-    return Stream.of(
+                + ") USING sum(v) GROUP BY g"),
         argumentSet("sort of adjacent long rows", 400_000, "FROM events ORDER BY severity, id"),
+        argumentSet(
+            "500 grouping keys",
+            6000,
+            "SELECT " + repeatTerm("n%1$d, s%1$d", 250) + ", count(*) FROM wide GROUP BY ALL"),
         argumentSet("wide DISTINCT", 6000, "SELECT DISTINCT * FROM wide"),
         argumentSet(
             "wide deduplication",
@@ -125,15 +123,6 @@ class WorkerHeapTest {
   @MethodSource("listQueries")
   void runsWithinTheHeap(long expectedRowCount, String sql) {
     assertThat(countRows(sql)).isEqualTo(expectedRowCount);
-  }
-
-  /** Expected to fail: these queries can exhaust the heap. Any other outcome must be correct. */
-  @ParameterizedTest
-  @MethodSource("listKnownFailures")
-  void mayExhaustTheHeap(long expectedRowCount, String sql) {
-    QueryInfo query = client.runQuery(QueryRequest.of(sql, QuerySettings.DEFAULTS), _ -> {});
-    assumeFalse(query.error() != null && query.error().code() == ErrorCode.OUT_OF_MEMORY);
-    assertThat(query.requireResult().rowCount()).isEqualTo(expectedRowCount);
   }
 
   private static long countRows(String sql) {
