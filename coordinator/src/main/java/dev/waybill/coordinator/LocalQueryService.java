@@ -59,12 +59,23 @@ final class LocalQueryService implements QueryService {
   private final Principal principal;
   private final SqlPlanner planner;
   private final LeaderTerm.Resources resources;
+  private final CheckExecutor checkPool;
 
   LocalQueryService(
       Leadership leadership,
       SqlPlanner planner,
       LeaderTerm.Resources resources,
       Principal principal) {
+    this(leadership, planner, resources, new CheckExecutor(resources.plannerPool()), principal);
+  }
+
+  private LocalQueryService(
+      Leadership leadership,
+      SqlPlanner planner,
+      LeaderTerm.Resources resources,
+      CheckExecutor checkPool,
+      Principal principal) {
+    this.checkPool = checkPool;
     leader = new LeaderCalls(leadership);
     this.principal = principal;
     this.leadership = leadership;
@@ -75,7 +86,7 @@ final class LocalQueryService implements QueryService {
   @Override
   public QueryService forPrincipal(Principal caller) {
     return new AuthorizedQueryService(
-        new LocalQueryService(leadership, planner, resources, caller));
+        new LocalQueryService(leadership, planner, resources, checkPool, caller));
   }
 
   @Override
@@ -284,8 +295,7 @@ final class LocalQueryService implements QueryService {
   }
 
   private <T> T runPlanner(Supplier<T> work) {
-    return BackgroundReads.awaitResult(
-        CompletableFuture.supplyAsync(work, resources.plannerPool()));
+    return BackgroundReads.awaitResult(CompletableFuture.supplyAsync(work, checkPool));
   }
 
   private Catalog readUnverifiedCatalog() {

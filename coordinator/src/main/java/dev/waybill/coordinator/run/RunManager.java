@@ -83,6 +83,10 @@ public final class RunManager {
       attachToQuery(statement, new QueryId(query.submission().getQueryId()));
     }
     runs.values().forEach(run -> run.statements.forEach(this::cancelDependents));
+    // A cancellation is several records, of which the previous leader may have logged only some.
+    runs.values().stream()
+        .filter(run -> run.logged.getRecord().getIsCanceled())
+        .forEach(run -> context.eventLoop().execute(() -> cancelRun(run)));
     runs.values().stream().filter(run -> run.getUnadmittedCount() > 0).forEach(admissibleRuns::add);
     requestAdmission();
   }

@@ -9,6 +9,7 @@ import dev.waybill.coordinator.record.RunTable;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.sql.bucket.BucketOffer;
+import dev.waybill.sql.bucket.LayoutSelector;
 import dev.waybill.sql.cost.ClusterShape;
 import java.util.HashMap;
 import java.util.List;
@@ -149,7 +150,13 @@ final class StatementPlanner {
    */
   private CompletableFuture<ExecutablePlan> startPlanning(ActiveStatement statement) {
     if (statement.run.pass.hasMember(statement)) {
-      return startPlanning(statement, offers.listOffers());
+      return startPlanning(
+          statement,
+          LayoutSelector.restrictPassOffers(
+              offers.listOffers(),
+              statement.run.pass.layouts,
+              QuerySettings.ofValidEntries(run.getRecord().getSettingsMap()),
+              queries.getClusterShape()));
     }
     boolean usesBuckets =
         allowsBuckets()

@@ -46,6 +46,20 @@ class RecoveryTest {
   }
 
   @Test
+  void finishesACancellationOfWhichOnlyTheFirstRecordIsLogged() {
+    cluster.taskDurationMillis = _ -> 20_000;
+    SimulatedClient client = cluster.submitQuery(SyntheticQuery.createChain(1, 1, Volume.TINY));
+    cluster.events.runFor(2000);
+    cluster.coordinators.forEach(coordinator -> coordinator.process.crash());
+    var record = LogRecord.newBuilder().setCanceledSubmissionId(client.run.getSubmissionId());
+    FencedLog.recoverLog(cluster.store).log().appendRecords(List.of(record.build().toByteArray()));
+    client.isCancelRequested = true;
+    cluster.restartCoordinator(0);
+
+    assertThat(cluster.awaitOutcome(client).state()).isEqualTo(QueryState.CANCELED);
+  }
+
+  @Test
   void acceptsAReportWithADueCheckpointInTheBatchOfACancellation() {
     cluster.taskDurationMillis = _ -> 3200;
     SimulatedClient client = cluster.submitQuery(SyntheticQuery.createChain(2, 4, Volume.TINY));

@@ -185,6 +185,29 @@ public final class LayoutSelector {
             MAX_BUCKET_COUNT_RATIO * chooseBucketCount(shape, rowCount));
   }
 
+  /**
+   * Returns {@code offers} for a member of a pass. The planner accepts any bucket count for a pass,
+   * so a large count that the member's run has not selected is offered without one.
+   */
+  public static List<BucketOffer> restrictPassOffers(
+      List<BucketOffer> offers,
+      LayoutSelection selection,
+      QuerySettings settings,
+      ClusterShape shape) {
+    int selectedCount =
+        selection.listOffers().stream()
+            .mapToInt(offer -> offer.layout().bucketCount())
+            .max()
+            .orElse(0);
+    return Lists.map(
+        offers,
+        offer ->
+            offer.layout().bucketCount() > selectedCount
+                    && hasExcessiveBuckets(offer.layout(), settings, shape, /* rowCount= */ 0)
+                ? offer.withoutPass()
+                : offer);
+  }
+
   static int chooseBucketCount(ClusterShape shape, double rowCount) {
     return (int)
         Math.min(

@@ -78,18 +78,28 @@ class LayoutSelectorTest {
                 .listOffers())
         .extracting(offer -> offer.layout().bucketCount())
         .containsExactly(isAdopted ? cachedCount : 1024);
-    QueryPlan singlePlan =
-        QueryPlanner.planQuery(
-            query,
-            new StageOutput.Result(query.fields()),
-            settings,
-            shape,
-            List.of(cached.getFirst().withoutPass()));
-    assertThat(
-            singlePlan.stages().stream()
-                .flatMap(stage -> stage.root().findNodes(Scan.class).stream())
-                .anyMatch(scan -> scan.buckets() != null))
+    assertThat(readsBuckets(query, settings, shape, List.of(cached.getFirst().withoutPass())))
         .isEqualTo(isAdopted);
+    // A member of a pass has no selection after a failover.
+    List<BucketOffer> passOffers =
+        LayoutSelector.restrictPassOffers(cached, LayoutSelection.EMPTY, settings, shape);
+    assertThat(readsBuckets(query, settings, shape, passOffers)).isEqualTo(isAdopted);
+    var selection = new LayoutSelection(List.of(new LayoutSelection.Choice(created, 0, 0)));
+    assertThat(LayoutSelector.restrictPassOffers(cached, selection, settings, shape))
+        .isEqualTo(cached);
+  }
+
+  private static boolean readsBuckets(
+      AnalyzedStatement.Query query,
+      QuerySettings settings,
+      ClusterShape shape,
+      List<BucketOffer> offers) {
+    QueryPlan plan =
+        QueryPlanner.planQuery(
+            query, new StageOutput.Result(query.fields()), settings, shape, offers);
+    return plan.stages().stream()
+        .flatMap(stage -> stage.root().findNodes(Scan.class).stream())
+        .anyMatch(scan -> scan.buckets() != null);
   }
 
   private static QuerySettings forcePartitions(int partitionCount) {
