@@ -3,7 +3,7 @@
 Found by a reviewer of the previous fix, and shown by the independent tester of clients (both models). Script: none.
 
 **Symptom.** An `INSERT` committed, and `dbt retry` repeated it if the latest error of its node was another one: a
-failed post-hook, or any failure of an earlier retry.
+failed post-hook, a cancellation by `--fail-fast`, or any failure of an earlier retry.
 
 **Cause.** The request id travelled in the node's error message, which each retry replaces.
 

@@ -149,17 +149,19 @@ class Client:
                     timeout=(CONNECT_TIMEOUT_SECONDS, READ_TIMEOUT_SECONDS),
                     verify=self.tls_trust_file or True,
                 )
-            except requests.exceptions.SSLError:
-                raise
             except (requests.ConnectionError, requests.Timeout, requests.exceptions.ChunkedEncodingError) as error:
                 failure = str(error)
+                is_final = is_refused = "CERTIFICATE_VERIFY_FAILED" in failure
             else:
                 if response.ok:
                     Client.leader_url = url
                     return response
                 failure = f"{url} answered {response.status_code}: {response.text}"
-                if response.status_code not in (429, 502, 503, 504):
-                    raise (WaybillError if response.status_code < 500 else UnansweredError)(failure)
+                is_final = response.status_code not in (429, 502, 503, 504)
+                is_refused = is_final and response.status_code < 500
+            if is_final:
+                # An earlier attempt may have been accepted.
+                raise (WaybillError if is_refused and attempt_count == 1 else UnansweredError)(failure)
             if attempt_count >= len(urls) and time.monotonic() > deadline:
                 raise UnansweredError(f"No leader answered within {self.retry_timeout_seconds} seconds: {failure}")
             time.sleep(RETRY_DELAY_SECONDS)

@@ -4,6 +4,7 @@ import json
 import os
 import pathlib
 import re
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -263,6 +264,31 @@ class AdapterTest(unittest.TestCase):
         with intercept_statement(ENDLESS, cancel_before_response), self.assertRaisesRegex(Exception, "CANCELED"):
             client.run_query(ENDLESS)
         self.assertEqual(list_unfinished_query_ids(), [])
+
+    def test_repeats_a_request_after_an_interrupted_handshake(self):
+        def interrupt_handshake(_):
+            raise requests.exceptions.SSLError(ssl.SSLEOFError(8, "EOF occurred in violation of protocol"))
+
+        def refuse_certificate(_):
+            raise requests.exceptions.SSLError(ssl.SSLCertVerificationError(1, "[SSL: CERTIFICATE_VERIFY_FAILED]"))
+
+        with intercept_statement("select 1", interrupt_handshake):
+            self.assertEqual(create_client().run_query("select 1")["state"], "SUCCEEDED")
+        with intercept_statement("select 1", refuse_certificate), self.assertRaisesRegex(Exception, "CERTIFICATE"):
+            create_client().run_query("select 1")
+
+    def test_compares_the_empty_string_in_a_partitioned_snapshot(self):
+        self.write_files({f"snapshots/{name}.sql": """{%% snapshot %s %%}
+            {{ config(strategy='check', check_cols='all', unique_key=%r, partition_by='region', hard_deletes=%r) }}
+            select id, region, if(id = 1, {{ var('night') }}, 1) as night from values (1, ''), (2, ''), (3, 'a') t(id, region)
+            where id < 3 or {{ var('night') }} = 1 {%% endsnapshot %%}""" % (name, key, hard_deletes)
+            for name, key, hard_deletes in (("keyed", ["id", "region"], "invalidate"), ("checked", "id", "new_record"))})
+        for night in (1, 2):
+            self.assertEqual(self.run_dbt("snapshot", night), {})
+        columns = "id, region, night, dbt_valid_to is null"
+        rows = [(1, None, 1, False), (1, None, 2, True), (2, None, 1, True), (3, "a", 1, False)]
+        self.assertEqual(self.read_table("keyed", columns), rows)
+        self.assertEqual(self.read_table("checked", columns), [*rows, (3, "a", 1, True)])
 
     def test_tries_each_coordinator_after_the_timeout(self):
         def time_out(_):

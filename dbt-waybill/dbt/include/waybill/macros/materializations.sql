@@ -76,6 +76,25 @@
 {# With a view, one MERGE both compares and changes the rows, so concurrent snapshots are serializable. #}
 {% macro build_snapshot_staging_table(strategy, sql, target_relation) %}
   {% set staging = adapter.allocate_staging_relation(target_relation, 'view') %}
-  {% do adapter.execute_staging_statement(create_view_as(staging, snapshot_staging_table(strategy, sql, target_relation))) %}
+  {% do adapter.execute_staging_statement(create_view_as(staging, waybill_get_snapshot_changes_sql(strategy, sql, target_relation))) %}
   {{ return(staging) }}
+{% endmacro %}
+
+{# A partition column that stores the empty string as NULL is compared as if both sides had the empty string. #}
+{% macro waybill_get_snapshot_changes_sql(strategy, sql, table) %}
+  {% set names = adapter.list_columns_without_empty_strings(table) %}
+  {% if not names %}
+    {{ return(snapshot_staging_table(strategy, sql, table)) }}
+  {% endif %}
+  {% set source = waybill_replace_nulls('(\n' ~ sql ~ '\n)', names) %}
+  {% set stored_rows = waybill_replace_nulls(table.render(), names) %}
+  {{ return(snapshot_staging_table(strategy, source, table).split(source)
+    | map('replace', 'from ' ~ table, 'from (' ~ stored_rows ~ ')') | join(source)) }}
+{% endmacro %}
+
+{# Selects the rows of `source`, with the empty string for NULL in the columns `names`. #}
+{% macro waybill_replace_nulls(source, names) %}
+  select {% for column in waybill_describe(source) -%}
+    {{ 'coalesce(' ~ column.quoted ~ ", '') as " if column.name | lower in names }}{{ column.quoted }}{{ ', ' if not loop.last }}
+  {%- endfor %} from {{ source }}
 {% endmacro %}
