@@ -8,9 +8,21 @@ fraction is truncated and a value beyond 64 bits wraps.
 **Cause.** Arrow's driver converts each value to the type that the server declared before it knew the setter. The server
 receives the same bytes for 0.1 and 0.10000000000000000001.
 
-**Fix.** None. The converters of driver 19.0.0 for numbers, text, binary values, lists, structs, maps and unions were
-read for a type that accepts `setInt` and keeps a `BigDecimal`, and there is none. Write `?::DECIMAL(38, s)`, or
-`?::VARCHAR::BIGINT` with `setString`.
+**Fix.** None is possible without refusing documented calls. The driver reads the declared types once, before any
+setter, and sends only the converted value. These are all its converters that accept a number, from the source of 19.0.0;
+20.0.0 has the same:
+
+| Declared type | Accepts | Equal bytes for |
+|---|---|---|
+| Floating point | Every `Number`, by `doubleValue()` or `floatValue()` | 0.1 and 0.10000000000000000001 |
+| Integer | Every `Number`, by `longValue()` or `intValue()` | 2, 2.7 and 2^64 + 2 |
+| Decimal | Only a `BigDecimal` of the declared scale | None |
+| Timestamp | Only a `Long` | None |
+| Date, time | Only an `Integer` | None |
+
+A type that accepts both `setInt` and `setBigDecimal` is thus one of the first two. The server cannot answer two equal
+requests differently, and refusing them would refuse 0.1 or 2. For the same reason, `real_column * ?` is a `DOUBLE` after
+every setter, unlike its literal. Write `?::DECIMAL(38, s)`, or `?::VARCHAR::BIGINT` with `setString`.
 
 **Rejected.** Declaring a decimal, text or the strict 64-bit type makes `setInt` and the other documented setters fail,
 also for `id = ?` and `LIMIT ?`.

@@ -46,6 +46,8 @@ class Client:
 
     # dbt opens a connection for each node, and each would otherwise wait for a paused coordinator.
     leader_url: ClassVar[str] = ""
+    # The tables that the statements of this dbt command have modified.
+    modified_table_names: ClassVar[set[str]] = set()
 
     coordinator_urls: list[str]
     token: str = field(repr=False)
@@ -76,6 +78,8 @@ class Client:
 
     def run_request(self, sql: str, request: Request) -> dict[str, Any]:
         query = self.submit_query(sql, request)
+        if not query["sql"].startswith(request.sql_prefix):
+            raise WaybillError("A concurrent `dbt retry` has taken over this node")
         self.running_query_id = query["query_id"]
         try:
             if self.is_canceled:
@@ -90,6 +94,8 @@ class Client:
         self.running_query_id = None
         if query["state"] != "SUCCEEDED":
             raise WaybillError("{code}: {message}".format(**query["error"]))
+        if write := query["result"].get("write"):
+            Client.modified_table_names.add(write["table_name"])
         return query
 
     def wait_for_earlier_queries(self) -> None:

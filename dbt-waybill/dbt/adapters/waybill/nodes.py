@@ -33,6 +33,7 @@ class NodeAdapter(SQLAdapter):
         super().__init__(config, mp_context)
         self.staging_suffix = f"__dbt_tmp_{int(time.time())}_{secrets.token_hex(4)}"
         self.node_state = NodeState()
+        Client.modified_table_names.clear()
         self.retried_invocation_id = inherit_first_invocation_id(config.project_root, config.target_path)
         if threading.current_thread() is threading.main_thread() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
             # dbt cancels its queries on SystemExit, as on SIGINT.

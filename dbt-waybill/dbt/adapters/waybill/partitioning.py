@@ -9,6 +9,7 @@ def normalize_partition_fields(texts: list[str]) -> list[str]:
     fields = []
     for text in re.findall(r"(?:`[^`]*`|\([^)]*\)|[^,])+", ",".join(texts).lower()):
         text = re.sub(r"\s*([(),])\s*", r"\1", text.strip()).replace("`", "")
+        text = re.sub(r"\((.+),(\d+)\)$", r"(\2,\1)", text)
         fields.append(re.sub(r"^identity\((.*)\)$", r"\1", re.sub(r"^(\w+)s\(", r"\1(", text)))
     return sorted(fields)
 

@@ -10,6 +10,7 @@ import os
 import uuid
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import click
 from dbt.adapters.waybill.client import Client, Request, WaybillError
@@ -31,6 +32,10 @@ def inherit_first_invocation_id(project_root: str, target_path: str) -> str | No
             os.environ[METADATA_VARIABLE] = metadata["env"].get(METADATA_KEY) or metadata["invocation_id"]
     reset_metadata_vars()
     return os.environ.get(METADATA_VARIABLE)
+
+
+def get_written_name(result: dict[str, Any]) -> str | None:
+    return result["write"]["table_name"] if result.get("write") else result.get("created_table")
 
 
 @dataclass(frozen=True)
@@ -59,6 +64,11 @@ class ModelAttempts:
                     raise WaybillError(
                         f"The model has changed since query {query['query_id']} of the retried command committed its"
                         " rows. To execute it again, use another command than `dbt retry`"
+                    )
+                if get_written_name(query["result"]) in Client.modified_table_names:
+                    raise WaybillError(
+                        f"Query {query['query_id']} of the retried command committed this model's rows, but a hook has"
+                        " since modified the table. If it deleted them, use another command than `dbt retry`"
                     )
                 return None
             if (query.get("error") or {}).get("code") == "COMMIT_STATE_UNKNOWN":

@@ -129,7 +129,8 @@ class AdapterTest(unittest.TestCase):
             "refined": (create_overwrite("month"), create_overwrite(["month", "night"])),
             "removed": (create_overwrite("night"), create_overwrite(None)),
             "unpartitioned": (create_overwrite(None), create_overwrite(None)),
-            "respelled": (create_overwrite(["day(due)", "bucket(4, month)"]), create_overwrite("BUCKET( 4,`month` ), days(due)")),
+            "respelled": (create_overwrite(["day(due)", "bucket(4, month)", "truncate(1, night)"]),
+                          create_overwrite("BUCKET( 4,`month` ), days(due), truncate(night, 1)")),
             "failed_view": (create_model(NIGHT), create_model("select missing", "view")),
             "failed_table": (create_model(NIGHT, "view"), create_model("select int(raise_error('x')) as night", "table")),
             "new_view": (create_model(NIGHT), create_model(NIGHT, "view")),
@@ -199,6 +200,24 @@ class AdapterTest(unittest.TestCase):
         write_model("select 1")
         self.assertEqual(self.run_dbt("retry", 2), {})
         self.assertEqual(self.read_table("loads"), [(1,), (2,)])
+
+    def test_reports_no_success_without_the_rows_of_a_retried_model(self):
+        def take_request_id(method, url, **options):
+            if "insert into" in (options["json"] or {}).get("sql", ""):
+                send_request(method, url, **options | {"json": options["json"] | {"sql": "select 'Another retry'"}})
+            return send_request(method, url, **options)
+
+        self.write_files({"models/loads.sql": create_model(NIGHT, post_hook="select 'after'")})
+        self.assertEqual(self.run_dbt(), {})
+        with mock.patch("requests.request", take_request_id):
+            self.assertIn("concurrent", self.run_dbt(night=2).get("loads", ""))
+        with intercept_statement("'after'", lose_request):
+            self.assertEqual(list(self.run_dbt("retry", 2)), ["loads"])
+        self.assertEqual(self.read_table("loads"), [(1,), (2,)])
+
+        with (self.directory / "dbt_project.yml").open("a") as file:
+            file.write(f"on-run-start: delete from {self.schema}.loads where night = 2\n")
+        self.assertIn("a hook has since modified", self.run_dbt("retry", 2).get("loads", ""))
 
     def test_applies_an_unanswered_statement_once(self):
         self.write_files({"models/loads.sql": create_model(NIGHT + " -- {{ invocation_id }}", post_hook="select 'after'")})

@@ -34,20 +34,23 @@ public final class AccessService {
   private final Principal principal;
 
   private final @Nullable String requiredVersion;
+  private final String requestId;
 
   AccessService(LeaderCalls leader, QueryArchive archive, Principal principal) {
-    this(leader, archive, principal, null);
+    this(leader, archive, principal, null, "");
   }
 
   private AccessService(
       LeaderCalls leader,
       QueryArchive archive,
       Principal principal,
-      @Nullable String requiredVersion) {
+      @Nullable String requiredVersion,
+      String requestId) {
     this.leader = leader;
     this.archive = archive;
     this.principal = principal;
     this.requiredVersion = requiredVersion;
+    this.requestId = requestId;
   }
 
   /** Returns a text that differs after any change of the users and pools. */
@@ -61,7 +64,22 @@ public final class AccessService {
    * version}, so that a delayed request cannot undo a later one.
    */
   public AccessService requireVersion(String version) {
-    return new AccessService(leader, archive, principal, version);
+    return new AccessService(leader, archive, principal, version, requestId);
+  }
+
+  /** Returns a service whose change has no effect if a recent one had the non-null {@code id}. */
+  public AccessService withRequestId(@Nullable String id) {
+    return new AccessService(
+        leader,
+        archive,
+        principal,
+        requiredVersion,
+        id == null ? "" : principal.deriveId("access", id));
+  }
+
+  /** Returns the empty string if the request has no id. */
+  String getRequestId() {
+    return requestId;
   }
 
   /** Works on a standby only for the holder of the client secret. */
@@ -240,13 +258,18 @@ public final class AccessService {
     var _ =
         leader.awaitCall(scheduler -> {
           AuditRecorder recorder = scheduler.getAuditRecorder();
+          if (recorder.hasRecordedChange(requestId)) {
+            return recorder.awaitEarlierRecords();
+          }
           if (requiredVersion != null && !requiredVersion.equals(recorder.getPolicyVersion())) {
             throw new WaybillException(
                 ErrorCode.INPUT_CHANGED,
                 "The users, the pools or the leader have changed since the version "
                     + requiredVersion);
           }
-          return recorder.recordChange(createEvent(action, target, detail), change);
+          return recorder.recordChange(
+              createEvent(action, target, detail),
+              change.andThen(record -> record.setAccessRequestId(requestId)));
         });
   }
 

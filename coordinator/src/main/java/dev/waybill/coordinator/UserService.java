@@ -55,7 +55,7 @@ public final class UserService {
     AccessPolicy policy = access.getPolicy();
     List<UserInfo> users = new ArrayList<>();
     for (UserRecord user : policy.getUsers().values()) {
-      Rights rights = policy.getRights(new Principal(user.getName()));
+      Rights rights = policy.getRights(AccessPolicy.getPrincipal(user));
       if (caller.controlsWorkOf(rights.principal())) {
         users.add(
             new UserInfo(
@@ -88,8 +88,7 @@ public final class UserService {
           poolNames.forEach(poolName -> AccessService.checkPoolExists(policy, poolName));
           return LogRecord.newBuilder()
               .setUserChanged(
-                  policy.getUsers().getOrDefault(name, UserRecord.getDefaultInstance()).toBuilder()
-                      .setName(name)
+                  policy.getOrCreateUser(name).toBuilder()
                       .clearPoolNames()
                       .addAllPoolNames(new LinkedHashSet<>(poolNames)));
         });
@@ -104,7 +103,10 @@ public final class UserService {
         policy -> LogRecord.newBuilder().setDeletedUserName(getUser(policy, name).getName()));
   }
 
-  /** Returns a new token with its secret, of which only the digest is stored. */
+  /**
+   * Returns a new token with its secret, of which only the digest is stored. A repeated request
+   * therefore replaces its earlier token.
+   */
   public UserInfo.Token createToken(String name, @Nullable Duration lifetime) {
     byte[] randomBytes = new byte[TOKEN_BYTES];
     RANDOM.nextBytes(randomBytes);
@@ -115,20 +117,32 @@ public final class UserService {
             .setDigest(computeDigest(secret))
             .setCreationTimeMillis(nowMillis)
             .setExpirationTimeMillis(lifetime == null ? 0 : nowMillis + lifetime.toMillis())
+            .setRequestId(access.getRequestId())
             .build();
-    changeUser(
-        "CREATE_TOKEN",
-        name,
-        getTokenId(token),
-        Rights::checkAdministrator,
-        user -> user.addTokens(token));
+    new UserService(access.withRequestId(null))
+        .changeUser(
+            "CREATE_TOKEN",
+            name,
+            getTokenId(token),
+            Rights::checkAdministrator,
+            user -> {
+              int index =
+                  Lists.map(user.getTokensList(), UserRecord.Token::getRequestId)
+                      .indexOf(token.getRequestId());
+              if (index >= 0 && !token.getRequestId().isEmpty()) {
+                user.removeTokens(index);
+              }
+              user.addTokens(token);
+            });
     return describeToken(token, secret);
   }
 
   /** Users may also revoke their own tokens. */
   public void revokeToken(String name, String tokenId) {
     Consumer<Rights> check =
-        access.getRights().controlsWorkOf(new Principal(name))
+        access
+                .getRights()
+                .controlsWorkOf(AccessPolicy.getPrincipal(access.getPolicy().getOrCreateUser(name)))
             ? _ -> {}
             : Rights::checkAdministrator;
     changeUser(

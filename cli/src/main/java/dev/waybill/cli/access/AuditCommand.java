@@ -60,7 +60,9 @@ public final class AuditCommand implements Runnable {
   }
 
   private boolean isSelected(AuditEvent event) {
-    return (userName == null || userName.equals(event.principal().name()))
+    return (userName == null
+            || userName.equals(event.principal().name())
+            || userName.equals(event.principal().getUserName()))
         && (tableName == null || event.mayConcernTable(tableName));
   }
 }

@@ -11,6 +11,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,17 +83,19 @@ public record AccessClient(WaybillClient client) {
   }
 
   /**
-   * A request is repeated after a timeout. Its condition keeps the first copy from applying later.
+   * A request is repeated after a timeout. Its id keeps it from applying twice, and its condition
+   * keeps a delayed copy from applying after later changes.
    */
   private <T> T sendChange(
       String method, String path, @Nullable Object body, Class<T> responseClass) {
+    String url = path + "?request_id=" + UUID.randomUUID() + "&if_version=";
     while (true) {
       String version =
           client
               .exchangeJson("GET", "/v1/access-version", null, AccessRequests.Version.class)
               .version();
       try {
-        return client.exchangeJson(method, path + "?if_version=" + version, body, responseClass);
+        return client.exchangeJson(method, url + version, body, responseClass);
       } catch (WaybillException e) {
         if (e.getCode() != ErrorCode.INPUT_CHANGED) {
           throw e;

@@ -7,6 +7,20 @@ public record Principal(String name) {
   /** The holder of the client secret, and the owner of records that name no principal. */
   public static final Principal ADMINISTRATOR = new Principal("administrator");
 
+  private static final String GENERATION_SEPARATOR = "#";
+
+  /**
+   * The successor of a removed user is {@code NAME#2}, so that it owns none of that user's work.
+   */
+  public static Principal ofUser(String userName, int generation) {
+    return new Principal(
+        generation == 0 ? userName : userName + GENERATION_SEPARATOR + (generation + 1));
+  }
+
+  public String getUserName() {
+    return name.split(GENERATION_SEPARATOR, 2)[0];
+  }
+
   /** Returns the principal of a stored record. Format version 1 has an empty {@code name}. */
   public static Principal decodeName(String name) {
     return name.isEmpty() ? ADMINISTRATOR : new Principal(name);

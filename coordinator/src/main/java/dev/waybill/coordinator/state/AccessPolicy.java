@@ -8,12 +8,15 @@ import dev.waybill.coordinator.access.Rights;
 import dev.waybill.coordinator.record.PoolRecord;
 import dev.waybill.coordinator.record.StateSnapshot;
 import dev.waybill.coordinator.record.UserRecord;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
@@ -21,16 +24,42 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * read.
  */
 public final class AccessPolicy {
+  private static final int MAX_REQUEST_ID_COUNT = 1000;
+
   private record OwnedToken(Principal owner, UserRecord.Token token) {}
 
   private final Map<String, UserRecord> users = new ConcurrentSkipListMap<>();
   private final Map<String, OwnedToken> tokensByDigest = new ConcurrentHashMap<>();
   private final Map<String, PoolRecord> pools = new ConcurrentSkipListMap<>();
+  private final Map<String, Integer> nextGenerations = new ConcurrentSkipListMap<>();
+  private final Queue<String> requestIds = new ConcurrentLinkedQueue<>();
 
   AccessPolicy(StateSnapshot snapshot) {
     putPool(getPool(PoolInfo.DEFAULT_NAME));
     snapshot.getUsersList().forEach(this::putUser);
     snapshot.getPoolsList().forEach(this::putPool);
+    nextGenerations.putAll(snapshot.getNextUserGenerationsMap());
+    requestIds.addAll(snapshot.getAccessRequestIdsList());
+  }
+
+  /** Returns the user {@code name}, or else the record with which that user would start. */
+  public UserRecord getOrCreateUser(String name) {
+    UserRecord user = users.get(name);
+    return user != null
+        ? user
+        : UserRecord.newBuilder()
+            .setName(name)
+            .setGeneration(nextGenerations.getOrDefault(name, 0))
+            .build();
+  }
+
+  public static Principal getPrincipal(UserRecord user) {
+    return Principal.ofUser(user.getName(), user.getGeneration());
+  }
+
+  /** Returns the ids of the latest requests that changed the users or pools, oldest first. */
+  public Collection<String> getRequestIds() {
+    return Collections.unmodifiableCollection(requestIds);
   }
 
   public Map<String, UserRecord> getUsers() {
@@ -61,7 +90,10 @@ public final class AccessPolicy {
     if (principal.equals(Principal.ADMINISTRATOR)) {
       return Rights.ADMINISTRATOR;
     }
-    UserRecord user = users.getOrDefault(principal.name(), UserRecord.getDefaultInstance());
+    UserRecord user =
+        Optional.ofNullable(users.get(principal.getUserName()))
+            .filter(current -> getPrincipal(current).equals(principal))
+            .orElse(UserRecord.getDefaultInstance());
     return new Rights(
         principal,
         new TreeMap<>(user.getPrivilegesByTargetMap())
@@ -74,8 +106,7 @@ public final class AccessPolicy {
   void putUser(UserRecord user) {
     user.getTokensList()
         .forEach(token ->
-            tokensByDigest.put(
-                token.getDigest(), new OwnedToken(new Principal(user.getName()), token)));
+            tokensByDigest.put(token.getDigest(), new OwnedToken(getPrincipal(user), token)));
     UserRecord previous = users.put(user.getName(), user);
     if (previous != null) {
       previous.getTokensList().stream()
@@ -84,7 +115,19 @@ public final class AccessPolicy {
     }
   }
 
+  Map<String, Integer> getNextGenerations() {
+    return Collections.unmodifiableMap(nextGenerations);
+  }
+
+  void addRequestId(String requestId) {
+    requestIds.add(requestId);
+    if (requestIds.size() > MAX_REQUEST_ID_COUNT) {
+      requestIds.remove();
+    }
+  }
+
   void removeUser(String name) {
+    nextGenerations.put(name, getOrCreateUser(name).getGeneration() + 1);
     putUser(UserRecord.newBuilder().setName(name).build());
     users.remove(name);
   }

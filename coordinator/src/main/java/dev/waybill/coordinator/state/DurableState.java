@@ -124,6 +124,9 @@ public final class DurableState {
   }
 
   public void applyRecord(LogRecord record) {
+    if (!record.getAccessRequestId().isEmpty()) {
+      accessPolicy.addRequestId(record.getAccessRequestId());
+    }
     switch (record.getBodyCase()) {
       case WORKER_ADDED -> directory.addWorker(decodeWorker(record.getWorkerAdded()));
       case WORKER_REMOVED -> {
@@ -196,6 +199,8 @@ public final class DurableState {
             .setIsolatedEpoch(isolatedEpoch)
             .addAllUsers(accessPolicy.getUsers().values())
             .addAllPools(accessPolicy.getPools().values())
+            .putAllNextUserGenerations(accessPolicy.getNextGenerations())
+            .addAllAccessRequestIds(accessPolicy.getRequestIds())
             .addAllAuditEvents(auditLog.getPendingEvents().records())
             .setFirstAuditSequence(auditLog.getPendingEvents().firstSequence())
             .addAllClusterEvents(clusterEvents)

@@ -66,7 +66,10 @@ final class AccessRoutes {
   }
 
   private static AccessService getConditionalAccess(HttpCall call) {
-    AccessService access = call.service().getAccess();
+    AccessService access =
+        call.service()
+            .getAccess()
+            .withRequestId(call.findQueryParameter("request_id").orElse(null));
     return call.findQueryParameter("if_version").map(access::requireVersion).orElse(access);
   }
 

@@ -10,6 +10,7 @@ import dev.waybill.cli.client.AccessClient;
 import dev.waybill.cli.client.LeaderConnection;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.cluster.LocalClusterStatus;
+import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.setting.QuerySettings;
@@ -54,8 +55,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -570,6 +574,82 @@ class AccessControlTest {
   void refusesTheDelayedCopyOfAGrantAfterItsRevocation() throws Exception {
     WaybillClient client = addUser("delayed", Privilege.READ, "other");
     List<HttpRequest> requests = new CopyOnWriteArrayList<>();
+    try (var httpClient = HttpClient.newHttpClient()) {
+      changeThroughProxy(
+          access -> access.changeGrant("delayed", Privilege.READ, "team.ledger"), requests::add);
+      runQuery(client, "FROM team.ledger");
+      administrator.getAccess().changeGrant("delayed", null, "team.ledger");
+
+      HttpRequest delayed = requests.getLast();
+      httpClient.send(delayed, HttpResponse.BodyHandlers.discarding());
+      // The version alone refuses a copy whose request id the log no longer has.
+      httpClient.send(
+          HttpRequest.newBuilder(delayed, (_, _) -> true)
+              .uri(URI.create(delayed.uri().toString().replace("request_id=", "request_id=other")))
+              .build(),
+          HttpResponse.BodyHandlers.discarding());
+    }
+
+    assertDenied(() -> runQuery(client, "FROM team.ledger"));
+  }
+
+  @Test
+  void appliesAChangeOnceIfItsResponseIsLost() throws IOException {
+    WaybillClient client = addUser("repeated", Privilege.READ, "other");
+
+    changeWithLostResponse(
+        access -> access.changeGrant("repeated", Privilege.READ, "team.ledger"),
+        () -> administrator.getAccess().changeGrant("repeated", null, "team.ledger"));
+    changeWithLostResponse(access -> access.changeGrant("repeated", null, "other"), () -> {});
+    changeWithLostResponse(
+        access -> TOKENS.put("repeated", access.createToken("repeated", null).secret()), () -> {});
+
+    assertDenied(() -> runQuery(client, "FROM team.ledger"));
+    assertThat(createClient("repeated").getAccess().listUsers().getFirst().tokens()).hasSize(2);
+  }
+
+  @Test
+  void givesANewUserNoneOfTheWorkOfARemovedOneWithItsName() {
+    WaybillClient former = addUser("reused", Privilege.READ, "team.ledger");
+    QueryId queryId = runQuery(former, "SELECT 'private'").queryId();
+    RunInfo formerRun =
+        executeRun(
+            former,
+            TestRuns.createRequest(
+                "night", "a: CREATE TEMP TABLE kept AS FROM team.ledger", "b: FROM kept"));
+    administrator.getAccess().deleteUser("reused");
+
+    WaybillClient successor = addUser("reused", Privilege.READ, "salaries");
+
+    assertDenied(() -> successor.getQueryForDownload(queryId));
+    assertThat(successor.listRuns()).isEmpty();
+    RunInfo run = executeRun(successor, TestRuns.createRequest("night", "b: FROM kept"));
+    assertThat(formerRun.statements().getLast().error()).isNull();
+    assertThat(run.statements().getFirst().error()).isNotNull();
+    successor.getQueryForDownload(runQuery(successor, "FROM salaries").queryId());
+    assertThat(runCommand("audit", "--user=reused")).contains("private", "reused#2");
+    String tokenId = successor.getAccess().listUsers().getFirst().tokens().getFirst().tokenId();
+    successor.getAccess().revokeToken("reused", tokenId);
+  }
+
+  /** Runs {@code interlude} after the first copy of {@code change} has applied. */
+  private static void changeWithLostResponse(Consumer<AccessClient> change, Runnable interlude)
+      throws IOException {
+    var isLost = new AtomicBoolean();
+    changeThroughProxy(
+        change,
+        request -> {
+          if (request.method().equals("GET") || isLost.getAndSet(true)) {
+            return true;
+          }
+          interlude.run();
+          return false;
+        });
+  }
+
+  /** The client receives the response to a request only if {@code isAnswered} accepts it. */
+  private static void changeThroughProxy(
+      Consumer<AccessClient> change, Predicate<HttpRequest> isAnswered) throws IOException {
     HttpServer proxy =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     try (var httpClient = HttpClient.newHttpClient()) {
@@ -577,37 +657,35 @@ class AccessControlTest {
           "/",
           exchange -> {
             try (exchange) {
-              requests.add(
+              HttpRequest request =
                   HttpRequest.newBuilder(URI.create(getLeader().url() + exchange.getRequestURI()))
-                      .header("Authorization", "Bearer " + TOKENS.get("admin"))
+                      .header(
+                          "Authorization", exchange.getRequestHeaders().getFirst("Authorization"))
                       .method(
                           exchange.getRequestMethod(),
                           HttpRequest.BodyPublishers.ofByteArray(
                               exchange.getRequestBody().readAllBytes()))
-                      .build());
+                      .build();
               HttpResponse<byte[]> response =
-                  httpClient
-                      .sendAsync(requests.getLast(), HttpResponse.BodyHandlers.ofByteArray())
-                      .join();
-              exchange.sendResponseHeaders(response.statusCode(), 0);
-              exchange.getResponseBody().write(response.body());
+                  httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+              if (isAnswered.test(request)) {
+                exchange.sendResponseHeaders(response.statusCode(), 0);
+                exchange.getResponseBody().write(response.body());
+              } else {
+                exchange.sendResponseHeaders(502, -1);
+              }
             }
           });
       proxy.start();
       URI proxyUrl = URI.create("http://127.0.0.1:" + proxy.getAddress().getPort());
-      new WaybillClient(
-              new LeaderConnection(List.of(proxyUrl), "unused", null, Duration.ofMinutes(1)))
-          .getAccess()
-          .changeGrant("delayed", Privilege.READ, "team.ledger");
-      runQuery(client, "FROM team.ledger");
-      administrator.getAccess().changeGrant("delayed", null, "team.ledger");
-
-      httpClient.send(requests.getLast(), HttpResponse.BodyHandlers.discarding());
+      String secret = LocalFiles.readSecret(Path.of(cluster.getStatus().clientSecretFile()));
+      change.accept(
+          new WaybillClient(
+                  new LeaderConnection(List.of(proxyUrl), secret, null, Duration.ofMinutes(1)))
+              .getAccess());
     } finally {
       proxy.stop(0);
     }
-
-    assertDenied(() -> runQuery(client, "FROM team.ledger"));
   }
 
   private static void verifyStatementAcrossFailover(Connection connection) throws Exception {

@@ -45,10 +45,19 @@ public final class AuditRecorder {
     return CompletableFuture.allOf(recordEvent(event), appendRecord(record));
   }
 
+  public boolean hasRecordedChange(String requestId) {
+    return context.state.getAccessPolicy().getRequestIds().contains(requestId);
+  }
+
+  /** The future completes when all records so far are durable. */
+  public CompletableFuture<Void> awaitEarlierRecords() {
+    return confirmArchived(context.state.getAuditLog().getPendingEvents().firstSequence());
+  }
+
   /** Returns the events that are not archived, once they are durable. */
   public CompletableFuture<AuditLog.Range> getPendingEvents() {
     AuditLog.Range events = context.state.getAuditLog().getPendingEvents();
-    return confirmArchived(events.firstSequence()).thenApply(_ -> events);
+    return awaitEarlierRecords().thenApply(_ -> events);
   }
 
   public void archiveFullPage() {
