@@ -56,7 +56,7 @@ public final class CoordinatorServer implements AutoCloseable {
   private final ControlServer controlServer;
   private final QueryService queryService;
 
-  private CoordinatorServer(CoordinatorConfig config) {
+  private CoordinatorServer(CoordinatorConfig config, TakeoverCheck takeoverCheck) {
     ObjectStore store = ObjectStores.open(config.storeUri());
     String clusterId = awaitStore(store);
     var catalogs = new IcebergCatalogs(config.catalogUrls());
@@ -79,7 +79,8 @@ public final class CoordinatorServer implements AutoCloseable {
             planner,
             task -> plannerPool.execute(() -> planningMemory.runTask(task)),
             storePool,
-            lookupPool);
+            lookupPool,
+            takeoverCheck);
     leadership = new Leadership(resources);
     queryService = new LocalQueryService(leadership, planner, resources, Principal.ADMINISTRATOR);
     controlServer = new ControlServer(config.controlAddress(), config.security(), leadership);
@@ -89,7 +90,11 @@ public final class CoordinatorServer implements AutoCloseable {
 
   /** Waits for the store and listens for workers. If the lease is free, the service can be used. */
   public static CoordinatorServer start(CoordinatorConfig config) {
-    return new CoordinatorServer(config);
+    return start(config, TakeoverCheck.NONE);
+  }
+
+  public static CoordinatorServer start(CoordinatorConfig config, TakeoverCheck takeoverCheck) {
+    return new CoordinatorServer(config, takeoverCheck);
   }
 
   public QueryService getQueryService() {

@@ -11,6 +11,7 @@ import dev.waybill.coordinator.scheduler.Scheduler;
 import dev.waybill.coordinator.scheduler.context.SchedulerEnvironment;
 import dev.waybill.coordinator.state.AccessPolicy;
 import dev.waybill.coordinator.state.DurableState;
+import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.state.QueryArchive;
 import dev.waybill.protocol.transport.Connection;
 import dev.waybill.protocol.transport.ConnectionListener;
@@ -79,7 +80,8 @@ final class LeaderTerm implements ConnectionListener {
       Planner planner,
       Executor plannerPool,
       Executor storePool,
-      Executor lookupPool) {}
+      Executor lookupPool,
+      TakeoverCheck takeoverCheck) {}
 
   private final BlockingQueue<Consumer<Scheduler>> events = new LinkedBlockingQueue<>();
   private final Semaphore framePermits = new Semaphore(MAX_QUEUED_FRAMES);
@@ -212,6 +214,9 @@ final class LeaderTerm implements ConnectionListener {
       FencedLog.Recovery recovery = FencedLog.recoverLog(resources.store());
       FencedLog fencedLog = recovery.log();
       DurableState state = DurableState.replayLog(recovery);
+      if (!resources.takeoverCheck().tryTakeOver(hasUnfinishedStatements(state))) {
+        return;
+      }
       accessPolicy = state.getAccessPolicy();
       if (unrecordedExit != Exit.NORMAL) {
         LeaderCrashes.recordCrash(
@@ -273,6 +278,11 @@ final class LeaderTerm implements ConnectionListener {
       endTerm("the scheduler stopped");
       events.clear();
     }
+  }
+
+  private static boolean hasUnfinishedStatements(DurableState state) {
+    return !state.getUnfinishedQueries().isEmpty()
+        || !state.getLoggedRuns().getRuns().values().stream().allMatch(LoggedRun::isFinished);
   }
 
   private static boolean isJvmShuttingDown() {

@@ -116,7 +116,6 @@ public final class ClusterCommand {
         try {
           cluster.startMissingProcesses();
           cluster.waitUntilReady();
-          StoreSources.saveSources(cluster);
         } catch (WaybillException e) {
           if (isNew) {
             cluster.stopProcesses();

@@ -332,6 +332,10 @@ public final class LocalCluster {
             "--control-port=" + ports.controlPort(),
             "--flight-port="
                 + (isTemporary || properties.disablesFlight() ? 0 : ports.flightPort())));
+    arguments.add("--local-cluster=" + directory);
+    if (!startsWorkers) {
+      arguments.add("--abandoned-store");
+    }
     if (!properties.hasKey("table-root")) {
       arguments.add("--table-root=" + TableAccessPolicy.ANY_LOCATION);
     }

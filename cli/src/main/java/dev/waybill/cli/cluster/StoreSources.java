@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The data roots and catalogs of the local cluster that last led a store. The store's unfinished
@@ -25,10 +26,14 @@ record StoreSources(String directory, List<String> dataRoots, Map<String, String
 
   /** Throws if {@code cluster} would resume statements that were submitted with other sources. */
   static void verifySources(LocalCluster cluster) {
+    verifySources(cluster, store -> new LogRepair(store).hasUnfinishedStatements());
+  }
+
+  static void verifySources(LocalCluster cluster, Predicate<ObjectStore> hasUnfinishedStatements) {
     ObjectStore store = ObjectStores.open(cluster.getConfig().storeUri());
     Optional<StoreSources> other =
         readSources(store).filter(stored -> !stored.matchesSources(describeSources(cluster)));
-    if (other.isPresent() && new LogRepair(store).hasUnfinishedStatements()) {
+    if (other.isPresent() && hasUnfinishedStatements.test(store)) {
       throw new UsageException(
           "The store %1$s has unfinished statements of the cluster in %2$s, with data %3$s and catalogs %4$s. Start that cluster, or cancel them with 'waybill sql --data DATA --store %1$s -c \"SELECT 1\"'"
               .formatted(

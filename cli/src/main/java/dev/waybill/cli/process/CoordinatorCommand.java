@@ -4,6 +4,7 @@ import dev.waybill.cli.client.LeaderConnection;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.cluster.CrashReporter;
 import dev.waybill.cli.cluster.JvmOptions;
+import dev.waybill.cli.cluster.LocalTakeover;
 import dev.waybill.cli.support.CatalogOptions;
 import dev.waybill.cli.support.Converters;
 import dev.waybill.cli.support.LocalFiles;
@@ -11,6 +12,7 @@ import dev.waybill.cli.support.UsageException;
 import dev.waybill.common.environment.EnvironmentFingerprint;
 import dev.waybill.coordinator.CoordinatorConfig;
 import dev.waybill.coordinator.CoordinatorServer;
+import dev.waybill.coordinator.TakeoverCheck;
 import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
 import dev.waybill.server.ClientSecret;
 import dev.waybill.server.ListenerConfig;
@@ -29,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -120,8 +123,14 @@ public final class CoordinatorCommand implements Callable<Integer> {
       description = "Deletes finished queries after this long (default: never)")
   @Nullable Duration resultRetention;
 
+  @Option(names = "--local-cluster", hidden = true)
+  @Nullable Path localClusterDirectory;
+
+  @Option(names = "--abandoned-store", hidden = true)
+  boolean isStoreAbandoned;
+
   @Override
-  public Integer call() throws IOException, InterruptedException, URISyntaxException {
+  public Integer call() throws IOException, URISyntaxException {
     if (options.printsJvmOptions) {
       CrashReporter.addCoordinatorOptions(JvmOptions.forCoordinator(memoryBytes), options.storeUri)
           .forEach(System.out::println);
@@ -161,7 +170,13 @@ public final class CoordinatorCommand implements Callable<Integer> {
             SchedulerOptions.of(maxRunningQueries, workerTimeout, resultRetention));
     var tablePolicy =
         new TableAccessPolicy(Stream.concat(dataRoots.stream(), tableRoots.stream()).toList());
-    var coordinator = CoordinatorServer.start(config);
+    var refusal = new CompletableFuture<UsageException>();
+    var coordinator =
+        CoordinatorServer.start(
+            config,
+            localClusterDirectory == null
+                ? TakeoverCheck.NONE
+                : new LocalTakeover(localClusterDirectory, isStoreAbandoned, refusal::complete));
     if (options.temporaryClusterDirectory == null) {
       // Releasing the lease lets a standby take over at once.
       Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close));
@@ -188,8 +203,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 tablePolicy)) {
       LoggerFactory.getLogger(CoordinatorCommand.class)
           .info("Listening at {}, and for workers on port {}", clientUrl, controlPort);
-      Thread.currentThread().join();
+      throw refusal.join();
     }
-    return 0;
   }
 }

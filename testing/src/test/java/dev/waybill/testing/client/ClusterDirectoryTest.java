@@ -12,6 +12,7 @@ import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.server.api.ApiJson;
 import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.EmbeddedCluster;
+import dev.waybill.testing.Polling;
 import dev.waybill.testing.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -115,6 +116,37 @@ class ClusterDirectoryTest {
       cluster.getService().cancelQuery(queryId);
     }
     new ProcessCluster(second, otherData, 1, storeOption).close();
+  }
+
+  @Test
+  void resumesNoStatementOfTheClusterThatDisplacedIt() throws IOException {
+    Path laterData = Files.createDirectory(directory.resolve("later-data"));
+    Path script =
+        Files.writeString(directory.resolve("load.sql"), "CREATE TABLE t AS FROM range(3)");
+    try (var first =
+        new ProcessCluster(directory.resolve("displaced"), directory.resolve("data"), 1)) {
+      long coordinatorId = first.getStatus().coordinators().getFirst().pid();
+      ProcessCluster.sendSignal("STOP", coordinatorId);
+      try (var second =
+          new ProcessCluster(
+              directory.resolve("later"),
+              laterData,
+              1,
+              "--store=" + first.getDirectory() + "/store")) {
+        ProcessCluster.killProcess(second.getStatus().workers().getFirst().pid());
+        CommandProcess.run(
+                "run", "--cluster", second.getDirectory(), "--detach", "--run-id=night", script)
+            .assertSuccess();
+      }
+
+      ProcessCluster.sendSignal("CONT", coordinatorId);
+
+      Polling.waitUntil(
+          "the displaced coordinator exits", () -> !ProcessCluster.isRunning(coordinatorId));
+      assertThat(first.getDirectory().resolve("coordinator-0/server.log"))
+          .content()
+          .contains("has unfinished statements of the cluster in", "later-data");
+    }
   }
 
   private static Path copyOriginal(String name, int formatVersion) throws IOException {
