@@ -129,7 +129,7 @@ public final class InputContentIds {
       boolean needsFiles =
           submission.getIsWrite() && tables.getLoader().isExternal(entry.get().getName());
       return new InputIdentity(
-          tableId, tableId, "", "", needsFiles ? referencePlan.computeInputDigest(name) : "");
+          tableId, tableId, "", "", needsFiles ? referencePlan.computeInputDigest(name) : "", "");
     }
     var portable = new PortableDigest();
     // A query is simply computed again on another host.
@@ -142,7 +142,8 @@ public final class InputContentIds {
         tableId,
         portable.getId(),
         portable.getObserverId(),
-        submission.getIsWrite() ? referencePlan.computeInputDigest(name) : "");
+        submission.getIsWrite() ? referencePlan.computeInputDigest(name) : "",
+        referencePlan == plan ? "" : portable.formatChangeMillis());
   }
 
   /** An external table has the same id whether or not its writer is in the submission. */

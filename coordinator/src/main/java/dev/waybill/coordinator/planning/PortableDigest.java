@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 
 /** Identifies the files that a plan selects by what is equal in the copies of several hosts. */
 final class PortableDigest {
   private final Set<String> selectionIds = new TreeSet<>();
   private final Set<String> observers = new TreeSet<>();
+  private long changeNanos;
 
   /** {@code plan} must read no buckets. */
   void addSelections(ExecutablePlan plan, String tableName) {
@@ -42,6 +44,11 @@ final class PortableDigest {
     return observers.isEmpty() ? "" : IdDigests.deriveId(List.copyOf(observers));
   }
 
+  /** Returns the latest change time of a file, or an empty text if no version has one. */
+  String formatChangeMillis() {
+    return observers.isEmpty() ? "" : Long.toString(TimeUnit.NANOSECONDS.toMillis(changeNanos));
+  }
+
   private void addSelection(FileSelection files) {
     var digest = new ContentDigest();
     digest.addString(files.getSnapshot().handle().toString());
@@ -57,6 +64,7 @@ final class PortableDigest {
       file.attributes().forEach(digest::addString);
       if (!observer.isEmpty()) {
         observers.add(observer);
+        changeNanos = Math.max(changeNanos, FileVersions.parseChangeNanos(file.version()));
       }
     });
     selectionIds.add(digest.finishId());

@@ -3,6 +3,7 @@ package dev.waybill.coordinator.run;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogVersion;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
@@ -67,13 +68,14 @@ record InputComparison(
     Map<String, String> plannedIds = plan == null ? Map.of() : plan.getContentIdsByInputMap();
     Stream.concat(earlierIds.keySet().stream(), plannedIds.keySet().stream())
         .forEach(name ->
-            differences.put(name, compareInput(name, earlierIds.get(name), plannedIds.get(name))));
+            differences.put(
+                name, compareInput(committed, name, earlierIds.get(name), plannedIds.get(name))));
     differences.values().removeIf(difference -> difference == Difference.NONE);
     return differences;
   }
 
   private Difference compareInput(
-      String name, @Nullable String earlierId, @Nullable String plannedId) {
+      QuerySummary committed, String name, @Nullable String earlierId, @Nullable String plannedId) {
     boolean hasPendingInput =
         versions.versionsByName().values().stream().anyMatch(PendingVersions::isPending);
     // Another version of a view may have given the plan other inputs.
@@ -93,10 +95,9 @@ record InputComparison(
           ? Difference.CHANGED
           : Difference.NONE;
     } else if (plannedId != null) {
-      return InputIdentity.areEquivalent(earlierId, plannedId)
-              || earlier.hasTableId(tableIds.getOrDefault(name, ""))
+      return earlier.hasTableId(tableIds.getOrDefault(name, ""))
           ? Difference.NONE
-          : Difference.CHANGED;
+          : compareFiles(committed, earlierId, plannedId);
     } else if (isPlanExact) {
       return Difference.CHANGED;
     }
@@ -104,5 +105,30 @@ record InputComparison(
     return hasPendingInput || earlier.hasTableId(tableIds.getOrDefault(name, ""))
         ? Difference.NONE
         : Difference.UNKNOWN;
+  }
+
+  /**
+   * Before format version 4, the id of a join's input omits the files that the bounds of other
+   * tables excluded. For a modification, the change times must therefore confirm the comparison.
+   */
+  private static Difference compareFiles(
+      QuerySummary committed, String earlierId, String plannedId) {
+    InputIdentity earlier = InputIdentity.parseText(earlierId);
+    InputIdentity planned = InputIdentity.parseText(plannedId);
+    boolean isEquivalent = InputIdentity.areEquivalent(earlierId, plannedId);
+    CatalogChange change = committed.getCatalogChange();
+    if (earlier.tableId().isEmpty() && earlier.selectionId().equals(planned.filteredId())) {
+      return Difference.NONE;
+    } else if (earlier.tableId().isEmpty()
+        && !planned.changeMillis().isEmpty()
+        && !change.getBaseQueryId().isEmpty()
+        && !change.getIsBlindOverwrite()) {
+      boolean hasLateFile =
+          Long.parseLong(planned.changeMillis()) > committed.getSubmission().getTimeMillis();
+      if (hasLateFile == isEquivalent) {
+        return Difference.UNKNOWN;
+      }
+    }
+    return isEquivalent ? Difference.NONE : Difference.CHANGED;
   }
 }

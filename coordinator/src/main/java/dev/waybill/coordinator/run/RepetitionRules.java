@@ -291,8 +291,10 @@ final class RepetitionRules {
     String difference;
     if (!hasSameText(committed)) {
       difference = "with another text or other parameters";
-    } else if (error == null || isChanged(committed)) {
+    } else if (isChanged(committed)) {
       difference = "and these inputs have since changed: " + names;
+    } else if (error == null) {
+      difference = "and these inputs may have changed, but cannot be compared: " + names;
     } else {
       difference =
           "and these inputs may have changed: %s. They cannot be compared: %s"

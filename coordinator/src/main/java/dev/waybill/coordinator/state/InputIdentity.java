@@ -11,16 +11,23 @@ package dev.waybill.coordinator.state;
  * @param observerId covers the hosts and devices that reported those attributes
  * @param filteredId for a write, covers the files that its own filters select, whatever the
  *     optimizer skips besides
+ * @param changeMillis if the optimizer may skip some of those files and they are local, their
+ *     latest change time
  */
 public record InputIdentity(
-    String selectionId, String tableId, String portableId, String observerId, String filteredId) {
+    String selectionId,
+    String tableId,
+    String portableId,
+    String observerId,
+    String filteredId,
+    String changeMillis) {
   public static InputIdentity parseText(String text) {
-    String[] parts = (text + "////").split("/", -1);
-    return new InputIdentity(parts[0], parts[1], parts[2], parts[3], parts[4]);
+    String[] parts = (text + "/////").split("/", -1);
+    return new InputIdentity(parts[0], parts[1], parts[2], parts[3], parts[4], parts[5]);
   }
 
   public String formatText() {
-    return String.join("/", selectionId, tableId, portableId, observerId, filteredId);
+    return String.join("/", selectionId, tableId, portableId, observerId, filteredId, changeMillis);
   }
 
   public boolean coversWholeTable() {

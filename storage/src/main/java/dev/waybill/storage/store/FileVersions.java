@@ -105,7 +105,7 @@ public final class FileVersions {
         && !removeObserver(expected).equals(removeObserver(actual));
   }
 
-  static long parseChangeNanos(String version) {
+  public static long parseChangeNanos(String version) {
     int start = version.indexOf(':') + 1;
     return Long.parseUnsignedLong(version, start, version.indexOf('-', start), 16);
   }

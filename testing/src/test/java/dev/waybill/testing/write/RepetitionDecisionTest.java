@@ -231,6 +231,19 @@ class RepetitionDecisionTest extends WriteFixture {
   }
 
   @Test
+  void repeatsTheReaderOfARerunCreationThatUsesTheClock() {
+    runSql("CREATE TABLE t (v TIMESTAMP)");
+    String script =
+        "a: CREATE OR REPLACE TABLE s AS SELECT now()::TIMESTAMP AS v; INSERT OVERWRITE t FROM s";
+    runNight(1, script);
+
+    ExpectedFailure.verifyOutcome(
+        describeOutcomes(runNight(1, List.of("a#1", "a"), script)).getLast(),
+        "a executed",
+        "a reused");
+  }
+
+  @Test
   void repeatsARowChangeBesideALaterRunsRows() {
     runSql(PARTITIONED);
     runSql("INSERT INTO t VALUES (1, 1), (2, 1), (3, 1)");
