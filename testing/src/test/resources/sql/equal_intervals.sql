@@ -25,8 +25,18 @@ SELECT id, day FROM (SELECT id, {'length': period} AS term FROM billing_plans WH
 -- expected: 2 | 4
 -- DuckDB: evaluates the subquery once for both intervals
 
-SELECT list(DISTINCT period) FROM billing_plans;
+SELECT sum(DISTINCT period) FROM billing_plans;
 -- error: UNSUPPORTED_FEATURE DISTINCT INTERVAL
 
 SELECT mode([period]) FROM billing_plans;
 -- error: UNSUPPORTED_FEATURE contains an INTERVAL
+
+SELECT list(DISTINCT i ORDER BY i DESC)::VARCHAR, len(list(DISTINCT [i])), list(DISTINCT i) FILTER (i IS NULL AND false)
+FROM (VALUES (INTERVAL '40 days'), (INTERVAL '40 days'), (INTERVAL '25 hours'), (NULL), (NULL)) v(i);
+-- expected: [40 days, '25:00:00', NULL] | 3 | NULL
+
+SELECT len(list(DISTINCT i) OVER (ORDER BY id)), (list(DISTINCT i) OVER (ORDER BY id))[1]::VARCHAR
+FROM (VALUES (1, INTERVAL '30 days'), (2, INTERVAL '1 month')) v(id, i) ORDER BY id;
+-- expected: 1 | 30 days
+-- expected: 1 | 30 days
+-- DuckDB: returns any of the equal intervals

@@ -1,5 +1,7 @@
 package dev.waybill.storage.delta;
 
+import java.util.regex.Pattern;
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waybill.common.type.Field;
@@ -39,6 +41,8 @@ import java.util.Optional;
 
 /** Converts Delta Lake types and values to those of the engine. */
 final class DeltaTypes {
+  private static final Pattern ESCAPED_BYTES = Pattern.compile("(?:\\\\u00[0-9A-F]{2})++");
+
   private DeltaTypes() {}
 
   /** Returns the SQL type that holds every value of {@code type}, or empty if there is none. */
@@ -113,6 +117,13 @@ final class DeltaTypes {
           : localTime.toInstant(
               Objects.requireNonNullElse(time.query(TemporalQueries.offset()), ZoneOffset.UTC));
     }
-    return type.equals(Type.VARCHAR) ? text : text.getBytes(UTF_8);
+    return type.equals(Type.VARCHAR) ? text : parseBinary(text);
+  }
+
+  /** Spark writes the bytes as UTF-8 text, and delta-rs writes an escape sequence for each. */
+  private static byte[] parseBinary(String text) {
+    return ESCAPED_BYTES.matcher(text).matches()
+        ? HexFormat.of().withPrefix("\\u00").parseHex(text)
+        : text.getBytes(UTF_8);
   }
 }

@@ -1,5 +1,6 @@
 package dev.waybill.storage.parquet;
 
+import org.apache.parquet.format.Encoding;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -11,7 +12,7 @@ import org.apache.parquet.format.Type;
 /** Removes the statistics that a writer's version is known to compute incorrectly. */
 final class DefectiveStatistics {
   private static final Pattern WRITER =
-      Pattern.compile("(parquet-[a-z-]+)(?: version (\\d{1,9})\\.(\\d{1,9}))?");
+      Pattern.compile("((?:fast)?parquet-[a-z-]+)(?: version (\\d{1,9})\\.(\\d{1,9}))?");
 
   private DefectiveStatistics() {}
 
@@ -34,6 +35,11 @@ final class DefectiveStatistics {
       // omit later batches and NULLs. A file need not record which columns were such arrays.
       streamChunks(metadata)
           .filter(chunk -> chunk.getType() == Type.BYTE_ARRAY)
+          .forEach(ColumnMetaData::unsetStatistics);
+    } else if (name.equals("fastparquet-python")) {
+      // Only a categorical column has a dictionary. Its bounds follow the order of the categories.
+      streamChunks(metadata)
+          .filter(chunk -> chunk.getEncodings().contains(Encoding.PLAIN_DICTIONARY) || chunk.getEncodings().contains(Encoding.RLE_DICTIONARY))
           .forEach(ColumnMetaData::unsetStatistics);
     }
   }

@@ -1,5 +1,7 @@
 package dev.waybill.storage.scan;
 
+import dev.waybill.storage.FooterEditor;
+import org.apache.parquet.format.Encoding;
 import static dev.waybill.storage.FooterEditor.editFooter;
 import static dev.waybill.storage.FooterEditor.getFirstChunk;
 import static dev.waybill.storage.ScanFixture.encodeColumn;
@@ -91,6 +93,20 @@ class RowGroupPruningTest {
 
     assertThat(isRead(editFooter(file, footer -> footer.setCreated_by(writer)), 1L, 1L))
         .isEqualTo(isDefective);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PLAIN_DICTIONARY, true", "RLE_DICTIONARY, true", "PLAIN, false"})
+  void ignoresTheBoundsOfCategoriesOfFastparquet(Encoding encoding, boolean isDefective) throws IOException {
+    byte[] file =
+        editFooter(
+            encodeColumn("a", Type.BIGINT, 1L, 5L),
+            footer -> {
+              footer.setCreated_by("fastparquet-python version 2025.12.0 (build 0)");
+              FooterEditor.getFirstChunk(footer).setEncodings(List.of(encoding));
+            });
+
+    assertThat(isRead(file, 9L, 9L)).isEqualTo(isDefective);
   }
 
   @Test

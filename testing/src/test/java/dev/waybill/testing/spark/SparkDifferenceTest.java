@@ -1,5 +1,6 @@
 package dev.waybill.testing.spark;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.testing.EmbeddedCluster;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The documented results of statements for which Spark's own depend on its plan or row order. */
+/** The documented results and refusals that cannot be recorded from Spark. */
 class SparkDifferenceTest {
   private static EmbeddedCluster cluster;
 
@@ -40,6 +41,7 @@ class SparkDifferenceTest {
           false | SELECT count(*) OVER (ORDER BY v RANGE BETWEEN CURRENT ROW AND 2 FOLLOWING) FROM VALUES (2147483646), (2147483647) AS q(v) ORDER BY v | [[2], [1]]
           false | SELECT count(*) OVER (ORDER BY v RANGE 2 PRECEDING) FROM VALUES (-9223372036854775807L), (-9223372036854775806L) AS q(v) ORDER BY v | [[1], [2]]
           true  | SELECT count(*) OVER (ORDER BY timestamp_seconds(1730622600 + v * 1800) RANGE INTERVAL 1 DAY PRECEDING) FROM VALUES (-49), (0), (1) AS q(v) ORDER BY v | [[1], [1], [3]]
+          true  | SELECT CAST(collect_set(v) AS STRING) FROM VALUES (INTERVAL 40 DAYS), (NULL), (INTERVAL 40 DAYS) AS q(v) | [[[INTERVAL '40' DAY]]]
           true  | SELECT count(*) FROM range(3) WHERE CAST(timestamp_seconds(1730622600 + id * 3600) AS TIMESTAMP_NTZ) = TIMESTAMP_NTZ '2024-11-03 01:30:00' | [[2]]
           """)
   void returnsTheDocumentedRows(String isAnsi, String sql, String expected) {
@@ -47,5 +49,15 @@ class SparkDifferenceTest {
         Map.of("sql.dialect", "spark", "sql.ansi", isAnsi, "sql.time_zone", "America/Los_Angeles");
 
     assertThat(cluster.queryRows(sql, settings)).hasToString(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER TABLE t ADD COLUMNS (b INT AFTER a), The column position AFTER",
+    "INSERT INTO t REPLACE WHERE a = 1 SELECT 1, INSERT ... REPLACE WHERE",
+    "SELECT count(*) OVER (DISTRIBUTE BY a) FROM t, DISTRIBUTE BY in a window"
+  })
+  void refusesAClauseByName(String sql, String name) {
+    assertThatThrownBy(() -> cluster.runQuery(sql, Map.of("sql.dialect", "spark"))).hasMessageContaining(name + " is not supported");
   }
 }

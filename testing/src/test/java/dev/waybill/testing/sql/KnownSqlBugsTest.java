@@ -1,5 +1,8 @@
 package dev.waybill.testing.sql;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.nio.file.Files;
+import java.io.IOException;
 import dev.waybill.benchmark.reference.DuckDb;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.testing.EmbeddedCluster;
@@ -16,11 +19,15 @@ class KnownSqlBugsTest {
   private static EmbeddedCluster cluster;
 
   @BeforeAll
-  static void startCluster(@TempDir Path directory) {
+  static void startCluster(@TempDir Path directory) throws IOException {
     try (var database = new DuckDb(1)) {
       database.writeParquet(
           "FROM (VALUES (1, DATE '2026-01-01'), (2, DATE 'infinity')) t(id, day)",
           directory.resolve("data/days.parquet"));
+      Path texts = directory.resolve("data/texts.parquet");
+      database.execute(
+          "COPY (SELECT i AS id, if(i = 0, 'm-invalid', if(i = 1, 'a', 'z')) AS text FROM range(1000) t(i)) TO '%s' (COMPRESSION uncompressed)".formatted(texts));
+      Files.writeString(texts, Files.readString(texts, ISO_8859_1).replace("m-invalid", "mÿinvalid"), ISO_8859_1);
     }
     cluster = new EmbeddedCluster(directory, directory.resolve("data"), 1, 2, 512L << 20);
     cluster.runQuery("CREATE TABLE base AS SELECT 1 AS id", Map.of());
@@ -44,6 +51,7 @@ class KnownSqlBugsTest {
           """
           default | SELECT b FROM pairs | [[1]] | [[null]]
           default | SELECT max(day) FROM days WHERE id = 1 | [[2026-01-01]] | UNSUPPORTED_FEATURE
+          default | SELECT max(text) FROM texts WHERE id = 1 | [[a]] | CORRUPT_FILE
           """)
   void returnsTheReferenceRows(String dialect, String sql, String expected, String knownOutcome) {
     String actual;

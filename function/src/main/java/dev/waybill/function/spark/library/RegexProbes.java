@@ -17,12 +17,14 @@ final class RegexProbes {
   private static final Pattern TOKEN =
       Pattern.compile(
           """
-          \\\\Q.*?(?:\\\\E|\\z) | \\\\[pPxN]\\{[^}]*+} | \\\\b\\{g} | \\\\c?. | \\[\\^?+]?+
+          \\\\Q.*?(?:\\\\E|\\z) | \\\\[pPxN]\\{[^}]*+} | \\\\b\\{g} | \\\\c(?=\\\\Q) | \\\\c?. | \\[\\^?+]?+
           | \\(\\?(?<enabled>[a-zA-Z]*+)-?(?<disabled>[a-zA-Z]*+)[:)] | \\{[\\d,\\s]*+} | .
           """,
           Pattern.COMMENTS | Pattern.DOTALL);
   private static final Pattern EMPTY_ATOM_START = Pattern.compile("[(^$]|\\\\[AbBGkzZ1-9]");
   private static final Pattern OPERATOR_START = Pattern.compile("[(|?*+{]");
+
+  private static final String LINE_SEPARATORS = "\n\r\u0085\u2028\u2029";
 
   private RegexProbes() {}
 
@@ -33,22 +35,23 @@ final class RegexProbes {
     boolean allowsComments = false;
     boolean isInComment = false;
     boolean followsAtom = false;
+    boolean awaitsControlLetter = false;
     int classDepth = 0;
     for (Matcher matcher = TOKEN.matcher(pattern); matcher.find(); ) {
       String token = matcher.group();
       if (isInComment || (allowsComments && token.equals("#"))) {
-        isInComment = !token.endsWith("\n") && !token.endsWith("\r");
+        isInComment = LINE_SEPARATORS.indexOf(token.charAt(token.length() - 1)) < 0;
       } else if (token.startsWith("[")) {
         classDepth++;
         followsAtom = true;
       } else if (classDepth > 0) {
         classDepth -= token.equals("]") ? 1 : 0;
-      } else if (!token.equals("\\Q\\E") && !(allowsComments && token.isBlank())) {
+      } else if (!token.equals("\\Q\\E") && !(allowsComments && token.matches("\\s"))) {
         // A count that follows no atom repeats the empty string.
-        if (EMPTY_ATOM_START.matcher(token).lookingAt()
-            || (token.startsWith("{") && !followsAtom)) {
+        if (!awaitsControlLetter && (EMPTY_ATOM_START.matcher(token).lookingAt() || (token.startsWith("{") && !followsAtom))) {
           result.append(PROBE);
         }
+        awaitsControlLetter = token.matches(allowsComments ? "\\\\c\\s?" : "\\\\c");
         followsAtom = !OPERATOR_START.matcher(token).lookingAt();
         if (token.startsWith("(") && !token.endsWith(")")) {
           outerCommentFlags.push(allowsComments);

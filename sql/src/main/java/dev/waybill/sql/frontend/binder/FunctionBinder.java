@@ -1,5 +1,8 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.plan.expression.WindowHandle;
+import dev.waybill.plan.expression.Closure;
+import dev.waybill.function.Closures;
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
@@ -262,6 +265,10 @@ final class FunctionBinder {
       boolean hasDistinct,
       @Nullable Expression filter) {
     AggregateFunction function = AggregateFunctions.resolve(name, getTypes(values));
+    if (hasDistinct && collectsIntervals(function.handle(), values)) {
+      List<SortExpression> keys = orderBy;
+      return collectDistinctValues(values.getFirst(), rows -> deferAggregate(rows, keys, /* hasDistinct= */ false, filter));
+    }
     List<Expression> arguments = coerceArguments(values, function.argumentTypes());
 
     // An aggregate of only outer columns belongs to the block that provides them.
@@ -297,6 +304,20 @@ final class FunctionBinder {
         function.resultType());
   }
 
+  private static boolean collectsIntervals(WindowHandle function, List<Expression> arguments) {
+    return function == AggregateHandle.LIST && arguments.getFirst().type().containsType(Type::isInterval);
+  }
+
+  /**
+   * Unlike a DISTINCT aggregate, {@code list_distinct} returns its elements unchanged. It drops
+   * NULL, so {@code collector} receives each value in a struct.
+   */
+  private static Expression collectDistinctValues(Expression value, Function<List<Expression>, Expression> collector) {
+    Expression rows = collector.apply(List.of(NestedValueBinder.createStruct(List.of(NamedColumn.of("value", value)))));
+    return Closures.applyToElements(
+        Closure.Kind.LIST_TRANSFORM, resolveCall("list_distinct", rows), row -> NestedValueBinder.selectField(row, "value"));
+  }
+
   /** Deduplication normalizes intervals, so it would turn 40 days into 1 month 10 days. */
   private void validateDistinctCall(AggregateFunction function) {
     if (!function.ignoresDuplicates() && function.resultType().containsType(Type::isInterval)) {
@@ -329,6 +350,9 @@ final class FunctionBinder {
     }
     if (function.kind() != null && (hasDistinct || filter != null)) {
       throw createInvalid(call, "DISTINCT and FILTER do not apply to the window function " + name);
+    }
+    if (hasDistinct && collectsIntervals(function.handle(), arguments)) {
+      return collectDistinctValues(arguments.getFirst(), rows -> deferWindow(rows, orderBy, /* hasDistinct= */ false, ignoresNulls, filter));
     }
     if (hasDistinct && function.handle() instanceof AggregateHandle aggregate) {
       validateDistinctCall(AggregateFunctions.resolve(aggregate, function.argumentTypes()));
