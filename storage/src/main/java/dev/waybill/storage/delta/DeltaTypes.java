@@ -1,7 +1,5 @@
 package dev.waybill.storage.delta;
 
-import java.util.regex.Pattern;
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waybill.common.type.Field;
@@ -35,9 +33,11 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Converts Delta Lake types and values to those of the engine. */
 final class DeltaTypes {

@@ -1,11 +1,11 @@
 package dev.waybill.storage.parquet;
 
-import org.apache.parquet.format.Encoding;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Type;
 
@@ -39,7 +39,9 @@ final class DefectiveStatistics {
     } else if (name.equals("fastparquet-python")) {
       // Only a categorical column has a dictionary. Its bounds follow the order of the categories.
       streamChunks(metadata)
-          .filter(chunk -> chunk.getEncodings().contains(Encoding.PLAIN_DICTIONARY) || chunk.getEncodings().contains(Encoding.RLE_DICTIONARY))
+          .filter(chunk ->
+              chunk.getEncodings().contains(Encoding.PLAIN_DICTIONARY)
+                  || chunk.getEncodings().contains(Encoding.RLE_DICTIONARY))
           .forEach(ColumnMetaData::unsetStatistics);
     }
   }

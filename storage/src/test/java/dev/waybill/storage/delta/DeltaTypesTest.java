@@ -10,8 +10,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DeltaTypesTest {
   /** The first two texts are those of delta-rs 1.5.0. */
   @ParameterizedTest
-  @CsvSource({"\\u0061, 61", "\\u00FF\\u0000, ff00", "a, 61", "é, c3a9", "a\\u0061, 615c7530303631"})
+  @CsvSource({
+    "\\u0061, 61",
+    "\\u00FF\\u0000, ff00",
+    "a, 61",
+    "é, c3a9",
+    "a\\u0061, 615c7530303631"
+  })
   void parsesBinaryPartitionValues(String text, String expectedHex) {
-    assertThat(DeltaTypes.parseValue(Type.VARBINARY, text)).isEqualTo(HexFormat.of().parseHex(expectedHex));
+    assertThat(DeltaTypes.parseValue(Type.VARBINARY, text))
+        .isEqualTo(HexFormat.of().parseHex(expectedHex));
   }
 }

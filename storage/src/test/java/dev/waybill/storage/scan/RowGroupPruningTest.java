@@ -1,7 +1,5 @@
 package dev.waybill.storage.scan;
 
-import dev.waybill.storage.FooterEditor;
-import org.apache.parquet.format.Encoding;
 import static dev.waybill.storage.FooterEditor.editFooter;
 import static dev.waybill.storage.FooterEditor.getFirstChunk;
 import static dev.waybill.storage.ScanFixture.encodeColumn;
@@ -12,6 +10,7 @@ import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Values;
 import dev.waybill.storage.DuckDbFixture;
+import dev.waybill.storage.FooterEditor;
 import dev.waybill.storage.SampleQueries;
 import dev.waybill.storage.ScanFixture;
 import dev.waybill.storage.table.TableSnapshot;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Statistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,7 +97,8 @@ class RowGroupPruningTest {
 
   @ParameterizedTest
   @CsvSource({"PLAIN_DICTIONARY, true", "RLE_DICTIONARY, true", "PLAIN, false"})
-  void ignoresTheBoundsOfCategoriesOfFastparquet(Encoding encoding, boolean isDefective) throws IOException {
+  void ignoresTheBoundsOfCategoriesOfFastparquet(Encoding encoding, boolean isDefective)
+      throws IOException {
     byte[] file =
         editFooter(
             encodeColumn("a", Type.BIGINT, 1L, 5L),

@@ -1,7 +1,7 @@
 package dev.waybill.testing.spark;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.testing.EmbeddedCluster;
 import java.io.IOException;
@@ -58,6 +58,7 @@ class SparkDifferenceTest {
     "SELECT count(*) OVER (DISTRIBUTE BY a) FROM t, DISTRIBUTE BY in a window"
   })
   void refusesAClauseByName(String sql, String name) {
-    assertThatThrownBy(() -> cluster.runQuery(sql, Map.of("sql.dialect", "spark"))).hasMessageContaining(name + " is not supported");
+    assertThatThrownBy(() -> cluster.runQuery(sql, Map.of("sql.dialect", "spark")))
+        .hasMessageContaining(name + " is not supported");
   }
 }

@@ -1,12 +1,13 @@
 package dev.waybill.testing.sql;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.nio.file.Files;
-import java.io.IOException;
+
 import dev.waybill.benchmark.reference.DuckDb;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.testing.EmbeddedCluster;
 import dev.waybill.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -26,8 +27,10 @@ class KnownSqlBugsTest {
           directory.resolve("data/days.parquet"));
       Path texts = directory.resolve("data/texts.parquet");
       database.execute(
-          "COPY (SELECT i AS id, if(i = 0, 'm-invalid', if(i = 1, 'a', 'z')) AS text FROM range(1000) t(i)) TO '%s' (COMPRESSION uncompressed)".formatted(texts));
-      Files.writeString(texts, Files.readString(texts, ISO_8859_1).replace("m-invalid", "mÿinvalid"), ISO_8859_1);
+          "COPY (SELECT i AS id, if(i = 0, 'm-invalid', if(i = 1, 'a', 'z')) AS text FROM range(1000) t(i)) TO '%s' (COMPRESSION uncompressed)"
+              .formatted(texts));
+      Files.writeString(
+          texts, Files.readString(texts, ISO_8859_1).replace("m-invalid", "mÿinvalid"), ISO_8859_1);
     }
     cluster = new EmbeddedCluster(directory, directory.resolve("data"), 1, 2, 512L << 20);
     cluster.runQuery("CREATE TABLE base AS SELECT 1 AS id", Map.of());

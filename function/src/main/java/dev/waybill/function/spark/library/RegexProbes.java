@@ -48,7 +48,9 @@ final class RegexProbes {
         classDepth -= token.equals("]") ? 1 : 0;
       } else if (!token.equals("\\Q\\E") && !(allowsComments && token.matches("\\s"))) {
         // A count that follows no atom repeats the empty string.
-        if (!awaitsControlLetter && (EMPTY_ATOM_START.matcher(token).lookingAt() || (token.startsWith("{") && !followsAtom))) {
+        if (!awaitsControlLetter
+            && (EMPTY_ATOM_START.matcher(token).lookingAt()
+                || (token.startsWith("{") && !followsAtom))) {
           result.append(PROBE);
         }
         awaitsControlLetter = token.matches(allowsComments ? "\\\\c\\s?" : "\\\\c");

@@ -1,8 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import dev.waybill.plan.expression.WindowHandle;
-import dev.waybill.plan.expression.Closure;
-import dev.waybill.function.Closures;
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
@@ -12,6 +9,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.ListType;
 import dev.waybill.common.type.Type;
+import dev.waybill.function.Closures;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.NanosecondRange;
 import dev.waybill.function.TypeCoercion;
@@ -20,10 +18,12 @@ import dev.waybill.function.aggregate.AggregateFunctions;
 import dev.waybill.function.window.WindowFunction;
 import dev.waybill.function.window.WindowFunctions;
 import dev.waybill.plan.expression.AggregateHandle;
+import dev.waybill.plan.expression.Closure;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.WindowHandle;
 import dev.waybill.sql.frontend.algebra.Decorrelator;
 import dev.waybill.sql.frontend.binder.DeferredValue.AggregateValue;
 import dev.waybill.sql.frontend.binder.DeferredValue.GroupingValue;
@@ -267,7 +267,8 @@ final class FunctionBinder {
     AggregateFunction function = AggregateFunctions.resolve(name, getTypes(values));
     if (hasDistinct && collectsIntervals(function.handle(), values)) {
       List<SortExpression> keys = orderBy;
-      return collectDistinctValues(values.getFirst(), rows -> deferAggregate(rows, keys, /* hasDistinct= */ false, filter));
+      return collectDistinctValues(
+          values.getFirst(), rows -> deferAggregate(rows, keys, /* hasDistinct= */ false, filter));
     }
     List<Expression> arguments = coerceArguments(values, function.argumentTypes());
 
@@ -305,17 +306,23 @@ final class FunctionBinder {
   }
 
   private static boolean collectsIntervals(WindowHandle function, List<Expression> arguments) {
-    return function == AggregateHandle.LIST && arguments.getFirst().type().containsType(Type::isInterval);
+    return function == AggregateHandle.LIST
+        && arguments.getFirst().type().containsType(Type::isInterval);
   }
 
   /**
    * Unlike a DISTINCT aggregate, {@code list_distinct} returns its elements unchanged. It drops
    * NULL, so {@code collector} receives each value in a struct.
    */
-  private static Expression collectDistinctValues(Expression value, Function<List<Expression>, Expression> collector) {
-    Expression rows = collector.apply(List.of(NestedValueBinder.createStruct(List.of(NamedColumn.of("value", value)))));
+  private static Expression collectDistinctValues(
+      Expression value, Function<List<Expression>, Expression> collector) {
+    Expression rows =
+        collector.apply(
+            List.of(NestedValueBinder.createStruct(List.of(NamedColumn.of("value", value)))));
     return Closures.applyToElements(
-        Closure.Kind.LIST_TRANSFORM, resolveCall("list_distinct", rows), row -> NestedValueBinder.selectField(row, "value"));
+        Closure.Kind.LIST_TRANSFORM,
+        resolveCall("list_distinct", rows),
+        row -> NestedValueBinder.selectField(row, "value"));
   }
 
   /** Deduplication normalizes intervals, so it would turn 40 days into 1 month 10 days. */
@@ -352,7 +359,9 @@ final class FunctionBinder {
       throw createInvalid(call, "DISTINCT and FILTER do not apply to the window function " + name);
     }
     if (hasDistinct && collectsIntervals(function.handle(), arguments)) {
-      return collectDistinctValues(arguments.getFirst(), rows -> deferWindow(rows, orderBy, /* hasDistinct= */ false, ignoresNulls, filter));
+      return collectDistinctValues(
+          arguments.getFirst(),
+          rows -> deferWindow(rows, orderBy, /* hasDistinct= */ false, ignoresNulls, filter));
     }
     if (hasDistinct && function.handle() instanceof AggregateHandle aggregate) {
       validateDistinctCall(AggregateFunctions.resolve(aggregate, function.argumentTypes()));
