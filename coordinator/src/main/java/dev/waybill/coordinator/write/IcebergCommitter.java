@@ -195,7 +195,19 @@ public final class IcebergCommitter implements TableCommitter {
       return Conflict.NEW_SNAPSHOT;
     }
     var staged = new StagedTable(base, write.getWriteId());
-    var files = new TaskFiles(request.taskResult(), resultUri);
+    return TaskFiles.processFiles(
+        request.taskResult(), resultUri, files -> stageFiles(request, change, current, staged, clock, files));
+  }
+
+  private Preparation stageFiles(
+      CommitRequest request,
+      TableChange change,
+      @Nullable TargetTable current,
+      StagedTable staged,
+      TableClock clock,
+      TaskFiles files) {
+    CatalogChange catalogChange = request.plan().getCatalogChange();
+    String resultUri = tables.getRootUri(request.submission().getQueryId());
     var stager = new ChangeStager(staged, files, request);
     if (!stager.tryStageChange(change)) {
       return Conflict.INVALID_FILES;

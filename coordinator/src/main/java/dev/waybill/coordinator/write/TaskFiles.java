@@ -14,6 +14,10 @@ import dev.waybill.storage.writer.WrittenFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
@@ -29,17 +33,20 @@ final class TaskFiles {
   /** The size of the library's description of a file, per byte of ours. */
   private static final int EXPANSION_FACTOR = 12;
 
+  /** The descriptions of 32 commits of this size together take {@link #MAX_HEAP_BYTES}. */
+  static final long MAX_SMALL_ENCODED_BYTES = MAX_HEAP_BYTES / EXPANSION_FACTOR / 32;
+
+  private static final Lock LARGE_COMMIT_LOCK = new ReentrantLock(/* fair= */ true);
+
+  private final long maxEncodedBytes;
   private final SavedResult result;
   private final AtomicLong encodedBytes = new AtomicLong();
   private final AtomicLong updatedRowCount = new AtomicLong();
   private final AtomicLong deletionCount = new AtomicLong();
   private final List<List<byte[]>> filesByTask;
 
-  /**
-   * Reads {@code result}, which is in {@code directoryUri} and has {@link
-   * TableOutput#RESULT_FIELDS}, or else names no file.
-   */
-  TaskFiles(SavedResult result, String directoryUri) {
+  private TaskFiles(SavedResult result, String directoryUri, long maxEncodedBytes) {
+    this.maxEncodedBytes = maxEncodedBytes;
     this.result = result;
     filesByTask =
         !QueryRecords.decodeFields(result).equals(TableOutput.RESULT_FIELDS)
@@ -50,13 +57,46 @@ final class TaskFiles {
                 file -> readTaskResult(directoryUri + "/" + file.getName()));
   }
 
+  /**
+   * Reads {@code result}, which is in {@code directoryUri} and has {@link
+   * TableOutput#RESULT_FIELDS}, or else names no file. Large results are processed one at a time,
+   * and hold no memory while they wait.
+   */
+  static <T> T processFiles(SavedResult result, String directoryUri, Function<TaskFiles, T> processor) {
+    Optional<TaskFiles> smallFiles = readSmallResult(result, directoryUri);
+    if (smallFiles.isPresent()) {
+      return processor.apply(smallFiles.get());
+    }
+    LARGE_COMMIT_LOCK.lock();
+    try {
+      return processor.apply(new TaskFiles(result, directoryUri, MAX_HEAP_BYTES));
+    } finally {
+      LARGE_COMMIT_LOCK.unlock();
+    }
+  }
+
+  private static Optional<TaskFiles> readSmallResult(SavedResult result, String directoryUri) {
+    try {
+      return Optional.of(new TaskFiles(result, directoryUri, MAX_SMALL_ENCODED_BYTES));
+    } catch (WaybillException e) {
+      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
   /** Throws LIMIT_EXCEEDED unless a commit may hold {@code heapBytes} of file descriptions. */
   static void checkHeapBytes(long heapBytes) {
-    if (heapBytes > MAX_HEAP_BYTES) {
+    checkHeapBytes(heapBytes, MAX_HEAP_BYTES);
+  }
+
+  private static void checkHeapBytes(long heapBytes, long maxBytes) {
+    if (heapBytes > maxBytes) {
       throw new WaybillException(
           ErrorCode.LIMIT_EXCEEDED,
           "The descriptions of the statement's files exceed %d bytes. Change fewer partitions at a time, or give the coordinator more memory"
-              .formatted(MAX_HEAP_BYTES));
+              .formatted(maxBytes));
     }
   }
 
@@ -111,7 +151,7 @@ final class TaskFiles {
                 (byte[])
                     Objects.requireNonNull(
                         Values.getValue(Type.VARBINARY, batch.getColumn(0), row));
-            checkHeapBytes(encodedBytes.addAndGet(file.length));
+            checkHeapBytes(encodedBytes.addAndGet(file.length), maxEncodedBytes);
             files.add(file);
             updatedRowCount.addAndGet(((LongVector) batch.getColumn(1)).values()[row]);
             deletionCount.addAndGet(((LongVector) batch.getColumn(2)).values()[row]);
