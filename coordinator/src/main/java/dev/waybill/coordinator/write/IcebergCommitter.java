@@ -196,7 +196,9 @@ public final class IcebergCommitter implements TableCommitter {
     }
     var staged = new StagedTable(base, write.getWriteId());
     return TaskFiles.processFiles(
-        request.taskResult(), resultUri, files -> stageFiles(request, change, current, staged, clock, files));
+        request.taskResult(),
+        resultUri,
+        files -> stageFiles(request, change, current, staged, clock, files));
   }
 
   private Preparation stageFiles(

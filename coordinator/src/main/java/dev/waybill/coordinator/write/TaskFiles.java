@@ -15,10 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -62,7 +62,8 @@ final class TaskFiles {
    * TableOutput#RESULT_FIELDS}, or else names no file. Large results are processed one at a time,
    * and hold no memory while they wait.
    */
-  static <T> T processFiles(SavedResult result, String directoryUri, Function<TaskFiles, T> processor) {
+  static <T> T processFiles(
+      SavedResult result, String directoryUri, Function<TaskFiles, T> processor) {
     Optional<TaskFiles> smallFiles = readSmallResult(result, directoryUri);
     if (smallFiles.isPresent()) {
       return processor.apply(smallFiles.get());

@@ -41,7 +41,8 @@ class TaskFilesTest {
               while (second.isAlive() && !isWaitingForLock(second)) {
                 LockSupport.parkNanos(1_000_000);
               }
-              assertThat(CompletableFuture.supplyAsync(() -> countDeletions(small)).join()).isEqualTo(7);
+              assertThat(CompletableFuture.supplyAsync(() -> countDeletions(small)).join())
+                  .isEqualTo(7);
               return secondCount.isDone();
             });
 
@@ -64,12 +65,18 @@ class TaskFilesTest {
       writer.addBatch(
           new Batch(
               1,
-              Values.createVector(Type.VARBINARY, List.of(new byte[Math.toIntExact(descriptionBytes)])),
+              Values.createVector(
+                  Type.VARBINARY, List.of(new byte[Math.toIntExact(descriptionBytes)])),
               Values.createVector(Type.BIGINT, List.of(0L)),
               Values.createVector(Type.BIGINT, List.of(7L))));
       return QueryRecords.encodeResult(
           TableOutput.RESULT_FIELDS,
-          List.of(SavedResult.File.newBuilder().setName(name).setSizeBytes(writer.finishFile()).setRowCount(1).build()));
+          List.of(
+              SavedResult.File.newBuilder()
+                  .setName(name)
+                  .setSizeBytes(writer.finishFile())
+                  .setRowCount(1)
+                  .build()));
     }
   }
 }
