@@ -8,4 +8,4 @@
   table with such an ancestor would block all new run ids.
 - **Failed attempts:** None.
 - **Cost:** None.
-- **Test:** Expected to fail: `StoreCompatibilityTest.repeatsNoAppendThatExpiredInVersion1`.
+- **Test:** Expected to fail: `EarlierRunIdTest.repeatsNoAppendThatExpiredInVersion1`.

@@ -5,18 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.coordinator.log.FencedLog;
 import dev.waybill.coordinator.log.SalvagedLog;
+import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.StateSnapshot;
+import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.state.DurableState;
 import dev.waybill.coordinator.state.InputIdentity;
+import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.testing.ExpectedFailure;
+import dev.waybill.testing.TestRuns;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** Before log format 4, a write recorded only the files that its optimized plan had selected. */
+/** Repeats run ids whose records lack what later log formats store. */
 class EarlierRunIdTest extends WriteFixture {
   private static final String DELETION =
       "a: DELETE FROM t WHERE v IN (SELECT v FROM feed WHERE day = 1)";
@@ -51,18 +58,61 @@ class EarlierRunIdTest extends WriteFixture {
     assertThat(runSql("FROM t")).isEqualTo("[[0]]");
   }
 
+  @Test
+  void repeatsNoAppendThatExpiredInVersion1() {
+    stopCluster();
+    directory = directory.resolve("version-1");
+    ObjectStore fixture =
+        ObjectStores.open(
+            Path.of("src/test/resources/stores/version-1-runs").toAbsolutePath().toString());
+    for (ObjectInfo object : fixture.listObjects("")) {
+      openStore().putObject(object.key(), fixture.readObject(object.key()).orElseThrow());
+    }
+    editSummariesAndStart(summary -> {
+      Submission submission = summary.getSubmission();
+      if (submission.getRunKey().equals("night-1/append")) {
+        summary
+            .clear()
+            .setIsDeleted(true)
+            .getSubmissionBuilder()
+            .setQueryId(submission.getQueryId());
+      }
+    });
+    appendNight("3");
+
+    ExpectedFailure.verifyOutcome(appendNight("1"), "append reused", "append executed");
+  }
+
+  private String appendNight(String night) {
+    RunRequest request =
+        TestRuns.createRequest(
+            "night-" + night,
+            Map.of("night", night),
+            "append: CREATE OR REPLACE TABLE history AS SELECT * FROM history UNION ALL SELECT CAST(:night AS INTEGER)");
+    return describeOutcomes(TestRuns.executeRun(cluster.getService(), request)).getFirst();
+  }
+
   private void convertSummariesToVersion3() {
     stopCluster();
-    ObjectStore store = ObjectStores.open(directory.resolve("store").toString());
+    editSummariesAndStart(summary -> {
+      summary.getSubmissionBuilder().clearRunOwnerId().clearOrderKey();
+      Map.copyOf(summary.getContentIdsByInputMap())
+          .forEach((name, id) ->
+              summary.putContentIdsByInput(name, InputIdentity.parseText(id).selectionId()));
+    });
+  }
+
+  private ObjectStore openStore() {
+    return ObjectStores.open(directory.resolve("store").toString());
+  }
+
+  private void editSummariesAndStart(Consumer<QuerySummary.Builder> editor) {
+    ObjectStore store = openStore();
     StateSnapshot.Builder state =
         DurableState.replayLog(FencedLog.recoverLog(store)).createSnapshot().toBuilder();
     for (LogRecord.Builder record : state.getRecordsBuilderList()) {
       if (record.hasQueryFinished()) {
-        QuerySummary.Builder summary = record.getQueryFinishedBuilder();
-        summary.getSubmissionBuilder().clearRunOwnerId().clearOrderKey();
-        Map.copyOf(summary.getContentIdsByInputMap())
-            .forEach((name, id) ->
-                summary.putContentIdsByInput(name, InputIdentity.parseText(id).selectionId()));
+        editor.accept(record.getQueryFinishedBuilder());
       }
     }
     new SalvagedLog(store).replaceState(state.build().toByteArray());
