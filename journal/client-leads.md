@@ -1,0 +1,18 @@
+# Leads of the testers of clients and dbt
+
+The testers (models) listed these leads without a script.
+
+| Lead | Outcome |
+|---|---|
+| A created `main.main.NAME` hides a source table | [Fixed](bug-qualified-name-hides-source-table.md) |
+| `runs wait` orders submissions by the leaders' clocks | [Fixed](bug-runs-wait-saves-earlier-submission.md) |
+| A metadata path with `//../` | [Fixed](bug-metadata-path-with-empty-segment.md) |
+| A new user with a removed user's name | [Fixed](bug-new-user-inherits-removed-user.md) |
+| The successor of a paused client finds its store in use | [Open](bug-paused-client-keeps-its-store.md) |
+| An empty `executeBatch()` | [Open, in the driver](bug-jdbc-empty-batch-repeats-row.md) |
+| JDBC's `cancel()` does not cancel an `INSERT` | The manual says so for every write |
+| Concurrent snapshots, or a killed seed and its retry, share a staging table | [Fixed](bug-concurrent-builds-duplicate-seed-rows.md) |
+| Each dbt node waits for a paused coordinator | [Fixed](bug-retry-after-leader-outage-appends-twice.md) |
+| dbt does not cancel a statement during its submission | [Fixed](bug-terminated-build-overwrites-later-build.md) |
+| A result replaces a user's file; a manifest's version is ignored | Fixed: [rules](bug-output-directory-rules.md), [copies](bug-output-replaces-users-copy.md) |
+| A run deletes its own store | [Fixed](bug-run-deletes-its-own-store.md) |
