@@ -6,11 +6,13 @@ from typing import Any, Dict, Iterator, Optional, Tuple
 
 import requests
 from dbt.adapters.contracts.connection import AdapterResponse, Connection, ConnectionState, Credentials
+from dbt.adapters.events.logging import AdapterLogger
 from dbt.adapters.sql import SQLConnectionManager
 from dbt.adapters.waybill.client import Client, Cursor, UnansweredError, WaybillError
 from dbt_common.exceptions import DbtConfigError, DbtDatabaseError
 
 CATALOG_NAME = "waybill"
+LOGGER = AdapterLogger("Waybill")
 UNKNOWN_OUTCOME_NOTE = (
     "\nThe statement that changes this node's rows may have committed, or may still commit. Continue with `dbt retry`,"
     " which applies it once; any other command executes it again"
@@ -83,7 +85,11 @@ class WaybillConnectionManager(SQLConnectionManager):
             raise DbtDatabaseError(str(error)) from error
 
     def cancel(self, connection: Connection) -> None:
-        connection.handle.cancel_query()
+        """Must not raise, or `--fail-fast` would keep the run_results.json of the previous command."""
+        try:
+            connection.handle.cancel_query()
+        except (WaybillError, requests.RequestException) as error:
+            LOGGER.warning(f"The statement of {connection.name} was not canceled, and may still commit: {error}")
 
     def begin(self) -> None:
         """Each statement is its own transaction."""

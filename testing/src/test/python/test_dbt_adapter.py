@@ -8,6 +8,7 @@ import ssl
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import unittest
 from decimal import Decimal
@@ -218,6 +219,23 @@ class AdapterTest(unittest.TestCase):
         with (self.directory / "dbt_project.yml").open("a") as file:
             file.write(f"on-run-start: delete from {self.schema}.loads where night = 2\n")
         self.assertIn("a hook has since modified", self.run_dbt("retry", 2).get("loads", ""))
+
+    def test_writes_its_results_if_a_cancellation_is_unanswered(self):
+        def lose_cancellation(method, url, **options):
+            if url.endswith("/cancel"):
+                lose_request(None)
+            if "missing" in (options["json"] or {}).get("sql", ""):
+                is_polling.wait(60)
+            elif "?wait=" in url and ENDLESS in call_api("GET", url.removeprefix(URLS[0]).split("?")[0])["sql"]:
+                is_polling.set()
+                url = url.split("?")[0] + "?wait=100ms"
+            return send_request(method, url, **options)
+
+        is_polling = threading.Event()
+        self.write_files({"models/slow.sql": create_model(ENDLESS), "models/failed.sql": create_model("select missing")})
+        with mock.patch("requests.request", lose_cancellation):
+            self.assertEqual(set(self.run_dbt("run --fail-fast")), {"slow", "failed"})
+        self.assertTrue((self.directory / "target/run_results.json").exists())
 
     def test_applies_an_unanswered_statement_once(self):
         self.write_files({"models/loads.sql": create_model(NIGHT + " -- {{ invocation_id }}", post_hook="select 'after'")})
