@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.waybill.benchmark.reference.DuckDb;
 import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.common.type.Field;
+import dev.waybill.server.api.ApiJson;
 import dev.waybill.storage.scan.ParquetFiles;
 import dev.waybill.storage.store.FencingStore;
 import dev.waybill.storage.store.ObjectStores;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -78,6 +80,11 @@ class DelayedDeletionTest {
     try (var database = new DuckDb(1)) {
       database.writeParquet("SELECT 7 AS v", result);
     }
+    var batch = new OutputManifest.Batch(null, Map.of(KEY, ""), Map.of());
+    store.putObject(
+        OutputManifest.FILE_NAME,
+        ApiJson.formatIndented(new OutputManifest(2, List.of(batch)))
+            .getBytes(StandardCharsets.UTF_8));
     Supplier<String> resultWriter =
         () -> {
           try (var output = new OutputDirectory(store.getUri())) {
