@@ -11,7 +11,6 @@ import dev.waybill.coordinator.scheduler.Scheduler;
 import dev.waybill.coordinator.scheduler.context.SchedulerEnvironment;
 import dev.waybill.coordinator.state.AccessPolicy;
 import dev.waybill.coordinator.state.DurableState;
-import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.state.QueryArchive;
 import dev.waybill.protocol.transport.Connection;
 import dev.waybill.protocol.transport.ConnectionListener;
@@ -214,7 +213,7 @@ final class LeaderTerm implements ConnectionListener {
       FencedLog.Recovery recovery = FencedLog.recoverLog(resources.store());
       FencedLog fencedLog = recovery.log();
       DurableState state = DurableState.replayLog(recovery);
-      if (!resources.takeoverCheck().tryTakeOver(hasUnfinishedStatements(state))) {
+      if (!resources.takeoverCheck().tryTakeOver(state.hasUnfinishedStatements())) {
         return;
       }
       accessPolicy = state.getAccessPolicy();
@@ -278,11 +277,6 @@ final class LeaderTerm implements ConnectionListener {
       endTerm("the scheduler stopped");
       events.clear();
     }
-  }
-
-  private static boolean hasUnfinishedStatements(DurableState state) {
-    return !state.getUnfinishedQueries().isEmpty()
-        || !state.getLoggedRuns().getRuns().values().stream().allMatch(LoggedRun::isFinished);
   }
 
   private static boolean isJvmShuttingDown() {

@@ -143,7 +143,7 @@ final class RepetitionRules {
     Submission attempt = attempted.getSubmission();
     if (isNamedForRerun()) {
       return decideFirstWrite(attempt.hasRepeatedWrite() ? attempt.getRepeatedWrite() : null);
-    } else if (target.isUndone(attempted)) {
+    } else if (target.isUndone(attempted) || isDroppedStagingTable(attempted)) {
       return repeatWrite(attempted);
     }
     return keepsWrites()
@@ -152,6 +152,16 @@ final class RepetitionRules {
             ErrorCode.COMMIT_STATE_UNKNOWN,
             "It is unknown whether query %s of this run wrote %s. Check the table, then use --keep-writes if it did, or --rerun %s if it did not"
                 .formatted(QueryRecords.getQueryId(attempted), target.getName(), record.getName()));
+  }
+
+  /** Such a table is absent whether or not its CREATE committed, and its readers may need it. */
+  private boolean isDroppedStagingTable(QuerySummary attempted) {
+    return target.isRemovedByStatement()
+        && !isDrop()
+        && !record.getIsWrittenOnce()
+        && !target.exists()
+        && target.isRemovedLater()
+        && canRepeat(attempted);
   }
 
   /**

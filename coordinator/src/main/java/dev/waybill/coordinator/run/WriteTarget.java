@@ -257,14 +257,15 @@ final class WriteTarget {
   }
 
   /** If {@code creation} did not commit {@code table}, a preview expects its next execution to. */
-  private static boolean isCreatedAfter(
+  private boolean isCreatedAfter(
       CatalogEntry table, @Nullable QuerySummary creation, QuerySummary write) {
     if (creation == null) {
       return true;
     }
     return Catalog.listVersions(table).contains(QueryRecords.getQueryId(creation))
         ? getOrderKey(creation) > getOrderKey(write)
-        : !creation.getIsCommitUnknown();
+        : !creation.getIsCommitUnknown()
+            || catalog.findEntryCreatedBy(new QueryId(table.getQueryId())).isEmpty();
   }
 
   private static long getOrderKey(QuerySummary write) {

@@ -47,7 +47,8 @@ final class WrittenVersions {
       return outcome.setWrittenVersion(
           Catalog.findWrittenVersion(summary).orElse(CatalogVersion.getDefaultInstance()));
     }
-    if (statement.tableMatch != TableCommitter.TableMatch.SAME) {
+    if (statement.tableMatch != TableCommitter.TableMatch.SAME
+        || (summary.getIsCommitUnknown() && isReplacedOutsideRun(statement, summary, catalog))) {
       return outcome.setWrittenVersion(CatalogVersion.newBuilder().setIsSuperseded(true));
     }
     return outcome.setWrittenVersion(
@@ -76,6 +77,16 @@ final class WrittenVersions {
     boolean staysDropped =
         outcome.getIsSkipped() && !current.getIsObserved() && previous.getIsDropped();
     return isPassedOn || staysDropped ? previous : current;
+  }
+
+  /** The entry of an external table may precede a CREATE of unknown outcome, and proves nothing. */
+  private static boolean isReplacedOutsideRun(
+      ActiveStatement statement, QuerySummary write, Catalog catalog) {
+    var target = new WriteTarget(statement, catalog);
+    return target.isRemovedByStatement()
+        && !statement.record.getKeepsExisting()
+        && target.isCreatedOutsideRun(write)
+        && !catalog.getVersion(target.getName()).equals(CatalogVersion.getDefaultInstance());
   }
 
   private static CatalogVersion findReusedVersion(

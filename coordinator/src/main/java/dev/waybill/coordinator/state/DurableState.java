@@ -253,6 +253,12 @@ public final class DurableState {
     return Collections.unmodifiableCollection(unfinishedQueries.values());
   }
 
+  /** Returns whether a leader would resume a query or a run. */
+  public boolean hasUnfinishedStatements() {
+    return !unfinishedQueries.isEmpty()
+        || !runs.getRuns().values().stream().allMatch(LoggedRun::isFinished);
+  }
+
   /** Returns the commit of an unfinished query that an external catalog may have applied. */
   public Optional<CommitAttempt> findCommitAttempt(QueryId queryId) {
     return Optional.ofNullable(commitAttempts.get(queryId));

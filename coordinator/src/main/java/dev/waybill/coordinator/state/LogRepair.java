@@ -100,9 +100,7 @@ public final class LogRepair {
 
   /** Returns whether the next leader would resume a query or a run. */
   public boolean hasUnfinishedStatements() {
-    DurableState recovered = DurableState.replayLog(repairedState.toByteArray(), List.of());
-    return !recovered.getUnfinishedQueries().isEmpty()
-        || !recovered.getLoggedRuns().getRuns().values().stream().allMatch(LoggedRun::isFinished);
+    return DurableState.replayLog(repairedState.toByteArray(), List.of()).hasUnfinishedStatements();
   }
 
   /** Stores the rebuilt state. No coordinator may be leading. */
@@ -126,6 +124,7 @@ public final class LogRepair {
     }
     segments.getLast().forEach(this::salvageRecord);
     restoreReplacements();
+    new TreeMap<>(state.getCatalog().entries()).values().forEach(this::restoreVacuum);
     endUnresolvedQueries();
     unresolved.getSubmissions().forEach(this::fillEarlierGenerations);
     unarchivedRuns.values().stream()
@@ -178,10 +177,18 @@ public final class LogRepair {
         && (change.getBaseQueryId().isEmpty() || !change.getSourceName().isEmpty())) {
       restoreRenameFrom(change.getName());
     }
+    markWritesSuperseded(change.getName());
+    markWritesSuperseded(change.getSourceName());
+    applySummary(summary);
+  }
+
+  private void markWritesSuperseded(String name) {
     streamEarlierQueries()
-        .filter(query ->
-            query.changesName(change.getName()) || query.changesName(change.getSourceName()))
+        .filter(query -> query.changesName(name))
         .forEach(query -> supersededQueryIds.add(query.submission().getQueryId()));
+  }
+
+  private void applySummary(QuerySummary summary) {
     state.applyRecord(
         LogRecord.newBuilder()
             .setQuerySubmitted(
@@ -225,16 +232,19 @@ public final class LogRepair {
 
   /** Commits {@code change} as a query that belongs to no run. */
   private void commitChange(String sql, CatalogChange change) {
+    commitSummary(describeChange(sql, change));
+  }
+
+  private static QuerySummary describeChange(String sql, CatalogChange change) {
     Submission submission =
         Submission.newBuilder()
             .setQueryId(IdDigests.deriveId(List.of(sql, change.toString())))
             .setSql(sql)
             .build();
-    commitSummary(
-        startSummary(submission)
-            .setCatalogChange(change)
-            .setResult(SavedResult.getDefaultInstance())
-            .build());
+    return startSummary(submission)
+        .setCatalogChange(change)
+        .setResult(SavedResult.getDefaultInstance())
+        .build();
   }
 
   /** Restores the version of the table from which {@code laterChange} was computed. */
@@ -287,6 +297,29 @@ public final class LogRepair {
         && (releasedTableIds.contains(base.getQueryId()) || tables.countMissingFiles(base) > 0);
   }
 
+  /** Lost writes may also follow the VACUUM, so the table's history decides which it contains. */
+  private void restoreVacuum(CatalogEntry entry) {
+    TableState vacuumed = tables.findVacuumedState(entry).orElse(null);
+    if (vacuumed == null) {
+      return;
+    }
+    findings.add(
+        "A VACUUM of table %s lost its commit record, and is restored with the writes before it"
+            .formatted(entry.getName()));
+    if (!tables.hasHistorySince(entry.toBuilder().setState(vacuumed).build(), entry.getState())) {
+      markWritesSuperseded(entry.getName());
+    }
+    applySummary(
+        describeChange(
+            "VACUUM " + entry.getName(),
+            CatalogChange.newBuilder()
+                .setName(entry.getName())
+                .setIsInPlace(true)
+                .setBaseQueryId(entry.getQueryId())
+                .setState(vacuumed)
+                .build()));
+  }
+
   /** {@code tableState} is null if the files of the table that {@code queryId} created are gone. */
   private void restoreCreation(String queryId, String name, @Nullable TableState tableState) {
     Optional<UnresolvedQueries.Query> query = Optional.ofNullable(unresolvedQueries.get(queryId));
@@ -335,8 +368,10 @@ public final class LogRepair {
 
   private void endUnresolvedQueries() {
     for (CatalogEntry entry : new TreeMap<>(state.getCatalog().entries()).values()) {
-      for (Submission write : tables.listKeyedWrites(entry)) {
-        if (!hasSummary(write.getQueryId())) {
+      for (Submission write : tables.listWrites(entry)) {
+        if (write.getRunKey().isEmpty()) {
+          supersededQueryIds.add(write.getQueryId());
+        } else if (!hasSummary(write.getQueryId())) {
           UnresolvedQueries.Query query = unresolvedQueries.remove(write.getQueryId());
           failWithUnknownCommit(
               query == null ? write : query.submission(),
@@ -344,8 +379,23 @@ public final class LogRepair {
               /* hasSucceeded= */ true);
         }
       }
+      failLaterWrites(entry);
     }
     unresolvedQueries.values().forEach(this::failQuery);
+  }
+
+  /** {@code --keep-writes} must not accept a write without records that its table lacks. */
+  private void failLaterWrites(CatalogEntry entry) {
+    for (Submission write : tables.listLaterWrites(entry)) {
+      if (!write.getRunKey().isEmpty()
+          && !hasSummary(write.getQueryId())
+          && !unresolvedQueries.containsKey(write.getQueryId())) {
+        findings.add(
+            "%s lost all its records, and table %s lacks its write. Repeat its run"
+                .formatted(describeQuery(write), entry.getName()));
+        commitFailure(write);
+      }
+    }
   }
 
   private void failQuery(UnresolvedQueries.Query query) {
@@ -472,7 +522,9 @@ public final class LogRepair {
         findings.add(
             "A lost entry may have renamed an earlier table %s, so it is kept as %s. Rename or drop it"
                 .formatted(table.getName(), name));
-        snapshot.addCatalogEntries(table.toBuilder().setName(name).setSpansRuns(true));
+        CatalogEntry.Builder recovered = table.toBuilder().setName(name).setSpansRuns(true);
+        tables.findVacuumedState(table).ifPresent(recovered::setState);
+        snapshot.addCatalogEntries(recovered);
         droppedIds.remove(table.getQueryId());
       }
     }
@@ -493,7 +545,7 @@ public final class LogRepair {
 
   private void findMissingFiles() {
     for (CatalogEntry entry : new TreeMap<>(state.getCatalog().entries()).values()) {
-      int missingCount = tables.countMissingFiles(entry);
+      int missingCount = tables.countMissingFiles(entry) + tables.countMissingSnapshots(entry);
       if (missingCount > 0) {
         findings.add(
             "Table %s lacks %d of its files. Drop it and create it again"

@@ -7,6 +7,7 @@ import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.id.RunId;
 import dev.waybill.common.id.SubmissionId;
+import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
@@ -20,15 +21,18 @@ import dev.waybill.coordinator.query.ResultFile;
 import dev.waybill.coordinator.query.StageInfo;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.record.StageSummary;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.protocol.StoreKeys;
+import dev.waybill.sql.frontend.SqlFrontend;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +106,7 @@ public final class QueryRecords {
       submission
           .setRunKey(original.getRunKey())
           .setPrincipal(original.getPrincipal())
-          .setStatementDigest(original.getStatementDigest())
+          .setStatementDigest(getStatementDigest(original))
           .setScriptDigest(original.getScriptDigest())
           .setRunOwnerId(original.getRunOwnerId())
           .setOrderKey(original.getOrderKey())
@@ -116,6 +120,28 @@ public final class QueryRecords {
       }
     }
     return tombstone.setSubmission(submission).setIsDeleted(true).build();
+  }
+
+  /** A submission of format version 1 has no digest, and has the parameters of its whole run. */
+  private static String getStatementDigest(Submission submission) {
+    if (!submission.getStatementDigest().isEmpty() || submission.getSql().isEmpty()) {
+      return submission.getStatementDigest();
+    }
+    RunStatement statement =
+        RunStatement.newBuilder().addAllParameterNames(findParameterNames(submission)).build();
+    return StatementSubmissions.computeDigest(
+        submission.getSql(),
+        StatementSubmissions.selectParameters(
+            submission.getParametersMap(), submission.getParameterTypesMap(), statement));
+  }
+
+  /** A run assigns no parameter to a statement that it cannot parse. */
+  private static Set<String> findParameterNames(Submission submission) {
+    try {
+      return SqlFrontend.findNames(submission.getSql(), DialectOptions.DEFAULT).parameterNames();
+    } catch (WaybillException _) {
+      return Set.of();
+    }
   }
 
   /** Describes a finished query; throws QUERY_NOT_FOUND for a tombstone. */

@@ -2,6 +2,7 @@ package dev.waybill.coordinator.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waybill.common.id.IdDigests;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.record.Submission;
@@ -21,6 +22,12 @@ import org.apache.iceberg.TableMetadataParser;
 
 /** What the files of built-in tables reveal about the lost entries of a log. Operations block. */
 record SalvagedTables(ObjectStore store) {
+  private record Version(String path, TableMetadata metadata) {
+    Submission getLastWrite() {
+      return describeWrite(metadata.currentSnapshot());
+    }
+  }
+
   int countMissingFiles(CatalogEntry entry) {
     // Once a table has metadata, its original files may have been replaced.
     Stream<String> names =
@@ -38,23 +45,46 @@ record SalvagedTables(ObjectStore store) {
     return !store.listChildren(StoreKeys.getResultDirectory(queryId)).isEmpty();
   }
 
-  /** Returns the query id and run key of each write of a run that {@code entry} contains. */
-  List<Submission> listKeyedWrites(CatalogEntry entry) {
-    String path = entry.getState().getMetadataPath();
-    return (path.isEmpty()
-            ? Optional.<TableMetadata>empty()
-            : readMetadata(getKey(entry.getQueryId(), path)))
-        .stream()
+  /** Counts the snapshots of {@code entry} that lack their manifest list. */
+  int countMissingSnapshots(CatalogEntry entry) {
+    return (int)
+        readCurrentMetadata(entry).stream()
             .flatMap(metadata -> metadata.snapshots().stream())
-            .map(snapshot ->
-                Submission.newBuilder()
-                    .setQueryId(snapshot.summary().getOrDefault("waybill.query-id", ""))
-                    .setRunKey(snapshot.summary().getOrDefault("waybill.run-key", ""))
-                    .setTimeMillis(snapshot.timestampMillis())
-                    .setIsWrite(true)
-                    .build())
-            .filter(submission -> !submission.getRunKey().isEmpty())
-            .toList();
+            .map(snapshot -> resolveKey(entry.getQueryId(), snapshot.manifestListLocation()))
+            .filter(key -> store.findObject(key).isEmpty())
+            .count();
+  }
+
+  /**
+   * Returns the query id, and the run key if any, of each write that {@code entry} contains. The
+   * earlier metadata files have those whose snapshots have expired.
+   */
+  List<Submission> listWrites(CatalogEntry entry) {
+    return streamHistory(entry)
+        .flatMap(metadata -> metadata.snapshots().stream())
+        .map(SalvagedTables::describeWrite)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the writes that stored a version after {@code entry}, which does not contain them. */
+  List<Submission> listLaterWrites(CatalogEntry entry) {
+    return streamVersions(entry.getQueryId())
+        .filter(version ->
+            version.metadata().lastSequenceNumber() > entry.getState().getSequenceNumber())
+        .map(Version::getLastWrite)
+        .toList();
+  }
+
+  /** Returns whether {@link #listWrites} has each write of {@code entry} after {@code earlier}. */
+  boolean hasHistorySince(CatalogEntry entry, TableState earlier) {
+    return streamHistory(entry)
+            .flatMap(metadata -> metadata.snapshots().stream())
+            .mapToLong(Snapshot::sequenceNumber)
+            .filter(number -> number > earlier.getSequenceNumber())
+            .distinct()
+            .count()
+        == entry.getState().getSequenceNumber() - earlier.getSequenceNumber();
   }
 
   /**
@@ -63,24 +93,86 @@ record SalvagedTables(ObjectStore store) {
    * are ignored.
    */
   Optional<TableState> findLatestState(String queryId, Predicate<String> isFailed) {
+    return streamStates(queryId, isFailed)
+        .max(
+            Comparator.comparingLong(TableState::getSequenceNumber)
+                .thenComparingLong(TableState::getOldestSequenceNumber));
+  }
+
+  /**
+   * Returns the version of the last VACUUM that has expired snapshots of {@code entry}, and so may
+   * have deleted its files. A VACUUM adds no snapshot, so this version has only committed writes.
+   */
+  Optional<TableState> findVacuumedState(CatalogEntry entry) {
+    TableState logged = entry.getState();
+    return streamStates(entry.getQueryId(), _ -> false)
+        .filter(state ->
+            state.getSequenceNumber() >= logged.getSequenceNumber()
+                && state.getOldestSequenceNumber() > Math.max(1, logged.getOldestSequenceNumber()))
+        .sorted(
+            Comparator.comparingLong(TableState::getOldestSequenceNumber)
+                .reversed()
+                .thenComparingLong(TableState::getSequenceNumber))
+        .filter(state -> countMissingSnapshots(entry.toBuilder().setState(state).build()) == 0)
+        .findFirst()
+        .map(state ->
+            state.toBuilder()
+                .setContentId(IdDigests.deriveId(List.of(state.getMetadataPath())))
+                .build());
+  }
+
+  private Stream<TableState> streamStates(String queryId, Predicate<String> isFailed) {
+    return streamVersions(queryId)
+        .filter(version ->
+            version.getLastWrite().getQueryId().isEmpty()
+                || !isFailed.test(version.getLastWrite().getQueryId()))
+        .map(version -> describeState(version.path(), version.metadata()));
+  }
+
+  private Stream<Version> streamVersions(String queryId) {
     String prefix = getKey(queryId, "");
     return store.listObjects(prefix + "metadata").stream()
         .map(ObjectInfo::key)
         .filter(key -> key.endsWith("metadata.json"))
         .flatMap(key ->
-            readMetadata(key).map(TableMetadata::currentSnapshot).stream()
-                .filter(snapshot ->
-                    Stream.ofNullable(snapshot.summary().get("waybill.query-id"))
-                        .noneMatch(isFailed))
-                .map(snapshot -> describeState(key.substring(prefix.length()), snapshot)))
-        .max(Comparator.comparingLong(TableState::getSequenceNumber));
+            readMetadata(key).filter(metadata -> metadata.currentSnapshot() != null).stream()
+                .map(metadata -> new Version(key.substring(prefix.length()), metadata)));
   }
 
-  private static TableState describeState(String metadataPath, Snapshot snapshot) {
+  private static Submission describeWrite(Snapshot snapshot) {
+    return Submission.newBuilder()
+        .setQueryId(snapshot.summary().getOrDefault("waybill.query-id", ""))
+        .setRunKey(snapshot.summary().getOrDefault("waybill.run-key", ""))
+        .setTimeMillis(snapshot.timestampMillis())
+        .setIsWrite(true)
+        .build();
+  }
+
+  /** Returns the metadata of {@code entry} and, if snapshots have expired, its predecessors. */
+  private Stream<TableMetadata> streamHistory(CatalogEntry entry) {
+    return readCurrentMetadata(entry).stream()
+        .flatMap(current ->
+            Stream.concat(
+                Stream.of(current),
+                current.previousFiles().stream()
+                    .filter(_ -> entry.getState().getOldestSequenceNumber() > 1)
+                    .map(file -> resolveKey(entry.getQueryId(), file.file()))
+                    .flatMap(key -> readMetadata(key).stream())));
+  }
+
+  private Optional<TableMetadata> readCurrentMetadata(CatalogEntry entry) {
+    return Optional.of(entry.getState().getMetadataPath())
+        .filter(path -> !path.isEmpty())
+        .flatMap(path -> readMetadata(getKey(entry.getQueryId(), path)));
+  }
+
+  private static TableState describeState(String metadataPath, TableMetadata metadata) {
     return TableState.newBuilder()
         .setMetadataPath(metadataPath)
-        .setSnapshotId(snapshot.snapshotId())
-        .setSequenceNumber(snapshot.sequenceNumber())
+        .setSnapshotId(metadata.currentSnapshot().snapshotId())
+        .setSequenceNumber(metadata.currentSnapshot().sequenceNumber())
+        .setOldestSequenceNumber(
+            metadata.snapshots().stream().mapToLong(Snapshot::sequenceNumber).min().orElseThrow())
         .build();
   }
 
@@ -92,6 +184,12 @@ record SalvagedTables(ObjectStore store) {
     } catch (UncheckedIOException | IllegalArgumentException _) {
       return Optional.empty();
     }
+  }
+
+  /** {@code uri} is in the table's directory, in any of the locations that the store has had. */
+  private static String resolveKey(String queryId, String uri) {
+    String prefix = getKey(queryId, "");
+    return prefix + uri.substring(uri.lastIndexOf(prefix) + prefix.length());
   }
 
   private static String getKey(String queryId, String path) {

@@ -326,6 +326,88 @@ class LogRepairTest extends RunFixture {
     table.putObject("metadata/failed/metadata.json", json.getBytes(StandardCharsets.UTF_8));
   }
 
+  /** The run loses either all its entries, or those from its first write to its last one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresTheVersionOfALostVacuum(boolean losesWholeRun) throws IOException {
+    String script =
+        "load: INSERT INTO history VALUES (1); OPTIMIZE history; VACUUM history RETAIN 0 HOURS; INSERT INTO history VALUES (2)";
+    cluster.runQuery("INSERT INTO history VALUES (-1)", Map.of());
+    List<Path> manifestLists = listManifestLists();
+    int firstIndex = listEntries().size();
+    RunInfo run = runForDay("monday", 1, script);
+    Polling.waitUntil(
+        "the expired snapshots are deleted",
+        () -> manifestLists.stream().allMatch(Files::notExists));
+    cluster.runQuery("SELECT 1", Map.of());
+    int endIndex = listEntries().size();
+    cluster.runQuery("SELECT 2", Map.of());
+
+    if (losesWholeRun) {
+      cluster.close();
+      for (Path entry : listEntries().subList(firstIndex, endIndex)) {
+        Files.delete(entry);
+      }
+    } else {
+      stopAndLoseCommits(run.statements());
+    }
+    List<String> findings = repairAndRestart();
+
+    assertThat(cluster.queryRows("FROM history ORDER BY v", Map.of()))
+        .hasToString("[[-1], [0], [1]]");
+    assertThat(findings).anyMatch(finding -> finding.contains("VACUUM of table history"));
+    assertThat(TestRuns.describeOutcomes(runKeepingWrites("monday", script)))
+        .map(outcome -> outcome.substring(outcome.indexOf(' ') + 1))
+        .startsWith("reused", "reused")
+        .endsWith("executed");
+    assertThat(cluster.queryRows("FROM history ORDER BY v", Map.of()))
+        .hasToString("[[-1], [0], [1], [2]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TABLE staging AS FROM feed                                      | 2
+          CREATE TABLE staging (v INTEGER); INSERT INTO staging SELECT v FROM feed | 3
+          """)
+  void recreatesALostStagingTableForItsLostReader(String staging, int lostCount)
+      throws IOException {
+    String script =
+        "load: %s; MERGE INTO history USING staging ON history.v = staging.v WHEN NOT MATCHED THEN INSERT VALUES (staging.v); DROP TABLE staging"
+            .formatted(staging);
+    RunInfo run = runForDay("monday", 1, script);
+    cluster.runQuery("SELECT 1", Map.of());
+    stopAndLoseCommits(run.statements().subList(0, lostCount));
+    repairAndRestart();
+
+    assertThat(TestRuns.describeOutcomes(runKeepingWrites("monday", script)))
+        .allMatch(outcome -> outcome.endsWith("executed"));
+    assertThat(cluster.queryRows("FROM history ORDER BY v", Map.of())).hasToString("[[0], [1]]");
+    assertThat(service.listTables()).noneMatch(table -> table.name().equals("staging"));
+  }
+
+  @Test
+  void readsNoStagingTableOfAnotherRunForALostOne() throws IOException {
+    String staging = "stage: CREATE OR REPLACE TABLE staging AS SELECT CAST(:day AS INTEGER) AS v";
+    String load = "load: INSERT INTO history FROM staging";
+    RunInfo run = runForDay("monday", 1, staging, load);
+    runForDay("tuesday", 2, staging);
+    stopAndLoseCommits(run.statements());
+    repairAndRestart();
+
+    assertThat(TestRuns.describeOutcomes(runKeepingWrites("monday", staging, load)))
+        .containsExactly("stage reused", "load TABLE_NOT_FOUND");
+    assertThat(cluster.queryRows("FROM history", Map.of())).hasToString("[[0]]");
+  }
+
+  private List<Path> listManifestLists() throws IOException {
+    try (Stream<Path> files = Files.walk(directory.resolve("store/results"))) {
+      return files.filter(file -> file.getFileName().toString().contains(".snap-")).toList();
+    }
+  }
+
   /** Loses the last entry that names {@code queryId}, or all of them. */
   private void loseEntriesAndRepair(QueryId queryId, boolean losesAllRecords) throws IOException {
     cluster.close();
@@ -344,10 +426,13 @@ class LogRepairTest extends RunFixture {
     repairAndRestart();
   }
 
-  private void repairAndRestart() {
-    new LogRepair(ObjectStores.open(directory.resolve("store").toString())).applyRepair();
+  /** Returns the findings. */
+  private List<String> repairAndRestart() {
+    var repair = new LogRepair(ObjectStores.open(directory.resolve("store").toString()));
+    repair.applyRepair();
     startCoordinator();
     addWorker();
+    return repair.getFindings();
   }
 
   private void stopAndLoseCommits(List<StatementInfo> statements) throws IOException {

@@ -110,6 +110,25 @@ class StoreCompatibilityTest {
   }
 
   @Test
+  void recognizesADeletedWriteOfVersion1(@TempDir Path directory, @TempDir Path dataDirectory)
+      throws IOException {
+    copyDirectory(Path.of("src/test/resources/stores/version-1-runs"), directory.resolve("store"));
+
+    try (var cluster = new EmbeddedCluster(directory, dataDirectory, 1, 1, 512L << 20)) {
+      QueryService service = cluster.getService();
+      List<QueryId> writeIds =
+          service.listQueries().stream()
+              .filter(query -> query.sql().contains("UNION ALL") && query.state().isTerminal())
+              .map(QueryInfo::queryId)
+              .toList();
+      writeIds.forEach(service::deleteQuery);
+
+      assertThat(writeIds).hasSizeGreaterThanOrEqualTo(2);
+      assertThat(runNight(cluster, "2")).startsWith("append reused");
+    }
+  }
+
+  @Test
   void insertsIntoATableOfVersion2(@TempDir Path directory, @TempDir Path dataDirectory)
       throws IOException {
     copyDirectory(Path.of("src/test/resources/stores/version-2-table"), directory.resolve("store"));
