@@ -8,9 +8,13 @@
 **Cause.** The check for a missing header compared the first line with the second, and did nothing without one. The check
 for a total looked at the first byte.
 
-**Fix.** `CsvHeader` refuses an only line with an unquoted number or date. `CsvFields` skips leading whitespace.
+**Fix.** An only line with an unquoted number or date is refused, unless another file has that column name. `CsvFields`
+skips leading whitespace.
 
-**Cost.** A header without rows must quote a name such as `2024`. A last row such as `Total Quality Logistics` stays
+**Failed attempt.** Refusing every such file failed a directory with one empty export of `id,2023,2024`, as a tester of
+the fix (a model) found; see `TextFormatTest.acceptsAHeaderWithNumbersThatAnotherFileConfirms`.
+
+**Cost.** A table without rows must quote a name such as `2024`. A last row such as `Total Quality Logistics` stays
 refused until it is quoted, because `Total amount` cannot be told from it.
 
 **Tests.** `TextFormatTest.namesTheFileAndLineOfAnError` and `refusesALastLineThatStartsWithTotal` have one more case

@@ -9,3 +9,6 @@
 - **Failed attempts:** A key of text alone separated the zeros, but each grouping still replaced -0.0.
 - **Cost:** One more key per floating-point outer column; not measured.
 - **Test:** `sql/subqueries.sql`.
+
+**Open.** A tester of the fix (a model) found that a -0.0 in a field of an outer struct still becomes 0.0, because
+`DomainPushDown` restores only the sign of a column. No fix was tried. `KnownSqlBugsTest` has the case.

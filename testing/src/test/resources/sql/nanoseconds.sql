@@ -83,3 +83,16 @@ SELECT count(DISTINCT coalesce(ended::TIMESTAMP, DATE '9999-12-31')), count(DIST
 
 /* No stored type holds both values. */ CREATE TABLE stored_ends AS FROM period_ends;
 -- error: USER_ERROR Column ends has both nanoseconds
+
+SELECT k, v::VARCHAR FROM (SELECT ends, ended FROM period_ends JOIN periods USING (id) WHERE id IN (1, 4))
+  UNPIVOT (v FOR k IN (ends, ended)) ORDER BY v, k;
+-- expected: ended | 2026-01-01 00:00:00.000000002
+-- expected: ends | 2026-01-01 00:00:00.000000002
+-- expected: ends | 9999-12-31 00:00:00
+-- DuckDB: fails to convert the constant
+
+WITH RECURSIVE r(c) AS (SELECT ends FROM period_ends UNION SELECT c FROM r) SELECT c::VARCHAR FROM r ORDER BY c;
+-- expected: 2026-01-01 00:00:00.000000001
+-- expected: 2026-01-01 00:00:00.000000002
+-- expected: 9999-12-31 00:00:00
+-- DuckDB: fails to convert the constant

@@ -47,13 +47,13 @@ final class CsvHeader {
             : isTabSeparated ? '\t' : detectDelimiter(prefix);
     var fields = new CsvFields(new ByteArrayInputStream(prefix), delimiter);
     if ((isDeclared && !fields.nextRecord()) || !fields.nextRecord()) {
-      return new TextSyntax(false, markLength, delimiter, isDeclared ? 1 : 0, List.of());
+      return new TextSyntax(false, markLength, delimiter, isDeclared ? 1 : 0, List.of(), null);
     }
     fields.verifyEncoding();
     var syntax =
-        new TextSyntax(false, markLength, delimiter, fields.getLineNumber(), readNames(fields));
-    verifyNamesDifferFromValues(fields, syntax);
-    return syntax;
+        new TextSyntax(
+            false, markLength, delimiter, fields.getLineNumber(), readNames(fields), null);
+    return verifyNamesDifferFromValues(fields, syntax);
   }
 
   /** Returns the delimiter that divides the header, and if several do, the rows in the same way. */
@@ -142,21 +142,26 @@ final class CsvHeader {
   }
 
   /**
-   * Refuses a first line that has a number or a time wherever the second line has one, or is the
-   * only line and has one.
+   * Refuses a first line that has a number or a time wherever the second line has one. Without a
+   * second line, the returned syntax records such a name.
    */
-  private static void verifyNamesDifferFromValues(CsvFields fields, TextSyntax syntax) {
+  private static TextSyntax verifyNamesDifferFromValues(CsvFields fields, TextSyntax syntax) {
     BitSet plainNames = findTypedFields(fields, CsvHeader::isPlainValue);
     BitSet formattedNames = findTypedFields(fields, IS_FORMATTED_VALUE);
     if (formattedNames.isEmpty()) {
-      return;
+      return syntax;
+    } else if (!fields.nextRecord()) {
+      return new TextSyntax(
+          false,
+          syntax.markLength(),
+          syntax.delimiter(),
+          syntax.headerLineNumber(),
+          syntax.columnNames(),
+          syntax.columnNames().get(formattedNames.nextSetBit(0)));
     }
-    if (fields.nextRecord()) {
-      verifyUntypedName(plainNames, findTypedFields(fields, CsvHeader::isPlainValue), syntax);
-      verifyUntypedName(formattedNames, findTypedFields(fields, IS_FORMATTED_VALUE), syntax);
-    } else {
-      verifyUntypedName(formattedNames, formattedNames, syntax);
-    }
+    verifyUntypedName(plainNames, findTypedFields(fields, CsvHeader::isPlainValue), syntax);
+    verifyUntypedName(formattedNames, findTypedFields(fields, IS_FORMATTED_VALUE), syntax);
+    return syntax;
   }
 
   private static boolean isPlainValue(String text) {
@@ -165,10 +170,7 @@ final class CsvHeader {
 
   private static void verifyUntypedName(BitSet typedNames, BitSet typedValues, TextSyntax syntax) {
     if (!typedValues.isEmpty() && typedValues.stream().allMatch(typedNames::get)) {
-      throw new RecordException(
-          syntax.headerLineNumber(),
-          "'%s' is either a value or a column name; add a header line, or quote the names"
-              .formatted(syntax.columnNames().get(typedValues.nextSetBit(0))));
+      throw syntax.createMissingHeaderError(syntax.columnNames().get(typedValues.nextSetBit(0)));
     }
   }
 

@@ -85,7 +85,7 @@ record TextFile(String uri, long size, String version) {
         input.reset();
       }
       return isJson()
-          ? new TextSyntax(true, markLength, ',', 0, List.of())
+          ? new TextSyntax(true, markLength, ',', 0, List.of(), null)
           : CsvHeader.parseHeader(
               input.readNBytes(PREFIX_BYTES),
               markLength,

@@ -16,7 +16,9 @@ import dev.waybill.storage.table.TableSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 
@@ -32,6 +34,12 @@ final class TextSnapshotBuilder {
 
   /** The numeric columns of the files with each delimiter, which share a number format. */
   private final Map<Character, ColumnProfile> numbersByDelimiter = new TreeMap<>();
+
+  /** The files whose only line may be a row, by URI. */
+  private final Map<String, TextSyntax> ambiguousHeaders = new TreeMap<>();
+
+  /** The column names of all other files. */
+  private final Set<String> certainNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
   private TextSnapshotBuilder() {}
 
@@ -54,6 +62,7 @@ final class TextSnapshotBuilder {
                 .gather(Gatherers.windowFixed(FileSegment.TYPICAL_FILE_COUNT))
                 .map(FileSegment::new)
                 .toList());
+    table.verifyHeaders();
     if (table.columnNames.isEmpty()) {
       throw new WaybillException(
           ErrorCode.CORRUPT_FILE,
@@ -96,6 +105,11 @@ final class TextSnapshotBuilder {
     rows.limitMembers();
     rows.limitNestedNodes();
     FileLayout layout = profile.layout();
+    if (layout.syntax().ambiguousName() == null) {
+      certainNames.addAll(layout.syntax().columnNames());
+    } else {
+      ambiguousHeaders.put(file.uri(), layout.syntax());
+    }
     return new FileMetadata(
         new DataFile(
             object.key(),
@@ -107,6 +121,15 @@ final class TextSnapshotBuilder {
         partitionTexts,
         List.of(),
         List.of());
+  }
+
+  private void verifyHeaders() {
+    ambiguousHeaders.forEach((uri, syntax) -> {
+      String name = syntax.ambiguousName();
+      if (name != null && !certainNames.contains(name)) {
+        throw syntax.createMissingHeaderError(name).addFileContext(uri, 0);
+      }
+    });
   }
 
   private void addNumbers(String name, ColumnProfile column, TextFile file, char delimiter) {

@@ -198,6 +198,19 @@ class TextFormatTest {
   }
 
   @Test
+  void acceptsAHeaderWithNumbersThatAnotherFileConfirms() throws IOException {
+    loadTable("t/a.csv", "id,2023,2024\n1,5,6");
+    Files.writeString(directory.resolve("t/0.csv"), "id,2023,2024\n");
+
+    assertThat(ScanFixture.readRows(ScanFixture.loadTable(directory.resolve("t"))))
+        .hasToString("[[1, 5, 6]]");
+
+    Files.writeString(directory.resolve("t/b.csv"), "2,7,8\n");
+    assertThatThrownBy(() -> ScanFixture.loadTable(directory.resolve("t")))
+        .hasMessageContainingAll("b.csv", "add a header");
+  }
+
+  @Test
   void detectsATotalAfterEmptyFields() {
     assertThatThrownBy(() -> loadTable("t.csv", "id,item,amount\n1,a,3\n,Total,3\n"))
         .hasMessageContainingAll("line 3 of", "total of the other rows");

@@ -66,7 +66,7 @@ final class RecursionBinder {
     activeDefinitions.push(new ActiveDefinition(definition, anchor));
     Relation step = operations.bindIntersection(query.intersection().getLast());
     activeDefinitions.pop();
-    List<Expression> stepValues =
+    List<Expression> coercedValues =
         attachPosition(
             operators.getLast(),
             () ->
@@ -76,6 +76,9 @@ final class RecursionBinder {
                         queries.getState().getQueryRules()::resolveRecursiveColumnType,
                         queries.getState().getDialect())
                     .getLast());
+    NanosecondColumns choices = findChoices(anchor);
+    List<Expression> anchorValues = choices.encodeRow(anchor.getValues());
+    List<Expression> stepValues = choices.encodeRow(coercedValues);
     boolean isDistinct = operators.getLast().ALL() == null;
     // An aggregate chooses among equal intervals independently of the row order.
     UnaryOperator<PlanNode> selectRepresentatives =
@@ -87,12 +90,15 @@ final class RecursionBinder {
                 : rows;
     var plan =
         new RecursiveUnion(
-            selectRepresentatives.apply(anchor.projectValues(columnFactory)),
+            selectRepresentatives.apply(
+                new Project(
+                    anchor.plan(), anchorValues, columnFactory.createColumns(anchorValues))),
             selectRepresentatives.apply(
                 new Project(step.plan(), stepValues, columnFactory.createColumns(stepValues))),
             isDistinct,
             columnFactory.createColumns(stepValues));
-    return Relation.of(queries.getState().checkDepth(plan), anchor.getNames());
+    return choices.decodeRelation(
+        Relation.of(queries.getState().checkDepth(plan), anchor.getNames()), 0);
   }
 
   /** Binds a reference to {@code definition} from within itself. */
@@ -104,8 +110,14 @@ final class RecursionBinder {
           "\"%s\" may reference itself only after its last UNION, and not from another recursive term"
               .formatted(Syntax.getObjectName(reference)));
     }
-    return Relation.of(
-        new WorkingTable(columnFactory.createColumns(active.anchor().getValues())),
-        active.anchor().getNames());
+    Relation anchor = active.anchor();
+    NanosecondColumns choices = findChoices(anchor);
+    var table =
+        new WorkingTable(columnFactory.createColumns(choices.encodeRow(anchor.getValues())));
+    return choices.decodeRelation(Relation.of(table, anchor.getNames()), 0);
+  }
+
+  private static NanosecondColumns findChoices(Relation anchor) {
+    return NanosecondColumns.findColumns(List.of(anchor.getValues()), anchor.getValues());
   }
 }

@@ -216,22 +216,14 @@ final class SetOperationBinder {
             "The inputs of a set operation",
             state.getQueryRules()::resolveSetColumnType,
             state.getDialect());
-    List<Integer> encodedIndexes =
-        IntStream.range(0, rows.getFirst().size())
-            .filter(index ->
-                rows.getFirst().get(index).type().equals(Type.TIMESTAMP)
-                    && hasNanosecondChoice(operands, index))
-            .boxed()
-            .toList();
+    NanosecondColumns choices =
+        NanosecondColumns.findColumns(Lists.map(operands, Relation::getValues), rows.getFirst());
     return IntStream.range(0, operands.size())
         .<PlanNode>mapToObj(index -> {
-          List<Expression> row = new ArrayList<>(rows.get(index));
-          encodedIndexes.forEach(columnIndex ->
-              row.set(
-                  columnIndex, NanosecondRange.convertToEpochNanoseconds(row.get(columnIndex))));
+          List<Expression> row = choices.encodeRow(rows.get(index));
           List<Column> outputs = columnFactory.createColumns(row);
           state.traceParameters(outputs, List.of(row));
-          return new Project(operands.get(index).plan(), List.copyOf(row), outputs);
+          return new Project(operands.get(index).plan(), row, outputs);
         })
         .toList();
   }

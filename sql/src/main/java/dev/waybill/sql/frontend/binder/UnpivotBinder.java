@@ -85,6 +85,8 @@ final class UnpivotBinder {
             "The items of UNPIVOT",
             state.getDialect()::resolveCommonType,
             state.getDialect());
+    NanosecondColumns choices =
+        NanosecondColumns.findColumns(Lists.map(entries, Entry::values), rows.getFirst());
     Set<Column> usedColumns = Expressions.findColumns(rows.stream().flatMap(List::stream).toList());
     List<NamedColumn> retained =
         Lists.filter(
@@ -104,7 +106,7 @@ final class UnpivotBinder {
           concatenate(
               LogicalPlans.<Expression>concatenate(
                   retainedValues, List.of(Literal.of(Type.VARCHAR, entry.name()))),
-              builder.computeColumns(rows.get(projections.size()))));
+              builder.computeColumns(choices.encodeRow(rows.get(projections.size())))));
     }
     List<Column> outputs = state.getColumnFactory().createColumns(projections.getFirst());
     List<Column> requiredValues =
@@ -120,7 +122,9 @@ final class UnpivotBinder {
         Stream.of(Lists.map(retained, NamedColumn::name), List.of(nameColumn), valueNames)
             .flatMap(List::stream)
             .toList();
-    return Relation.of(state.checkDepth(plan), names).withNames("", List.of());
+    return choices
+        .decodeRelation(Relation.of(state.checkDepth(plan), names), retained.size() + 1)
+        .withNames("", List.of());
   }
 
   private List<Entry> bindEntries(UnpivotColumnsContext syntax, List<NamedColumn> inputColumns) {
