@@ -11,7 +11,4 @@
 - **Failed attempts.** None.
 - **Cost.** After an ordinary failover, a queued write is also refused if another engine or cluster has since recreated its
   table or expired that history.
-- **Open.** A leader starts from the snapshots that its log has. A write after the restore therefore counts as evidence after a
-  second failover. A fix needs a logged time from which each table's commits are known.
 - **Test.** `StoreCopyTest.refusesARestoredRunWhoseCommitsLeftTheHistory` and `finishesAnInheritedRunThatRemovesHistoryItself`.
-  Expected to fail: `refusesARestoredWriteAfterAnotherWriteAndASecondFailover`.

@@ -79,10 +79,10 @@ final class CommitIds {
   /** A DROP leaves no snapshot, so any evidence that the table precedes it suffices. */
   private static boolean hasHistorySinceRun(
       TableMetadata table, CommitRequest.InheritedRun run, boolean isDrop) {
-    if (table.currentSnapshot() == null) {
+    long runMillis = run.record().getTimeMillis();
+    if (table.currentSnapshot() == null && table.lastUpdatedMillis() <= runMillis) {
       return true;
     }
-    long runMillis = run.record().getTimeMillis();
     Long loggedId = run.loggedSnapshotId();
     List<Snapshot> history = isDrop ? table.snapshots() : listContiguousSnapshots(table);
     if (history.stream()
@@ -95,7 +95,11 @@ final class CommitIds {
     }
     // A snapshot without a parent may be a replacement, or belong to a newer table of that name.
     // Only the metadata log shows that it directly follows the version at the run's submission.
-    long oldestMillis = history.stream().mapToLong(Snapshot::timestampMillis).min().orElseThrow();
+    long oldestMillis =
+        history.stream()
+            .mapToLong(Snapshot::timestampMillis)
+            .min()
+            .orElse(table.lastUpdatedMillis());
     LongPredicate precedesRun = millis -> millis <= runMillis;
     long[] versionMillis =
         table.previousFiles().stream().mapToLong(MetadataLogEntry::timestampMillis).toArray();

@@ -40,13 +40,9 @@ public record CommitRequest(
    */
   public record InheritedRun(RunRecord record, @Nullable Long loggedSnapshotId) {}
 
-  boolean isInherited() {
-    return inheritedRun != null;
-  }
-
   /** Returns whether the statement may have committed without a record, and must not repeat. */
   public boolean requiresHistory() {
-    if (!isInherited()) {
+    if (inheritedRun == null) {
       return false;
     }
     TableChange change = PlanCodec.decodeChange(plan.getWrite().getChange().toByteArray());

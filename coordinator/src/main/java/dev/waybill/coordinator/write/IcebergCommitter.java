@@ -155,12 +155,13 @@ public final class IcebergCommitter implements TableCommitter {
         return Conflict.INVALID_FILES;
       }
     }
-    if (current != null && catalogChange.getIsExternal()) {
-      if (request.isInherited()
-          && !(change instanceof TableChange.Expire || change instanceof TableChange.Compact)) {
-        CommitIds.verifyHistory(current.metadata(), request);
+    if (loaded != null && catalogChange.getIsExternal()) {
+      if (request.requiresHistory()) {
+        // Shifted timestamps could date a later snapshot before the run.
+        CommitIds.verifyHistory(loaded.metadata(), request);
       }
-      LaterWrites.verifyFirstWrite(new StagedTable(current, "").getTable(), request.submission());
+      LaterWrites.verifyFirstWrite(
+          new StagedTable(Objects.requireNonNull(current), "").getTable(), request.submission());
     }
     TargetTable base = current;
     if (change instanceof TableChange.Create creation) {

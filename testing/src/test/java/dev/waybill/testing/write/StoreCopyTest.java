@@ -10,7 +10,6 @@ import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.EmbeddedCluster;
-import dev.waybill.testing.ExpectedFailure;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +17,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +84,36 @@ class StoreCopyTest extends CommitFixture {
   }
 
   @Test
+  void refusesARestoredWriteAfterACommitWithAFutureTimestamp() throws IOException {
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    RunInfo run = stopBeforeRun("INSERT INTO $t VALUES (2)");
+    Path backup = backUpStore();
+    startCluster();
+    awaitErrorCodes(run);
+    runSql("INSERT INTO lake.db.t VALUES (3)", "VACUUM lake.db.t RETAIN 0 DAYS");
+    var table = (BaseTable) loadTable("t");
+    Snapshot snapshot = table.newFastAppend().apply();
+    String futureJson =
+        SnapshotParser.toJson(snapshot)
+            .replace(
+                Long.toString(snapshot.timestampMillis()),
+                Long.toString(snapshot.timestampMillis() + 50_000));
+    TableMetadata base = table.operations().current();
+    table
+        .operations()
+        .commit(
+            base,
+            TableMetadata.buildFrom(base)
+                .setBranchSnapshot(SnapshotParser.fromJson(futureJson), SnapshotRef.MAIN_BRANCH)
+                .build());
+
+    restoreStore(backup);
+
+    assertThat(awaitErrorCodes(run)).containsExactly(ErrorCode.COMMIT_STATE_UNKNOWN);
+    assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[1], [2], [3]]");
+  }
+
+  @Test
   void refusesARestoredDropOfANewerTable() throws IOException {
     runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
     cluster.close();
@@ -127,8 +163,11 @@ class StoreCopyTest extends CommitFixture {
     assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo(expectedRows);
   }
 
-  @Test
-  void refusesARestoredWriteAfterAnotherWriteAndASecondFailover() throws IOException {
+  /** The VACUUM expires nothing, so it logs the table's snapshot without a request. */
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO lake.db.t VALUES (4)", "VACUUM lake.db.t"})
+  void refusesARestoredWriteAfterAnotherWriteAndASecondFailover(String otherSql)
+      throws IOException {
     runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
     RunInfo run = stopBeforeRun("FROM range(3); INSERT INTO $t VALUES (2)");
     Path backup = backUpStore();
@@ -144,14 +183,57 @@ class StoreCopyTest extends CommitFixture {
         backup.resolve(directory.relativize(resultLink)), directory.resolve("missing"));
 
     restoreStore(backup);
-    runSql("INSERT INTO lake.db.t VALUES (4)");
+    String expectedRows = runSql(otherSql, "FROM lake.db.t ORDER BY v");
     cluster.close();
     Files.delete(resultLink);
     startCluster();
 
+    assertThat(awaitErrorCodes(run)).containsExactly(ErrorCode.COMMIT_STATE_UNKNOWN);
+    assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void refusesARestoredWriteAfterASecondFailoverDuringItsRunsCompaction() throws IOException {
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    RunInfo run = stopBeforeRun("OPTIMIZE $t; INSERT INTO $t VALUES (2)");
+    Path backup = backUpStore();
+    startCluster();
     awaitErrorCodes(run);
-    ExpectedFailure.verifyOutcome(
-        runSql("FROM lake.db.t ORDER BY v"), "[[1], [2], [3], [4]]", "[[1], [2], [2], [3], [4]]");
+    runSql("INSERT INTO lake.db.t VALUES (3)", "VACUUM lake.db.t RETAIN 0 DAYS");
+    var received = new CompletableFuture<Void>();
+    var stopped = new CompletableFuture<Void>();
+    server.interceptNextCommit(_ -> {
+      received.complete(null);
+      stopped.join();
+      return loseResponse();
+    });
+
+    restoreStore(backup);
+    received.orTimeout(1, TimeUnit.MINUTES).join();
+    cluster.close();
+    stopped.complete(null);
+    startCluster();
+
+    assertThat(awaitErrorCodes(run)).containsExactly(ErrorCode.COMMIT_STATE_UNKNOWN);
+    assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[1], [2], [3]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE $t", "INSERT INTO $t VALUES (2)"})
+  void refusesARestoredWriteToANewerTableWithoutASnapshot(String sql) throws IOException {
+    var identifier = TableIdentifier.of("db", "t");
+    server.catalog.createTable(identifier, SCHEMA);
+    RunInfo run = stopBeforeRun(sql);
+    Path backup = backUpStore();
+    startCluster();
+    assertThat(awaitErrorCodes(run)).isEmpty();
+    server.catalog.dropTable(identifier, /* purge= */ false);
+    server.catalog.createTable(identifier, SCHEMA);
+
+    restoreStore(backup);
+
+    assertThat(awaitErrorCodes(run)).containsExactly(ErrorCode.COMMIT_STATE_UNKNOWN);
+    assertThat(runSql("FROM lake.db.t")).isEqualTo("[]");
   }
 
   /** The table is absent, or another engine created it without a snapshot. */

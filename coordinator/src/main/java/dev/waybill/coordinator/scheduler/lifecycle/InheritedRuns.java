@@ -1,15 +1,22 @@
 package dev.waybill.coordinator.scheduler.lifecycle;
 
+import dev.waybill.common.id.SubmissionId;
 import dev.waybill.coordinator.record.CatalogChange;
+import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CommitAttempt;
+import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.record.TableState;
+import dev.waybill.coordinator.record.UnverifiedRuns;
 import dev.waybill.coordinator.state.DurableState;
+import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.write.CommitRequest;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,58 +24,83 @@ import org.jspecify.annotations.Nullable;
  * committed to an external catalog without a record.
  */
 final class InheritedRuns {
-  /** Up to {@code snapshotId}, the log has every commit of the runs {@code submissionIds}. */
-  private record LoggedHistory(long snapshotId, Set<String> submissionIds) {}
-
+  private final DurableState state;
   private final Map<String, RunRecord> runsById = new HashMap<>();
-  private final Map<String, LoggedHistory> historiesByTable = new HashMap<>();
+  private final UnverifiedRuns allRuns;
 
   InheritedRuns(DurableState state) {
+    this.state = state;
     state.getLoggedRuns().getRuns().forEach((id, run) -> runsById.put(id.value(), run.getRecord()));
-    state
-        .getCatalog()
-        .entries()
-        .forEach((name, entry) -> {
-          if (entry.hasState() && !entry.hasTable()) {
-            historiesByTable.put(
-                name, new LoggedHistory(entry.getState().getSnapshotId(), runsById.keySet()));
-          }
-        });
+    long maxOrderKey = runsById.values().stream().mapToLong(LoggedRun::getOrderKey).max().orElse(0);
+    allRuns = UnverifiedRuns.newBuilder().setMaxOrderKey(maxOrderKey).build();
   }
 
   /** Returns null if this leader accepted the run of {@code submission}. */
-  CommitRequest.@Nullable InheritedRun findRun(Submission submission, String tableName) {
+  CommitRequest.@Nullable InheritedRun findRun(
+      Submission submission, @Nullable CatalogEntry entry) {
     RunRecord run = runsById.get(submission.getSubmissionId());
     if (run == null) {
       return null;
     }
-    LoggedHistory history = historiesByTable.get(tableName);
     return new CommitRequest.InheritedRun(
         run,
-        history != null && history.submissionIds().contains(submission.getSubmissionId())
-            ? history.snapshotId()
-            : null);
+        findExternalState(entry)
+            .filter(logged -> !containsRun(logged.getUnverifiedRuns(), run))
+            .map(TableState::getSnapshotId)
+            .orElse(null));
   }
 
   /**
-   * Records that the catalog applied {@code attempt}. {@code isVerified} states that the table's
-   * history showed no earlier commit of {@code submission}, and so none of its successors.
+   * Returns the outcome of {@code attempt} with its {@link UnverifiedRuns}. A new table has none.
    */
-  void recordCommit(Submission submission, CommitAttempt attempt, boolean isVerified) {
-    CatalogChange change = attempt.getOutcome().getCatalogChange();
-    LoggedHistory previous = historiesByTable.remove(change.getName());
-    Set<String> submissionIds = new HashSet<>();
-    if (!attempt.getCreatedMetadata().isEmpty()) {
-      submissionIds.addAll(runsById.keySet());
-    } else if (previous != null && previous.snapshotId() == attempt.getBaseSnapshotId()) {
-      submissionIds.addAll(previous.submissionIds());
+  QuerySummary addUnverifiedRuns(CommitAttempt attempt, CommitRequest request) {
+    return attempt.getCreatedMetadata().isEmpty()
+        ? addUnverifiedRuns(attempt.getOutcome(), request, attempt.getBaseSnapshotId())
+        : attempt.getOutcome();
+  }
+
+  /** Returns {@code outcome}, which names an existing snapshot, with its {@link UnverifiedRuns}. */
+  QuerySummary addUnverifiedRuns(QuerySummary outcome, CommitRequest request) {
+    return addUnverifiedRuns(
+        outcome, request, outcome.getCatalogChange().getState().getSnapshotId());
+  }
+
+  private QuerySummary addUnverifiedRuns(
+      QuerySummary outcome, CommitRequest request, long baseSnapshotId) {
+    CatalogChange change = outcome.getCatalogChange();
+    // Any inherited run may have committed a snapshot that the log lacks.
+    UnverifiedRuns previous =
+        findExternalState(request.entry())
+            .filter(logged -> logged.getSnapshotId() == baseSnapshotId)
+            .map(TableState::getUnverifiedRuns)
+            .orElse(allRuns);
+    if (!change.getIsExternal() || !change.hasState() || previous.getMaxOrderKey() == 0) {
+      return outcome;
     }
-    if (isVerified) {
-      submissionIds.add(submission.getSubmissionId());
+    Set<String> verifiedIds = new TreeSet<>(previous.getVerifiedSubmissionIdsList());
+    verifiedIds.removeIf(id -> !state.getLoggedRuns().getRuns().containsKey(new SubmissionId(id)));
+    // A statement that has not committed has no successor that has.
+    if (request.requiresHistory()) {
+      verifiedIds.add(request.submission().getSubmissionId());
     }
-    if (!change.getIsDrop() && !submissionIds.isEmpty()) {
-      historiesByTable.put(
-          change.getName(), new LoggedHistory(change.getState().getSnapshotId(), submissionIds));
-    }
+    QuerySummary.Builder marked = outcome.toBuilder();
+    marked
+        .getCatalogChangeBuilder()
+        .getStateBuilder()
+        .getUnverifiedRunsBuilder()
+        .setMaxOrderKey(previous.getMaxOrderKey())
+        .addAllVerifiedSubmissionIds(verifiedIds);
+    return marked.build();
+  }
+
+  private static Optional<TableState> findExternalState(@Nullable CatalogEntry entry) {
+    return Optional.ofNullable(entry)
+        .filter(logged -> logged.hasState() && !logged.hasTable())
+        .map(CatalogEntry::getState);
+  }
+
+  private static boolean containsRun(UnverifiedRuns runs, RunRecord run) {
+    return LoggedRun.getOrderKey(run) <= runs.getMaxOrderKey()
+        && !runs.getVerifiedSubmissionIdsList().contains(run.getSubmissionId());
   }
 }

@@ -89,9 +89,6 @@ final class TableCommit {
   private boolean mayHaveBeenSent;
   private boolean isDropApplied;
 
-  /** Whether the preparation shows that no copy of the store has committed the statement. */
-  private boolean isHistoryVerified;
-
   /** The latest logged attempt. */
   private CommitAttempt attempt;
 
@@ -110,7 +107,6 @@ final class TableCommit {
     attempt =
         context.state.findCommitAttempt(query.getId()).orElse(CommitAttempt.getDefaultInstance());
     mayHaveBeenSent = attempt.hasOutcome();
-    isHistoryVerified = mayHaveBeenSent;
     state = mayHaveBeenSent ? State.ATTEMPTED : State.WAITING;
   }
 
@@ -163,6 +159,7 @@ final class TableCommit {
 
   private void prepareCommit() {
     state = State.PREPARING;
+    InheritedRuns inheritedRuns = queries.commits.inheritedRuns;
     var request =
         new CommitRequest(
             query.submission,
@@ -170,10 +167,9 @@ final class TableCommit {
             taskResult,
             findEntry(),
             context.getWallClockMillis(),
-            queries.commits.inheritedRuns.findRun(query.submission, tableName),
+            inheritedRuns.findRun(query.submission, findEntry()),
             findPinnedSnapshots(),
             findCreationResult()::join);
-    isHistoryVerified = request.requiresHistory();
     runStep(
         committer -> committer.prepareCommit(request),
         preparation -> {
@@ -182,11 +178,13 @@ final class TableCommit {
                 when plan.getCatalogChange().getIsInPlace()
                     && !Objects.equals(request.entry(), findEntry()) ->
                 prepareCommit();
-            case TableCommitter.Complete(var outcome) -> finishCommit(query.addCleanup(outcome));
+            case TableCommitter.Complete(var outcome) ->
+                finishCommit(query.addCleanup(inheritedRuns.addUnverifiedRuns(outcome, request)));
             case TableCommitter.Pending(var prepared) ->
                 logAttempt(
                     prepared.toBuilder()
-                        .setOutcome(query.addCleanup(prepared.getOutcome()))
+                        .setOutcome(
+                            query.addCleanup(inheritedRuns.addUnverifiedRuns(prepared, request)))
                         .build());
             case Conflict.NEW_SNAPSHOT -> compareWithNewPlan();
             case Conflict.INVALID_FILES -> restartQuery();
@@ -247,7 +245,6 @@ final class TableCommit {
           } else if (!sent.getCreatedMetadata().isEmpty() && !sent.getIsStaged()) {
             logAttempt(sent.toBuilder().setIsStaged(true).build());
           } else {
-            queries.commits.inheritedRuns.recordCommit(query.submission, sent, isHistoryVerified);
             finishCommit(sent.getOutcome());
           }
         });
