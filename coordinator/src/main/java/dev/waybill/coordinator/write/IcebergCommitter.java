@@ -111,7 +111,7 @@ public final class IcebergCommitter implements TableCommitter {
 
   @Override
   public void fenceDrop(Submission submission, CommitAttempt attempt) {
-    new ExternalDrop(tables.addCatalogs(submission), attempt).createTombstone();
+    new ExternalDrop(tables.addCatalogs(submission), attempt).fenceRequests();
   }
 
   @Override
@@ -232,13 +232,17 @@ public final class IcebergCommitter implements TableCommitter {
     boolean requiresRequest =
         catalogChange.getIsExternal()
             && (catalogChange.getIsDrop() || !staged.current().changes().isEmpty());
-    return requiresRequest
-        ? new Pending(
-            ExternalCommit.describeAttempt(current, staged, clock)
-                .setQueryId(request.submission().getQueryId())
-                .setOutcome(outcome)
-                .build())
-        : new Complete(outcome);
+    if (!requiresRequest) {
+      return new Complete(outcome);
+    }
+    CommitAttempt.Builder attempt = ExternalCommit.describeAttempt(current, staged, clock);
+    if (catalogChange.getIsDrop()) {
+      TableLoader loader = tables.addCatalogs(request.submission());
+      ExternalDrop.tryCreateNamespace(loader.getExternalTable(catalogChange.getName()).catalog())
+          .ifPresent(attempt::setTombstoneNamespace);
+    }
+    return new Pending(
+        attempt.setQueryId(request.submission().getQueryId()).setOutcome(outcome).build());
   }
 
   /** Returns the outcome of a statement that a delayed request or a copy of the store committed. */

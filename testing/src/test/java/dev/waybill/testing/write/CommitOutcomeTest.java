@@ -20,10 +20,11 @@ import java.util.function.Supplier;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a statement ends after delayed, repeated and refused requests to a REST catalog. */
@@ -31,6 +32,10 @@ class CommitOutcomeTest extends CommitFixture {
   private static final String CREATE = "CREATE TABLE lake.db.t AS SELECT 1 AS v";
   private static final String INSERT = "INSERT INTO lake.db.t VALUES (2)";
   private static final String SELECT = "FROM lake.db.t ORDER BY v";
+  private static final TestRestCatalog.CommitInterceptor REFUSAL =
+      _ -> {
+        throw new StatusException(403);
+      };
 
   private final CompletableFuture<Supplier<Object>> delayedRequest = new CompletableFuture<>();
 
@@ -138,7 +143,7 @@ class CommitOutcomeTest extends CommitFixture {
     runSql("CREATE OR REPLACE TABLE lake.db.u AS SELECT 4 AS v");
 
     var _ = requests.getFirst().get();
-    assertThatThrownBy(requests.getLast()::get).isInstanceOf(AlreadyExistsException.class);
+    assertThatThrownBy(requests.getLast()::get).isInstanceOf(NoSuchNamespaceException.class);
 
     assertFilesExist("lake.db.t");
     assertThat(runSql("FROM lake.db.t UNION FROM lake.db.u ORDER BY v"))
@@ -147,6 +152,7 @@ class CommitOutcomeTest extends CommitFixture {
 
   @Test
   void refusesToDropATombstone() {
+    server.namespaceCreationInterceptor = REFUSAL;
     runSql(CREATE);
     delayNextRequest(504);
     runSql("DROP TABLE lake.db.t");
@@ -201,6 +207,75 @@ class CommitOutcomeTest extends CommitFixture {
     runSql("DROP TABLE lake.db.t", CREATE);
     dropOtherTables();
 
+    assertDelayedRenameFails();
+    assertThat(server.catalog.listNamespaces()).containsExactly(Namespace.of("db"));
+  }
+
+  @Test
+  void refusesAGatewaysCopyOfAnAnsweredDrop() {
+    runSql(CREATE);
+    server.interceptNextCommit(rename -> {
+      delayedRequest.complete(rename);
+      return rename.get();
+    });
+    runSql("DROP TABLE lake.db.t", CREATE);
+
+    assertDelayedRenameFails();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"403, 1", "406, 1", "500, 2"})
+  void dropsATableIfARenameBetweenNamespacesFails(int status, int requestCount) {
+    runSql(CREATE);
+    for (int index = 0; index < requestCount; index++) {
+      delayNextRequest(status);
+    }
+    runSql("DROP TABLE lake.db.t", CREATE);
+
+    assertDelayedRenameFails();
+    assertThat(server.catalog.listNamespaces()).containsExactly(Namespace.of("db"));
+    assertThat(server.catalog.listTables(Namespace.of("db"))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fencesADelayedRenameIfTheDropOfItsNamespaceFails(boolean isApplied) {
+    runSql(CREATE);
+    server.namespaceDropInterceptor =
+        isApplied
+            ? drop -> {
+              var _ = drop.get();
+              throw new StatusException(500);
+            }
+            : REFUSAL;
+    delayNextRequest(504);
+    runSql("DROP TABLE lake.db.t", CREATE);
+
+    assertDelayedRenameFails();
+  }
+
+  @Test
+  void restoresATableThatADelayedRenameMovesBeforeTheDropOfItsNamespace() {
+    runSql(CREATE);
+    server.namespaceDropInterceptor =
+        drop -> {
+          server.catalog.createTable(TableIdentifier.of("db", "t"), SCHEMA);
+          var _ = delayedRequest.join().get();
+          return drop.get();
+        };
+    delayNextRequest(504);
+
+    assertThat(runSql("DROP TABLE lake.db.t", SELECT)).isEqualTo("[]");
+  }
+
+  @Test
+  void keepsANewTableWithoutATombstoneIfTheCatalogRefusesNewNamespaces() {
+    server.namespaceCreationInterceptor = REFUSAL;
+    runSql(CREATE);
+    delayNextRequest(504);
+    runSql("DROP TABLE lake.db.t", CREATE);
+    dropOtherTables();
+
     var _ = catchThrowable(delayedRequest.join()::get);
 
     ExpectedFailure.verifyOutcome(
@@ -217,6 +292,11 @@ class CommitOutcomeTest extends CommitFixture {
     });
 
     assertThat(runSql(CREATE, SELECT)).isEqualTo("[[1]]");
+  }
+
+  private void assertDelayedRenameFails() {
+    assertThatThrownBy(delayedRequest.join()::get).hasMessageContaining("Cannot rename");
+    assertThat(runSql(SELECT)).isEqualTo("[[1]]");
   }
 
   private void dropOtherTables() {

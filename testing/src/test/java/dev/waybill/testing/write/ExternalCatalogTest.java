@@ -27,9 +27,9 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
@@ -255,7 +255,7 @@ class ExternalCatalogTest extends RepeatedWriteContract {
     awaitRows(queryId);
     runSql("CREATE TABLE @c AS SELECT 7 AS v");
 
-    assertThatThrownBy(delayedRequest::get).isInstanceOf(AlreadyExistsException.class);
+    assertThatThrownBy(delayedRequest::get).isInstanceOf(NoSuchNamespaceException.class);
     assertThat(runSql("FROM @c")).isEqualTo("[[7]]");
   }
 
@@ -336,9 +336,12 @@ class ExternalCatalogTest extends RepeatedWriteContract {
   @Test
   void refusesADropIfTheCatalogCannotRename() {
     runSql(CREATE);
-    server.interceptNextCommit(_ -> {
-      throw new UnsupportedOperationException("no renames");
-    });
+    // The first rename is into a temporary namespace.
+    for (int index = 0; index < 2; index++) {
+      server.interceptNextCommit(_ -> {
+        throw new UnsupportedOperationException("no renames");
+      });
+    }
 
     assertError("DROP TABLE @c", ErrorCode.UNSUPPORTED_FEATURE, "by renaming it");
     assertThat(runSql("FROM @c")).isEqualTo("[[0]]");

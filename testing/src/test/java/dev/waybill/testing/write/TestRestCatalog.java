@@ -27,12 +27,14 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NamespaceNotEmptyException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
 import org.apache.iceberg.rest.CatalogHandlers;
 import org.apache.iceberg.rest.RESTCatalogProperties;
 import org.apache.iceberg.rest.RESTSerializers;
+import org.apache.iceberg.rest.requests.CreateNamespaceRequest;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
 import org.apache.iceberg.rest.requests.RenameTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
@@ -66,6 +68,11 @@ final class TestRestCatalog implements AutoCloseable {
   final Queue<StatusException> loadFailures = new ConcurrentLinkedQueue<>();
 
   volatile boolean refusesListings;
+
+  /** Receive each request that creates or drops a namespace. */
+  volatile CommitInterceptor namespaceCreationInterceptor = Supplier::get;
+
+  volatile CommitInterceptor namespaceDropInterceptor = Supplier::get;
 
   final InMemoryCatalog catalog = new InMemoryCatalog();
 
@@ -112,6 +119,7 @@ final class TestRestCatalog implements AutoCloseable {
     } catch (NoSuchTableException
         | NoSuchNamespaceException
         | AlreadyExistsException
+        | NamespaceNotEmptyException
         | CommitFailedException
         | UnsupportedOperationException
         | StatusException
@@ -158,6 +166,11 @@ final class TestRestCatalog implements AutoCloseable {
   private Object handleRequest(HttpExchange exchange, String[] path) throws IOException {
     if (path[2].equals("config")) {
       return ConfigResponse.builder().build();
+    } else if (path.length == 3 && exchange.getRequestMethod().equals("POST")) {
+      CreateNamespaceRequest request =
+          mapper.readValue(exchange.getRequestBody(), CreateNamespaceRequest.class);
+      return namespaceCreationInterceptor.interceptCommit(
+          () -> CatalogHandlers.createNamespace(catalog, request));
     } else if (path.length == 3) {
       if (refusesListings) {
         throw new StatusException(405);
@@ -173,7 +186,12 @@ final class TestRestCatalog implements AutoCloseable {
       });
     }
     Namespace namespace = Namespace.of(path[3]);
-    if (path.length == 5 && exchange.getRequestMethod().equals("GET")) {
+    if (path.length == 4 && exchange.getRequestMethod().equals("DELETE")) {
+      return namespaceDropInterceptor.interceptCommit(() -> {
+        CatalogHandlers.dropNamespace(catalog, namespace);
+        return true;
+      });
+    } else if (path.length == 5 && exchange.getRequestMethod().equals("GET")) {
       return CatalogHandlers.listTables(catalog, namespace);
     } else if (path.length == 5) {
       CreateTableRequest request =

@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * PREPARING -> PREPARING  the table changed, but not the files that the statement read
  * PREPARING -> ENDED      the log commits a built-in table, or the statement fails or runs again
  * PREPARING -> ATTEMPTED  the request for an external catalog is logged
- * ATTEMPTED -> ATTEMPTED  a new table exists under its staging name
+ * ATTEMPTED -> ATTEMPTED  a new table exists under its staging name, or a DROP cannot use its namespace
  * ATTEMPTED -> ENDED      the catalog applied or refused it, or its outcome cannot be known
  * ATTEMPTED -> PREPARING  another snapshot has followed its base
  * ATTEMPTED -> FENCING    a DROP ends undecided; later commits wait until its request must fail
@@ -234,7 +234,11 @@ final class TableCommit {
     runStep(
         committer -> committer.applyAttempt(query.submission, sent, isRepeated),
         status -> {
-          if (status != AttemptStatus.APPLIED) {
+          if (status == AttemptStatus.FAILED
+              && !sent.getTombstoneNamespace().isEmpty()
+              && query.deferredError == null) {
+            logAttempt(sent.toBuilder().clearTombstoneNamespace().build());
+          } else if (status != AttemptStatus.APPLIED) {
             abandonAttempt(status);
           } else if (!isRepeated && plan.getCatalogChange().getIsDrop()) {
             // The only request has been answered, unless a later leader has sent one. The log
