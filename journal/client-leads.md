@@ -15,4 +15,6 @@ The testers (models) listed these leads without a script.
 | Each dbt node waits for a paused coordinator | [Fixed](bug-retry-after-leader-outage-appends-twice.md) |
 | dbt does not cancel a statement during its submission | [Fixed](bug-terminated-build-overwrites-later-build.md) |
 | A result replaces a user's file; a manifest's version is ignored | Fixed: [rules](bug-output-directory-rules.md), [copies](bug-output-replaces-users-copy.md) |
+| `_SUCCESS` after a refused table copy in a partial repetition | [Fixed](bug-success-marker-beside-refused-output.md) |
+| A raw 404 in `dbt retry` | [Fixed](bug-dbt-retry-reports-raw-404.md) |
 | A run deletes its own store | [Fixed](bug-run-deletes-its-own-store.md) |

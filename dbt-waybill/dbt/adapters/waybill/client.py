@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import time
 import uuid
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Any, Callable, ClassVar
 from urllib.parse import urlencode
@@ -25,6 +26,10 @@ class WaybillError(Exception):
 
 class UnansweredError(WaybillError):
     """A request without a definite answer. A statement that it concerns may still commit."""
+
+
+class QueryNotFoundError(UnansweredError):
+    """The query was deleted or has expired, so its outcome is unknown."""
 
 
 def generate_request_id() -> str:
@@ -102,7 +107,9 @@ class Client:
         """Waits for the unfinished queries named `query_name`."""
         path = "/v1/queries?" + urlencode({"brief": "true", "query_name": self.query_name})
         for query in self.send_request("GET", path).json():
-            self.wait_for_query(query)
+            # Only a finished query can be deleted.
+            with suppress(QueryNotFoundError):
+                self.wait_for_query(query)
 
     def submit_query(self, sql: str, request: Request) -> dict[str, Any]:
         self.check_not_canceled()
@@ -162,6 +169,8 @@ class Client:
                 if response.ok:
                     Client.leader_url = url
                     return response
+                if response.status_code == 404 and '"QUERY_NOT_FOUND"' in response.text:
+                    raise QueryNotFoundError("{code}: {message}".format(**response.json()))
                 failure = f"{url} answered {response.status_code}: {response.text}"
                 is_final = response.status_code not in (429, 502, 503, 504)
                 is_refused = is_final and response.status_code < 500

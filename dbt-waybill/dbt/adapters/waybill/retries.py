@@ -13,12 +13,15 @@ from pathlib import Path
 from typing import Any
 
 import click
-from dbt.adapters.waybill.client import Client, Request, WaybillError
+from dbt.adapters.waybill.client import Client, QueryNotFoundError, Request, WaybillError
 from dbt_common.events.functions import reset_metadata_vars
 
 METADATA_KEY = "WAYBILL_FIRST_INVOCATION_ID"
 # dbt saves the variables with this prefix as `metadata.env`.
 METADATA_VARIABLE = "DBT_ENV_CUSTOM_ENV_" + METADATA_KEY
+UNKNOWN_OUTCOME_ADVICE = (
+    "of the retried command may have committed. Check the table; any other command than `dbt retry` executes the model again"
+)
 
 
 def inherit_first_invocation_id(project_root: str, target_path: str) -> str | None:
@@ -56,7 +59,10 @@ class ModelAttempts:
         placeholder_sql = f"select 'No statement had this request id' /* {uuid.uuid4()} */"
         for attempt_index in itertools.count():
             request = Request(self.create_request(attempt_index).request_id)
-            query = client.wait_for_query(client.submit_query(placeholder_sql, request))
+            try:
+                query = client.wait_for_query(client.submit_query(placeholder_sql, request))
+            except QueryNotFoundError as error:
+                raise WaybillError(f"{error}. This statement {UNKNOWN_OUTCOME_ADVICE}") from error
             if query["sql"] == placeholder_sql:
                 return self.create_request(attempt_index + 1)
             if query["state"] == "SUCCEEDED" and query["sql"].startswith("/*"):
@@ -72,10 +78,7 @@ class ModelAttempts:
                     )
                 return None
             if (query.get("error") or {}).get("code") == "COMMIT_STATE_UNKNOWN":
-                raise WaybillError(
-                    f"COMMIT_STATE_UNKNOWN: query {query['query_id']} of the retried command may have committed. Check"
-                    " the table; any other command than `dbt retry` executes the model again"
-                )
+                raise WaybillError(f"COMMIT_STATE_UNKNOWN: query {query['query_id']} {UNKNOWN_OUTCOME_ADVICE}")
 
     def list_digests(self) -> list[str]:
         return [hashlib.sha256(text.encode()).hexdigest()[:16] for text in self.definitions]

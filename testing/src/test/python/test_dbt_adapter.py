@@ -15,7 +15,7 @@ from decimal import Decimal
 from unittest import mock
 
 import requests
-from dbt.adapters.waybill.client import Client
+from dbt.adapters.waybill.client import Client, Request
 from dbt.cli.main import dbtRunner
 
 URLS = os.environ["WAYBILL_COORDINATORS"].split(",")
@@ -219,6 +219,30 @@ class AdapterTest(unittest.TestCase):
         with (self.directory / "dbt_project.yml").open("a") as file:
             file.write(f"on-run-start: delete from {self.schema}.loads where night = 2\n")
         self.assertIn("a hook has since modified", self.run_dbt("retry", 2).get("loads", ""))
+
+    def test_reports_the_unknown_outcome_of_a_deleted_query(self):
+        self.write_files({"models/loads.sql": create_model(NIGHT, post_hook="select 'after'")})
+        self.assertEqual(self.run_dbt(), {})
+        with intercept_statement("'after'", lose_request):
+            self.assertEqual(list(self.run_dbt(night=2)), ["loads"])
+        for query in call_api("GET", f"/v1/queries?query_name=dbt {self.schema}.loads"):
+            call_api("DELETE", f"/v1/queries/{query['query_id']}")
+
+        self.assertIn("may have committed. Check the table", self.run_dbt("retry", 2)["loads"])
+        self.assertEqual(self.read_table("loads"), [(1,), (2,)])
+
+    def test_continues_after_the_deletion_of_an_awaited_query(self):
+        def delete_when_awaited(method, url, **options):
+            if query_id in url:
+                call_api("POST", f"/v1/queries/{query_id}/cancel")
+                call_api("GET", f"/v1/queries/{query_id}?wait=30s")
+                self.assertEqual(call_api("DELETE", f"/v1/queries/{query_id}"), {})
+            return send_request(method, url, **options)
+
+        query_id = create_client().submit_query(ENDLESS, Request())["query_id"]
+        with mock.patch("requests.request", delete_when_awaited):
+            create_client().wait_for_earlier_queries()
+        self.assertEqual(list_unfinished_query_ids(), [])
 
     def test_writes_its_results_if_a_cancellation_is_unanswered(self):
         def lose_cancellation(method, url, **options):

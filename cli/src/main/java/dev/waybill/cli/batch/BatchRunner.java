@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -100,16 +101,18 @@ final class BatchRunner {
           startSaving(submitted, pollingError, executor);
         }
       }
-      Map<String, QueryError> exportErrors =
-          output == null
-              ? Map.of()
-              : new TableCopies(client, output, executor)
-                  .reconcileTables(
-                      submittedRun.statements().stream()
-                          .map(submitted ->
-                              finishedStatements.getOrDefault(submitted.name(), submitted))
-                          .toList(),
-                      downloadsTables && pollingError == null);
+      Map<String, QueryError> exportErrors = new TreeMap<>();
+      if (output != null) {
+        exportErrors.putAll(output.findBlockedResults(submittedRun));
+        exportErrors.putAll(
+            new TableCopies(client, output, executor)
+                .reconcileTables(
+                    submittedRun.statements().stream()
+                        .map(submitted ->
+                            finishedStatements.getOrDefault(submitted.name(), submitted))
+                        .toList(),
+                    downloadsTables && pollingError == null));
+      }
       List<BatchReport.Query> queries = collectOutcomes(exportErrors);
       if (output != null) {
         output.completeOutputs();

@@ -8,6 +8,7 @@ import dev.waybill.cli.support.UsageException;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.RunId;
+import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.server.api.ApiJson;
 import dev.waybill.storage.parquet.ParquetFile;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -133,12 +135,30 @@ final class OutputDirectory implements AutoCloseable {
   void writeResult(String queryName, Consumer<Path> downloader) {
     String name = queryName + OutputManifest.RESULT_SUFFIX;
     if (!manifest.containsOutput(name) || (writer.hasFile(name) && !isResult(name))) {
-      throw new WaybillException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Cannot save the result as %s, which exists and was not written there by Waybill; move or delete it"
-              .formatted(directory.resolveUri(name)));
+      throw createBlockedResultError(name);
     }
     writer.writeFile(name, downloader.andThen(this::makeContentUnique));
+  }
+
+  /**
+   * Returns an error for each result of the batch that {@code run} omits, and for which a reader
+   * would mistake a user's file.
+   */
+  Map<String, QueryError> findBlockedResults(RunInfo run) {
+    Map<String, QueryError> errorsByName = new TreeMap<>();
+    manifest.batches().getLast().listBlockedNames().stream()
+        .filter(name -> name.endsWith(OutputManifest.RESULT_SUFFIX))
+        .forEach(name -> errorsByName.put(name, QueryError.of(createBlockedResultError(name))));
+    run.statements()
+        .forEach(statement -> errorsByName.remove(OutputManifest.getOutputName(statement)));
+    return errorsByName;
+  }
+
+  private WaybillException createBlockedResultError(String name) {
+    return new WaybillException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Cannot save the result as %s, which exists and was not written there by Waybill; move or delete it"
+            .formatted(directory.resolveUri(name)));
   }
 
   /** Returns the URI of the store that a temporary cluster keeps for {@code runId}. */
@@ -179,7 +199,10 @@ final class OutputDirectory implements AutoCloseable {
 
   /** Returns the outputs of the run, including those that a partial repetition retains. */
   Set<String> getBatchOutputNames() {
-    return manifest.batches().getLast().sqlFilesByOutput().keySet();
+    OutputManifest.Batch batch = manifest.batches().getLast();
+    Set<String> names = new HashSet<>(batch.sqlFilesByOutput().keySet());
+    names.addAll(batch.listBlockedNames());
+    return names;
   }
 
   /** Records that each output of the run has been written or retired. */

@@ -36,6 +36,9 @@ record OutputManifest(int formatVersion, List<Batch> batches) {
   /** Starts a name that no entry has, which only records a SQL file. */
   private static final String NO_ENTRY_PREFIX = "/";
 
+  /** Precedes the name of an output in whose place the directory has a user's entry. */
+  private static final String BLOCKED_PREFIX = NO_ENTRY_PREFIX + "blocked/";
+
   /**
    * The outputs of a batch's latest run.
    *
@@ -50,6 +53,14 @@ record OutputManifest(int formatVersion, List<Batch> batches) {
       Map<String, String> outdatedVersions) {
     Batch {
       outdatedVersions = Objects.requireNonNullElse(outdatedVersions, Map.of());
+    }
+
+    /** Returns the outputs whose names belong to a user's entries. */
+    List<String> listBlockedNames() {
+      return sqlFilesByOutput.keySet().stream()
+          .filter(name -> name.startsWith(BLOCKED_PREFIX))
+          .map(name -> name.substring(BLOCKED_PREFIX.length()))
+          .toList();
     }
   }
 
@@ -95,7 +106,7 @@ record OutputManifest(int formatVersion, List<Batch> batches) {
       submittedFiles.add(sqlFile);
       String name = getOutputName(statement);
       boolean isUsersEntry = versionsByName.containsKey(name) && !containsOutput(name);
-      submittedOutputs.put(isUsersEntry ? NO_ENTRY_PREFIX + name : name, sqlFile);
+      submittedOutputs.put(isUsersEntry ? BLOCKED_PREFIX + name : name, sqlFile);
     }
     Set<String> submittedNames =
         submittedFiles.stream().map(OutputManifest::toRemoteFile).collect(Collectors.toSet());
@@ -106,6 +117,11 @@ record OutputManifest(int formatVersion, List<Batch> batches) {
     List<Batch> nextBatches = new ArrayList<>();
     for (Batch batch : batches) {
       Map<String, String> retainedFiles = new TreeMap<>(batch.sqlFilesByOutput());
+      for (String name : batch.listBlockedNames()) {
+        if (!versionsByName.containsKey(name)) {
+          retainedFiles.put(name, retainedFiles.remove(BLOCKED_PREFIX + name));
+        }
+      }
       boolean overlapsRun =
           retainedFiles
               .entrySet()

@@ -237,6 +237,51 @@ class OutputDirectoryTest extends RunCommandFixture {
   }
 
   @Test
+  void withholdsTheSuccessMarkerWhileAnOmittedTableCopyIsRefused() throws IOException {
+    writeQuery("write", "CREATE TABLE saved AS SELECT 2 AS n");
+    Path usersDirectory = Files.createDirectory(output.resolve("saved"));
+    try (CommandProcess run = startTemporaryRun("--run-id=refusal")) {
+      assertThat(run.waitForExit().errorOutput()).contains("Cannot save table 'saved'");
+    }
+    writeQuery("other", "SELECT 1");
+    Path data = TestData.NIGHTLY.getDataDirectory();
+
+    CommandProcess.Result result = repeatOtherQuery("--data", data);
+
+    assertThat(output.resolve("_SUCCESS")).doesNotExist();
+    assertThat(result.errorOutput()).contains("Cannot save table 'saved'");
+    Files.delete(usersDirectory);
+    repeatOtherQuery("--data", data).assertSuccess();
+    assertThat(readRows("saved/part-00000")).containsExactly(List.of(2L));
+  }
+
+  @Test
+  void withholdsTheSuccessMarkerWhileAnOmittedResultIsRefused() throws IOException {
+    writeQuery("query", "SELECT 2");
+    writeQuery("other", "SELECT 1");
+    Path usersFile = Files.writeString(output.resolve("query.parquet"), "written by a user");
+    assertThat(runBatch("--run-id=refusal").exitStatus()).isOne();
+
+    CommandProcess.Result result = repeatOtherQuery("--cluster", clusterDirectory);
+
+    assertThat(output.resolve("_SUCCESS")).doesNotExist();
+    assertThat(result.errorOutput()).contains("query.parquet, which exists");
+    Files.delete(usersFile);
+    repeatOtherQuery("--cluster", clusterDirectory).assertSuccess();
+  }
+
+  private CommandProcess.Result repeatOtherQuery(String targetOption, Path target) {
+    return CommandProcess.run(
+        "run",
+        targetOption,
+        target,
+        "--output",
+        output,
+        "--run-id=refusal",
+        queries.resolve("other.sql"));
+  }
+
+  @Test
   void removesTheSuccessMarkerWhenWaitingFails() {
     writeQuery("first", "SELECT 1");
     runBatch().assertSuccess();
