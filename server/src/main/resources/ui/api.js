@@ -3,6 +3,8 @@
 
 const REQUEST_TIMEOUT_MILLIS = 30_000;
 
+let isSigningOut = false;
+
 /** An error response of the coordinator, as opposed to a connection failure. */
 export class ApiError extends Error {
   /** @param {{code: string, message: string}} body */
@@ -13,7 +15,7 @@ export class ApiError extends Error {
 }
 
 /** @type {() => void} */
-export const openSignInPage = () => location.replace(`signin.html${location.hash}`);
+const openSignInPage = () => location.replace(`signin.html${location.hash}`);
 
 /** @type {(path: string, method?: string) => Promise<any>} */
 export const fetchJson = async (path, method = "GET") => {
@@ -23,7 +25,8 @@ export const fetchJson = async (path, method = "GET") => {
     headers: { "X-CSRF-Token": localStorage.getItem("csrf_token") ?? "missing" },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
   });
-  if (response.status === 401) {
+  // Leaving the page would abort the request that signs out.
+  if (response.status === 401 && !isSigningOut) {
     openSignInPage();
   }
   const body = await response.json();
@@ -31,4 +34,13 @@ export const fetchJson = async (path, method = "GET") => {
     throw new ApiError(body);
   }
   return body;
+};
+
+/** @type {() => void} */
+export const signOut = () => {
+  isSigningOut = true;
+  // Removing the token ends this browser's access even if the coordinator is unreachable.
+  const deletion = fetchJson("session", "DELETE");
+  localStorage.removeItem("csrf_token");
+  deletion.catch((error) => sessionStorage.setItem("sign_out_error", error.message)).then(openSignInPage);
 };

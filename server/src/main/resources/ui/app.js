@@ -1,6 +1,6 @@
 // @ts-check
 // Polls the HTTP API, shows the page that the URL fragment names, and handles the events of its controls.
-import { ApiError, fetchJson, openSignInPage } from "./api.js";
+import { ApiError, fetchJson, signOut } from "./api.js";
 import { renderAuditLog, renderEvents, renderMetrics, renderSummary, renderWorkers } from "./cluster.js";
 import { createHtml } from "./elements.js";
 import { patchChildren } from "./patch.js";
@@ -156,12 +156,8 @@ document.addEventListener("click", ({ target }) => {
   if (target.name) {
     applyControl(target);
   } else if (target.id === "sign-out") {
-    // Removing the token ends this browser's access even if the coordinator is unreachable.
-    const deletion = fetchJson("session", "DELETE");
-    localStorage.removeItem("csrf_token");
-    deletion
-      .catch((error) => sessionStorage.setItem("sign_out_error", error.message))
-      .then(openSignInPage);
+    target.disabled = true;
+    signOut();
   } else if (cancelPath && confirm(confirmation)) {
     fetchJson(cancelPath, "POST").then(refreshPage, (error) =>
       alert(`The cancellation was not confirmed: ${error.message}`),

@@ -19,7 +19,7 @@ final class UiRoutes {
     return List.of(
         Route.of("GET", "/", call -> sendResource(call, 200, "index", "html"))
             .withAccess(Route.Access.UI_FILE),
-        Route.of("GET", "/(signin|style|icon)\\.(html|css|js|svg)", fileHandler)
+        Route.of("GET", "/(signin|load_errors|style|icon)\\.(html|css|js|svg)", fileHandler)
             .withAccess(Route.Access.PUBLIC),
         Route.of("GET", "/(\\w+)\\.(js)", fileHandler).withAccess(Route.Access.UI_FILE));
   }

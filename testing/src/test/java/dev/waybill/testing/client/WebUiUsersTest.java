@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -136,6 +137,42 @@ class WebUiUsersTest extends BrowserFixture {
       browser.get(pair.getUrl(1).toString());
       waitForText("Client secret");
     }
+  }
+
+  /** A session that ends between the requests for the page and its modules has this effect. */
+  @Test
+  void opensTheSignInPageIfAModuleIsRefused() {
+    openPage(TlsCluster.SECRET, "workers", "Running queries");
+    browser.executeCdpCommand("Network.enable", Map.of());
+    browser.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of("*/table.js")));
+    try {
+      browser.navigate().refresh();
+
+      waitForText("Client secret");
+      assertThat(browser.getCurrentUrl()).endsWith("/signin.html#workers");
+    } finally {
+      browser.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of()));
+    }
+  }
+
+  @Test
+  void keepsThePageUntilItsSignOutIsAnswered() {
+    openPage(addUser("delayed"), "runs", "Running queries");
+    browser.executeScript(
+        """
+        const sendRequest = window.fetch;
+        window.fetch = (url, options) => options.method === "DELETE"
+          ? new Promise(resolve => window.sendDeletion = () => resolve(sendRequest(url, options)))
+          : sendRequest(url, options);
+        """);
+
+    findElement("#sign-out").click();
+    waitForRefreshes();
+    browser.executeScript("sendDeletion()");
+
+    waitForText("Client secret");
+    assertThat(browser.manage().getCookieNamed("waybill_session_" + cluster.getUrl(0).getPort()))
+        .isNull();
   }
 
   private static String addUser(String name) {
