@@ -20,8 +20,13 @@ import java.util.function.Predicate;
  * statements refer to these, so a cluster with other ones must not resume them.
  *
  * @param directory the cluster directory, whose own cluster may change its catalogs
+ * @param configuredRoots the data roots with their symbolic links, which that cluster may retarget
  */
-record StoreSources(String directory, List<String> dataRoots, Map<String, String> catalogUrls) {
+record StoreSources(
+    String directory,
+    List<String> configuredRoots,
+    List<String> dataRoots,
+    Map<String, String> catalogUrls) {
   private static final String KEY = "local-cluster-v1.json";
 
   /** Throws if {@code cluster} would resume statements that were submitted with other sources. */
@@ -54,14 +59,17 @@ record StoreSources(String directory, List<String> dataRoots, Map<String, String
   }
 
   private boolean matchesSources(StoreSources other) {
-    return dataRoots.equals(other.dataRoots)
-        && (directory.equals(other.directory) || catalogUrls.equals(other.catalogUrls));
+    boolean hasSameRoots = dataRoots.equals(other.dataRoots);
+    return directory.equals(other.directory)
+        ? hasSameRoots || other.configuredRoots.equals(configuredRoots)
+        : hasSameRoots && catalogUrls.equals(other.catalogUrls);
   }
 
   private static StoreSources describeSources(LocalCluster cluster) {
     ClusterConfig config = cluster.getConfig();
     return new StoreSources(
         Objects.requireNonNull(config.origin()).directory(),
+        config.dataRoots(),
         config.dataRoots().stream().map(CanonicalUris::toPrefix).toList(),
         config.catalogUrls());
   }

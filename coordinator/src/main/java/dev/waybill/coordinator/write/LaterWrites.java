@@ -229,15 +229,14 @@ final class LaterWrites {
 
   /**
    * Throws if a repeated CREATE that reads its table may not copy the rows that another writer has
-   * written since. A condition on the table's own columns is accepted after another run's CREATE,
-   * whose files do not show which rows it has changed.
+   * written since, or may insert those that it has deleted. A condition on the table's own columns
+   * is accepted after another run's CREATE, whose files do not show which rows it has changed.
    */
   static void verifyRewrite(
       TableLoader tables, Submission submission, PlanRecord plan, @Nullable CatalogEntry entry) {
     WritePlan write = plan.getWrite();
     if (!submission.hasRepeatedWrite()
         || !write.hasRowCopy()
-        || write.getRowCopy() == WritePlan.RowCopy.ALL_ROWS
         || hasNoForeignWrites(submission, entry)) {
       return;
     }
@@ -249,8 +248,18 @@ final class LaterWrites {
     boolean isFiltered = write.getRowCopy() == WritePlan.RowCopy.FILTERED_ROWS;
     long firstSnapshotId = getFirstSnapshotId(submission.getRepeatedWrite());
     List<Snapshot> history = listSnapshotsAfter(table, firstSnapshotId);
-    if (history.stream()
-        .filter(snapshot -> !isCompaction(snapshot) && !isOwn(snapshot, submission))
+    List<Snapshot> foreignSnapshots =
+        history.stream()
+            .filter(snapshot -> !isCompaction(snapshot) && !isOwn(snapshot, submission))
+            .toList();
+    if (write.getRowCopy() == WritePlan.RowCopy.ALL_ROWS) {
+      if (foreignSnapshots.stream().anyMatch(snapshot -> removesRows(table, snapshot))) {
+        throw createError(
+            submission, "it may insert rows that another writer has since deleted", false);
+      }
+      return;
+    }
+    if (foreignSnapshots.stream()
         .anyMatch(snapshot ->
             snapshot.parentId() == null
                 ? !isFiltered
@@ -482,6 +491,12 @@ final class LaterWrites {
 
   private static WaybillException createMissingHistoryError(Submission submission) {
     return createError(submission, MISSING_HISTORY_CAUSE, false);
+  }
+
+  private static boolean removesRows(Table table, Snapshot snapshot) {
+    SnapshotChanges changes = SnapshotChanges.builderFor(table).snapshot(snapshot).build();
+    return changes.removedDataFiles().iterator().hasNext()
+        || changes.addedDeleteFiles().iterator().hasNext();
   }
 
   private static Stream<ContentFile<?>> streamChangedFiles(Table table, Snapshot snapshot) {

@@ -119,6 +119,28 @@ class ClusterDirectoryTest {
   }
 
   @Test
+  void resumesItsOwnRunAfterItsDataLinkIsRetargeted() throws IOException {
+    Path link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("data"));
+    Path script =
+        Files.writeString(directory.resolve("linked.sql"), "SELECT count(*) FROM range(3)");
+    try (var linked = new ProcessCluster(directory.resolve("linked"), link, 1)) {
+      Files.delete(link);
+      Files.createSymbolicLink(link, Files.createDirectory(directory.resolve("next-data")));
+      var status = linked.getStatus();
+      ProcessCluster.killProcess(status.workers().getFirst().pid());
+      CommandProcess.run(
+              "run", "--cluster", linked.getDirectory(), "--detach", "--run-id=night", script)
+          .assertSuccess();
+      ProcessCluster.killProcess(status.coordinators().getFirst().pid());
+
+      linked.startMissingProcesses();
+
+      CommandProcess.run("runs", "wait", "--cluster", linked.getDirectory(), "night")
+          .assertSuccess();
+    }
+  }
+
+  @Test
   void resumesNoStatementOfTheClusterThatDisplacedIt() throws IOException {
     Path laterData = Files.createDirectory(directory.resolve("later-data"));
     Path script =

@@ -217,6 +217,20 @@ class RepetitionDecisionTest extends WriteFixture {
   }
 
   @Test
+  void restoresNoDeletedRowWhenACopyingRewriteRepeats() {
+    runSql("CREATE TABLE t (v INTEGER, day BIGINT)");
+    String rewrite = "a: CREATE OR REPLACE TABLE t AS FROM t UNION FROM feed";
+    writeFeed(1, 1);
+    runNight(1, rewrite);
+    runSql("DELETE FROM t WHERE v = 1");
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a"), rewrite)))
+        .anyMatch(outcome -> outcome.endsWith("WRITE_ALREADY_COMMITTED"));
+    assertThat(runSql("FROM t")).isEqualTo("[]");
+  }
+
+  @Test
   void keepsTheRowsOfAForeignRewriteWhenAFilteringRewriteRepeats() {
     runSql("CREATE TABLE t (v INTEGER, day BIGINT)");
     String rewrite = "a: CREATE OR REPLACE TABLE t AS FROM t WHERE day <> 1 UNION ALL FROM feed";
