@@ -10,5 +10,6 @@
 - **Cost:** One more key per floating-point outer column; not measured.
 - **Test:** `sql/subqueries.sql`.
 
-**Open.** A tester of the fix (a model) found that a -0.0 in a field of an outer struct still becomes 0.0, because
-`DomainPushDown` restores only the sign of a column. No fix was tried. `KnownSqlBugsTest` has the case.
+A tester of the fix (a model) found that -0.0 in a field of an outer struct still became 0.0. `StructKeySplitter` grouped
+by the fields, and so bypassed the representative that a nested key has. It now leaves a struct with a floating-point
+field whole. Grouping by such a struct encodes it for each row; the cost was not measured.

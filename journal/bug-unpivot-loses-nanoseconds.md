@@ -12,4 +12,4 @@ column as epoch nanoseconds.
 
 **Cost.** Those columns are 128 bits wide between the operators; not measured.
 
-**Test.** The last two cases of `nanoseconds.sql`, which fail without the fix.
+**Test.** The `UNPIVOT` and the recursion in `nanoseconds.sql`, which fail without the fix.

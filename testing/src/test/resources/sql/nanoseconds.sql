@@ -54,7 +54,7 @@ SELECT min(ends)::VARCHAR, max(ends)::VARCHAR, mode(ends)::VARCHAR, count(DISTIN
 SELECT rank() OVER (ORDER BY ends), count(*) OVER (PARTITION BY ends), lag(ends, 1, DATE '9999-12-31') OVER (ORDER BY id) < ends,
   count(*) OVER (ORDER BY ends RANGE INTERVAL 1 DAY PRECEDING) FROM period_ends ORDER BY id;
 -- expected: 2 | 2 | false | 3
--- expected: 1 | 1 | false | 3
+-- expected: 1 | 1 | false | 1
 -- expected: 2 | 2 | true | 3
 -- expected: 4 | 1 | true | 1
 -- DuckDB: fails to convert the constant
@@ -95,4 +95,29 @@ WITH RECURSIVE r(c) AS (SELECT ends FROM period_ends UNION SELECT c FROM r) SELE
 -- expected: 2026-01-01 00:00:00.000000001
 -- expected: 2026-01-01 00:00:00.000000002
 -- expected: 9999-12-31 00:00:00
+-- DuckDB: fails to convert the constant
+
+SELECT count(*) OVER (ORDER BY moment RANGE BETWEEN INTERVAL 0 SECOND PRECEDING AND INTERVAL 0 SECOND FOLLOWING),
+  count(*) OVER (ORDER BY moment RANGE BETWEEN CURRENT ROW AND INTERVAL 1 MONTH FOLLOWING),
+  count(*) OVER (ORDER BY moment DESC RANGE BETWEEN CURRENT ROW AND INTERVAL 1 MONTH FOLLOWING)
+FROM (VALUES (TIMESTAMP_NS '1969-01-01 00:00:00.000000002'), ('1969-02-01 00:00:00.000000002'), ('1969-02-01 00:00:00.000000003'),
+  ('2262-04-01 00:00:00.000000001'), (NULL)) t(moment) ORDER BY moment;
+-- expected: 1 | 2 | 1
+-- expected: 1 | 2 | 2
+-- expected: 1 | 1 | 2
+-- expected: 1 | 1 | 1
+-- expected: 1 | 1 | 1
+-- DuckDB: drops the nanoseconds of a bound
+
+SELECT count(*) OVER (ORDER BY ends RANGE INTERVAL 1 SECOND PRECEDING) FROM period_ends ORDER BY id;
+-- expected: 3
+-- expected: 1
+-- expected: 3
+-- expected: 1
+-- DuckDB: fails to convert the constant
+
+SELECT v::VARCHAR FROM (VALUES (TIMESTAMP_NS '2026-01-01 00:00:00.000000002'), (DATE '9999-12-31'), (NULL)) t(v) ORDER BY v;
+-- expected: 2026-01-01 00:00:00.000000002
+-- expected: 9999-12-31 00:00:00
+-- expected: NULL
 -- DuckDB: fails to convert the constant

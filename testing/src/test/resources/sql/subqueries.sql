@@ -77,3 +77,14 @@ FROM (VALUES (1, '-0.0'::REAL, ['-0.0'::DOUBLE]), (2, 0, [0])) a(id, z, l) ORDER
 -- expected: 1 | false | false
 -- expected: 2 | true | true
 -- DuckDB: evaluates the subquery once for both zeros
+
+SELECT id, (SELECT max(concat(z::VARCHAR, i)) FROM range(2) b(i) WHERE i < id)
+FROM (VALUES (1, {a: '-0.0'::DOUBLE, b: {c: 0::REAL}}), (2, {a: 0, b: {c: '-0.0'::REAL}})) a(id, z) ORDER BY id;
+-- expected: 1 | {'a': -0.0, 'b': {'c': 0.0}}0
+-- expected: 2 | {'a': 0.0, 'b': {'c': -0.0}}1
+
+SELECT id, (SELECT max(atan2(z.a, -i)) > 0 FROM range(1, 3) b(i))
+FROM (VALUES (1, {a: '-0.0'::DOUBLE}), (2, {a: 0})) a(id, z) ORDER BY id;
+-- expected: 1 | false
+-- expected: 2 | true
+-- DuckDB: evaluates the subquery once for both zeros

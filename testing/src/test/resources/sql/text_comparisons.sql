@@ -107,3 +107,6 @@ SELECT t = [1], t::JSON = [1], [t::JSON -> 0] = [1], t::JSON > [1] FROM (VALUES 
 
 SELECT [code] = [1] FROM (VALUES ('one'), ('1')) v(code);
 -- error: INVALID_CAST one
+
+SELECT text FROM (VALUES ('x')) t(text) WHERE text = [1];
+-- error: INVALID_CAST Cannot cast VARCHAR 'x' to NUMBER[]

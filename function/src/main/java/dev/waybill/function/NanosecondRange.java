@@ -36,6 +36,27 @@ public final class NanosecondRange {
             .anyMatch(argument -> isTruncation(argument) || dropsNanoseconds(argument));
   }
 
+  /** Returns whether the combination of {@code value} with a TIMESTAMP_NS is a choice. */
+  public static boolean requiresChoice(Expression value) {
+    return dropsNanoseconds(value) || isConstantOutOfRange(value);
+  }
+
+  /** Returns whether {@code value} is a TIMESTAMP_NS or a choice. */
+  public static boolean hasNanoseconds(Expression value) {
+    return value.type().equals(Type.TIMESTAMP_NS) || dropsNanoseconds(value);
+  }
+
+  /**
+   * Returns the epoch nanoseconds of {@code sum}, which added an interval to the whole microseconds
+   * of {@code operand}.
+   */
+  public static Expression restoreNanoseconds(Expression sum, Expression operand) {
+    return resolveCall(
+        "+",
+        convertToEpochNanoseconds(operand),
+        resolveCall("-", scaleMicroseconds(sum), scaleMicroseconds(operand)));
+  }
+
   /** Encodes a choice, and returns any other value unchanged. */
   public static Expression encodeChoice(Expression value) {
     return dropsNanoseconds(value) ? convertToEpochNanoseconds(value) : value;
@@ -66,11 +87,7 @@ public final class NanosecondRange {
     } else if (value.type().equals(Type.TIMESTAMP_NS)) {
       return coerce(resolveCall("epoch_ns", value), Type.HUGEINT);
     }
-    Expression product =
-        resolveCall(
-            "*",
-            coerce(resolveCall("epoch_us", coerce(value, Type.TIMESTAMP)), Type.HUGEINT),
-            NANOS_PER_MICROSECOND);
+    Expression product = scaleMicroseconds(value);
     return value.type().equals(Type.VARCHAR)
         ? SpecialForms.createCoalesce(
             List.of(
@@ -96,6 +113,13 @@ public final class NanosecondRange {
   /** Returns {@code choice} as a TIMESTAMP_NS, or NULL beyond that range. */
   static Expression extractNanoseconds(Expression choice) {
     return convertToTimestampNs(convertToEpochNanoseconds(choice));
+  }
+
+  private static Expression scaleMicroseconds(Expression value) {
+    return resolveCall(
+        "*",
+        coerce(resolveCall("epoch_us", coerce(value, Type.TIMESTAMP)), Type.HUGEINT),
+        NANOS_PER_MICROSECOND);
   }
 
   private static Expression convertToTimestampNs(Expression epochNanoseconds) {
@@ -124,7 +148,8 @@ public final class NanosecondRange {
             || Expressions.isCall(value, CoreFunction.LEAST));
   }
 
-  private static boolean isTruncation(Expression value) {
+  /** Returns whether {@code value} is a single cast of a TIMESTAMP_NS. */
+  public static boolean isTruncation(Expression value) {
     return Expressions.isForm(value, Form.CAST)
         && value.arguments().getFirst().type().equals(Type.TIMESTAMP_NS);
   }

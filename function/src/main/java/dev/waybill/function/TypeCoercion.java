@@ -49,10 +49,7 @@ public final class TypeCoercion {
   public static Type resolveCommonType(List<Expression> expressions) {
     Type type = resolveType(expressions, false);
     return type.equals(Type.TIMESTAMP_NS)
-            && expressions.stream()
-                .anyMatch(value ->
-                    NanosecondRange.dropsNanoseconds(value)
-                        || NanosecondRange.isConstantOutOfRange(value))
+            && expressions.stream().anyMatch(NanosecondRange::requiresChoice)
         ? Type.TIMESTAMP
         : type;
   }

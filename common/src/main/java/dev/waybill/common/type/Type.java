@@ -40,7 +40,7 @@ public sealed interface Type
   Type VARBINARY = new ScalarType(TypeKind.VARBINARY, PhysicalType.BYTES);
 
   /** A VARBINARY that orders numbers of any length. Only the operands of comparisons have it. */
-  Type NUMBER_KEY = new ScalarType(TypeKind.VARBINARY, PhysicalType.BYTES, "NUMBER_KEY");
+  Type NUMBER_KEY = new ScalarType(TypeKind.VARBINARY, PhysicalType.BYTES, "NUMBER");
 
   Type DATE = new ScalarType(TypeKind.DATE, PhysicalType.LONG);
   Type TIME = new ScalarType(TypeKind.TIME, PhysicalType.LONG);

@@ -11,6 +11,7 @@ import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.Closures;
 import dev.waybill.function.FunctionRegistry;
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.plan.expression.Closure;
 import dev.waybill.plan.expression.ComparisonOperator;
@@ -127,17 +128,26 @@ final class ComparisonCalls {
     return call.dialect().resolveCommonType(call.arguments());
   }
 
+  private static boolean isLocalDateTime(Type type) {
+    return SparkTypes.isDateTime(type) && !type.equals(Type.TIMESTAMPTZ);
+  }
+
   /**
-   * Leaves a lossless widening to the engine, which narrows a literal instead of casting a column.
+   * Leaves a lossless widening to the engine, which narrows a literal instead of casting a column,
+   * and compares nanoseconds exactly.
    */
   private static List<Expression> convertOperands(SparkCall call, Type type) {
     call.checkArguments(
         !type.containsType(child -> child instanceof MapType || child.equals(INTERVAL)));
+    boolean comparesNanoseconds =
+        isLocalDateTime(type)
+            && call.arguments().stream().anyMatch(NanosecondRange::hasNanoseconds);
     return call.convertParameters().arguments().stream()
         .map(operand ->
-            SparkTypes.isExact(type)
-                    && SparkTypes.isExact(operand.type())
-                    && operand.type().scale() <= type.scale()
+            (SparkTypes.isExact(type)
+                        && SparkTypes.isExact(operand.type())
+                        && operand.type().scale() <= type.scale())
+                    || (comparesNanoseconds && isLocalDateTime(operand.type()))
                 ? operand
                 : call.dialect().coerce(operand, type))
         .toList();

@@ -11,6 +11,7 @@ import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
 import java.util.Collections;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,14 @@ public record Literal(Type type, boolean isNull, long high, long low, String tex
     }
     return type.getPhysicalType() == PhysicalType.BYTES && !type.isNested()
         ? "'" + text + "'"
-        : String.valueOf(getValue());
+        : formatValue(getValue());
+  }
+
+  private static String formatValue(@Nullable Object value) {
+    return switch (value) {
+      case byte[] bytes -> "'" + HexFormat.of().formatHex(bytes) + "'";
+      case List<?> elements -> elements.stream().map(Literal::formatValue).toList().toString();
+      case null, default -> String.valueOf(value);
+    };
   }
 }

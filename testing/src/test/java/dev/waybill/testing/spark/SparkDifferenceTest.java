@@ -23,6 +23,13 @@ class SparkDifferenceTest {
     cluster =
         new EmbeddedCluster(
             directory.resolve("cluster"), Files.createDirectory(directory.resolve("data")));
+    cluster.runQuery(
+        """
+        CREATE VIEW periods AS
+        SELECT make_timestamp_ns(a) AS started, coalesce(make_timestamp_ns(b), DATE '9999-12-31') AS ends
+        FROM (VALUES (2, 1), (3, NULL)) t(a, b)\
+        """,
+        Map.of());
   }
 
   @AfterAll
@@ -49,6 +56,25 @@ class SparkDifferenceTest {
         Map.of("sql.dialect", "spark", "sql.ansi", isAnsi, "sql.time_zone", "America/Los_Angeles");
 
     assertThat(cluster.queryRows(sql, settings)).hasToString(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT count(DISTINCT v) FROM (SELECT stack(2, started, ends) AS v FROM periods) | [[4]]
+          SELECT count(DISTINCT v) FROM periods LATERAL VIEW stack(2, started, ends) s AS v | [[4]]
+          SELECT count(DISTINCT v) FROM periods UNPIVOT (v FOR k IN (started, ends)) | [[4]]
+          SELECT count(*) FROM (SELECT started FROM periods UNION SELECT ends FROM periods) | [[4]]
+          SELECT count(*) FROM periods WHERE started > ends | [[1]]
+          SELECT count(*) FROM periods WHERE started > TIMESTAMP_NTZ '1970-01-01 00:00:00' | [[2]]
+          SELECT count(*) FROM periods WHERE started < DATE '9999-12-31' | [[2]]
+          SELECT count(*) FROM periods WHERE started IN (TIMESTAMP_NTZ '1970-01-01', TIMESTAMP_NTZ '9999-12-31') | [[0]]
+          """)
+  void preservesNanoseconds(String sql, String expected) {
+    assertThat(cluster.queryRows(sql, Map.of("sql.dialect", "spark"))).hasToString(expected);
   }
 
   @ParameterizedTest

@@ -52,7 +52,6 @@ class KnownSqlBugsTest {
       quoteCharacter = '`',
       textBlock =
           """
-          default | SELECT (SELECT max(concat(g.z::VARCHAR, e.id)) FROM base e WHERE e.id < g.id + 1) FROM (SELECT id, {a: -(id * 0.0::DOUBLE)} z FROM base) g | [[{'a': -0.0}1]] | [[{'a': 0.0}1]]
           default | SELECT b FROM pairs | [[1]] | [[null]]
           default | SELECT max(day) FROM days WHERE id = 1 | [[2026-01-01]] | UNSUPPORTED_FEATURE
           default | SELECT max(text) FROM texts WHERE id = 1 | [[a]] | CORRUPT_FILE

@@ -47,21 +47,20 @@ final class ConstantTableBinder {
 
   /** Applies {@code converter} to the rows before they receive common types. */
   Relation bindValues(ValuesQueryContext syntax, UnaryOperator<List<List<Expression>>> converter) {
-    PlanNode plan =
-        planRows(converter.apply(Lists.map(syntax.expressions(), binder::bindExpressions)));
-    return Relation.of(
-        plan, IntStream.range(0, plan.outputs().size()).mapToObj(index -> "col" + index).toList());
+    return planRows(converter.apply(Lists.map(syntax.expressions(), binder::bindExpressions)));
   }
 
   ExpressionBinder getBinder() {
     return binder;
   }
 
-  PlanNode planRows(List<List<Expression>> untypedRows) {
+  Relation planRows(List<List<Expression>> untypedRows) {
     Dialect dialect = binder.getState().getDialect();
-    List<List<Expression>> rows =
+    List<List<Expression>> coercedRows =
         SetOperationBinder.coerceRows(
             untypedRows, "The rows of VALUES", dialect::resolveCommonType, dialect);
+    NanosecondColumns choices = NanosecondColumns.findColumns(untypedRows, coercedRows);
+    List<List<Expression>> rows = Lists.map(coercedRows, choices::encodeRow);
     List<List<Literal>> literalRows = new ArrayList<>();
     List<PlanNode> inputs = new ArrayList<>();
     for (List<Expression> row : rows) {
@@ -80,7 +79,9 @@ final class ConstantTableBinder {
             ? inputs.getFirst()
             : new Union(inputs, columnFactory.createColumns(rows.getFirst()));
     binder.getState().traceParameters(plan.outputs(), rows);
-    return plan;
+    List<String> names =
+        IntStream.range(0, plan.outputs().size()).mapToObj(index -> "col" + index).toList();
+    return choices.decodeRelation(Relation.of(plan, names), 0);
   }
 
   Relation bindTableFunction(FunctionTableContext syntax) {

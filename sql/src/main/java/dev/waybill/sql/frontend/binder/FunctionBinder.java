@@ -232,11 +232,15 @@ final class FunctionBinder {
           && new WindowBinder(binder).bindWindow(call.over()).isWholePartition()) {
         orderBy = Lists.map(binder.getScope().getInput().ordering(), SortExpression::of);
       }
-      return deferWindow(arguments, orderBy, hasDistinct, ignoresNulls, filter);
+      return encodeChoices(
+          arguments,
+          orderBy,
+          (values, keys) -> deferWindow(values, keys, hasDistinct, ignoresNulls, filter));
     } else if (!AggregateFunctions.isAggregate(name)) {
       throw createInvalid(call, "This call of %s requires an OVER clause".formatted(name));
     }
-    return deferAggregate(arguments, orderBy, hasDistinct, filter);
+    return encodeChoices(
+        arguments, orderBy, (values, keys) -> deferAggregate(values, keys, hasDistinct, filter));
   }
 
   /**

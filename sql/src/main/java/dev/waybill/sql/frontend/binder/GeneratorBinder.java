@@ -9,6 +9,7 @@ import dev.waybill.common.type.ListType;
 import dev.waybill.common.type.MapType;
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.dialect.Dialect;
 import dev.waybill.function.spark.library.TypeAmbiguity;
@@ -97,13 +98,18 @@ final class GeneratorBinder {
         Lists.map(
             columns,
             column ->
-                NamedColumn.of(column.name(), builder.computeColumn(column.getValue()))
+                NamedColumn.of(column.name(), computeValue(builder, column.getValue()))
                     .withName(qualifier, column.name()));
     boolean isOrdered = !input.ordering().isEmpty() || Decorrelator.hasAtMostOneRow(input.plan());
     return new Relation(
         builder.getPlan(),
         concatenate(input.columns(), computedColumns),
         isOrdered ? order : List.of());
+  }
+
+  private static Expression computeValue(PlanBuilder builder, Expression value) {
+    Column column = builder.computeColumn(NanosecondRange.encodeChoice(value));
+    return NanosecondRange.dropsNanoseconds(value) ? NanosecondRange.decodeChoice(column) : column;
   }
 
   /** Returns the generated columns, with their default names if there are no {@code aliases}. */
@@ -179,14 +185,16 @@ final class GeneratorBinder {
         Collections.nCopies((int) rowCount * columnCount - values.size(), TypeCoercion.VOID_NULL));
     Dialect dialect = binder.getState().getDialect();
     List<List<Expression>> rows =
-        SetOperationBinder.coerceRows(
-            values.stream().gather(Gatherers.windowFixed(columnCount)).toList(),
-            "The rows of stack",
-            this::resolveStackType,
-            dialect);
+        values.stream().gather(Gatherers.windowFixed(columnCount)).toList();
+    List<List<Expression>> coercedRows =
+        SetOperationBinder.coerceRows(rows, "The rows of stack", this::resolveStackType, dialect);
+    NanosecondColumns choices = NanosecondColumns.findColumns(rows, coercedRows);
     List<Expression> structs =
-        Lists.map(rows, row -> NestedValueBinder.createStruct(numberColumns("col", row)));
-    return NestedValueBinder.listFields(deferRows(resolveCall("list_value", structs)).element());
+        Lists.map(
+            coercedRows,
+            row -> NestedValueBinder.createStruct(numberColumns("col", choices.encodeRow(row))));
+    return choices.decodeColumns(
+        NestedValueBinder.listFields(deferRows(resolveCall("list_value", structs)).element()), 0);
   }
 
   private Type resolveStackType(List<Expression> values) {

@@ -37,10 +37,12 @@ final class InlineTableBinder {
               Lists.map(fields, NamedColumn::getValue),
               List.of(Literal.of(Type.INTEGER, (long) rows.size()))));
     }
-    PlanNode plan = tables.planRows(rows);
+    Relation table = tables.planRows(rows);
+    PlanNode plan = table.plan();
     List<NamedColumn> columns =
         IntStream.range(0, names.size())
-            .mapToObj(index -> NamedColumn.of(names.get(index), plan.outputs().get(index)))
+            .mapToObj(
+                index -> NamedColumn.of(names.get(index), table.columns().get(index).getValue()))
             .toList();
     return new Relation(
         plan,

@@ -118,6 +118,6 @@ final class RecursionBinder {
   }
 
   private static NanosecondColumns findChoices(Relation anchor) {
-    return NanosecondColumns.findColumns(List.of(anchor.getValues()), anchor.getValues());
+    return NanosecondColumns.findColumns(List.of(anchor.getValues()), List.of(anchor.getValues()));
   }
 }

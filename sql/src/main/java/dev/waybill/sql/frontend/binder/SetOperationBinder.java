@@ -217,7 +217,7 @@ final class SetOperationBinder {
             state.getQueryRules()::resolveSetColumnType,
             state.getDialect());
     NanosecondColumns choices =
-        NanosecondColumns.findColumns(Lists.map(operands, Relation::getValues), rows.getFirst());
+        NanosecondColumns.findColumns(Lists.map(operands, Relation::getValues), rows);
     return IntStream.range(0, operands.size())
         .<PlanNode>mapToObj(index -> {
           List<Expression> row = choices.encodeRow(rows.get(index));
@@ -249,17 +249,14 @@ final class SetOperationBinder {
                 .formatted(description, columnCount, row.size()));
       }
     }
-    List<Type> types =
-        IntStream.range(0, columnCount)
-            .mapToObj(index ->
-                typeResolver.apply(
-                    NumericParameters.convertBesideNumber(Lists.map(rows, row -> row.get(index)))))
-            .toList();
-    return rows.stream()
-        .map(row ->
-            IntStream.range(0, columnCount)
-                .mapToObj(index -> dialect.coerce(row.get(index), types.get(index)))
-                .toList())
+    List<List<Expression>> columns = new ArrayList<>();
+    while (columns.size() < columnCount) {
+      List<Expression> values = Lists.map(rows, row -> row.get(columns.size()));
+      Type type = typeResolver.apply(NumericParameters.convertBesideNumber(values));
+      columns.add(NanosecondColumns.coerceColumn(values, type, dialect));
+    }
+    return IntStream.range(0, rows.size())
+        .mapToObj(rowIndex -> Lists.map(columns, column -> column.get(rowIndex)))
         .toList();
   }
 

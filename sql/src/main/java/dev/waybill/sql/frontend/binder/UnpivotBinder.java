@@ -86,7 +86,7 @@ final class UnpivotBinder {
             state.getDialect()::resolveCommonType,
             state.getDialect());
     NanosecondColumns choices =
-        NanosecondColumns.findColumns(Lists.map(entries, Entry::values), rows.getFirst());
+        NanosecondColumns.findColumns(Lists.map(entries, Entry::values), rows);
     Set<Column> usedColumns = Expressions.findColumns(rows.stream().flatMap(List::stream).toList());
     List<NamedColumn> retained =
         Lists.filter(

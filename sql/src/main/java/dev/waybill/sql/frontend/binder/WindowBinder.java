@@ -255,12 +255,16 @@ final class WindowBinder {
             : writtenKey;
     FrameBound start = addOffset(key, frame.start());
     FrameBound end = addOffset(key, frame.end());
+    Expression keyValue =
+        NanosecondRange.hasNanoseconds(key.value())
+            ? NanosecondRange.convertToEpochNanoseconds(key.value())
+            : key.value();
     Type type =
         TypeCoercion.resolveCommonType(
-            Stream.of(key.value(), start.value(), end.value()).filter(Objects::nonNull).toList());
+            Stream.of(keyValue, start.value(), end.value()).filter(Objects::nonNull).toList());
     var typedKey =
         new SortExpression(
-            TypeCoercion.coerce(key.value(), type), key.isDescending(), key.isNullsFirst());
+            TypeCoercion.coerce(keyValue, type), key.isDescending(), key.isNullsFirst());
     return new BoundWindow(
         new WindowOrder(partitionBy, List.of(typedKey)),
         new Frame(Unit.RANGE, coerceBound(start, type), coerceBound(end, type), frame.exclusion()));
@@ -282,11 +286,15 @@ final class WindowBinder {
             : key.value();
     List<Expression> operands = List.of(value, bound.value());
     // Only the arithmetic of an instant depends on the dialect's time zone.
-    return new FrameBound(
-        bound.kind(),
+    Expression sum =
         keyType.equals(Type.TIMESTAMPTZ)
             ? binder.getState().getDialect().resolveCall(operator, operands)
-            : resolveCall(operator, operands));
+            : resolveCall(operator, operands);
+    return new FrameBound(
+        bound.kind(),
+        NanosecondRange.hasNanoseconds(value)
+            ? NanosecondRange.restoreNanoseconds(sum, value)
+            : sum);
   }
 
   private static FrameBound coerceBound(FrameBound bound, Type type) {
