@@ -14,8 +14,7 @@ skips leading whitespace.
 **Failed attempt.** Refusing every such file failed a directory with one empty export of `id,2023,2024`, as a tester of
 the fix (a model) found; see `TextFormatTest.acceptsAHeaderWithNumbersThatAnotherFileConfirms`.
 
-**Cost.** A table without rows must quote a name such as `2024`. A last row such as `Total Quality Logistics` stays
-refused until it is quoted, because `Total amount` cannot be told from it.
+**Cost.** A table without rows must quote a name such as `2024`.
 
 **Tests.** `TextFormatTest.namesTheFileAndLineOfAnError` and `refusesALastLineThatStartsWithTotal` have one more case
 each, which fails without the fix.

@@ -8,7 +8,7 @@
 | A `Total` line was a row if empty lines after it began a new block, or empty fields preceded it | Only the last block and the first field were checked | `FileProfile` checks the last block with rows, and the label is the first value |
 | `01/02/2024` was 1 February beside `31.01.2024` | A dotted date excluded the month-first format | A dotted date is day first in both formats, so it decides nothing |
 
-**Cost.** A `.gz` with bytes after its last member is refused, and so is the column of the third case.
+**Cost.** A `.gz` with bytes other than [padding](bug-text-readers-refuse-valid-files.md) after its last member is refused, and so is the column of the third case.
 
 **Tests.** In `TextFormatTest`: `refusesAGzipFileThatEndsInsideALaterMember`, `detectsATotalBeforeABlockOfEmptyLines`,
 `detectsATotalAfterEmptyFields` and `decidesNoOtherDateByADottedDate`. Each fails without its fix.

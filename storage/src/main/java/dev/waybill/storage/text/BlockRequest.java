@@ -13,13 +13,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isRecordStart false if the start of the first record is unknown. It is then assumed to
  *     follow the first line break, which is wrong inside quotes, so the caller must verify it
+ * @param computesSums whether the result has {@code sums}
  */
 record BlockRequest(
-    TextFile file, TextSyntax syntax, long startOffset, long endOffset, boolean isRecordStart) {
+    TextFile file,
+    TextSyntax syntax,
+    long startOffset,
+    long endOffset,
+    boolean isRecordStart,
+    boolean computesSums) {
   /**
    * The records in {@code [startOffset, endOffset)}.
    *
-   * @param totalLineNumber the line of the last record if that is labelled as a total, or else 0
+   * @param totalLabel the label of the last record, if it has one
    * @param error if not null, why the record on line {@code lineCount} of the block is malformed
    */
   record Result(
@@ -27,7 +33,8 @@ record BlockRequest(
       long endOffset,
       long rowCount,
       long lineCount,
-      long totalLineNumber,
+      @Nullable TotalLabel totalLabel,
+      @Nullable ColumnSums sums,
       ColumnProfile rows,
       @Nullable String error) {}
 
@@ -43,19 +50,24 @@ record BlockRequest(
       var records = new RecordStream(input, endOffset - offset, syntax);
       RecordReader reader = syntax.openRecords(records, offset == syntax.markLength(), List.of());
       long rowCount = 0;
+      ColumnSums sums = computesSums ? new ColumnSums(syntax.columnNames().size()) : null;
       while (reader.profileRecord(rows)) {
         rowCount++;
+        if (sums != null) {
+          reader.addRecordTo(sums);
+        }
       }
       return new Result(
           offset,
           offset + records.getByteCount(),
           rowCount,
           records.getLineCount(),
-          reader.getTotalLineNumber(),
+          reader.getTotalLabel(),
+          sums,
           rows,
           null);
     } catch (RecordException e) {
-      return new Result(offset, offset, 0, e.getLineNumber(), 0, rows, e.getReason());
+      return new Result(offset, offset, 0, e.getLineNumber(), null, null, rows, e.getReason());
     } catch (IOException e) {
       throw file.translateFailure(e);
     } catch (UncheckedIOException e) {

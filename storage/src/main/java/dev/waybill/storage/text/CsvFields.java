@@ -74,14 +74,8 @@ final class CsvFields extends CsvCallbackHandler<CsvFields> {
     return quotedFields.get(fieldIndex);
   }
 
-  /** Ignores leading whitespace. */
-  boolean startsWithLetter(int fieldIndex) {
-    int offset = offsets[fieldIndex];
-    int endOffset = offsets[fieldIndex + 1];
-    while (offset < endOffset && Character.isWhitespace(bytes.getArray()[offset])) {
-      offset++;
-    }
-    return offset < endOffset && Character.isLetter(bytes.getArray()[offset]);
+  boolean startsWithDigit(int fieldIndex) {
+    return !isEmpty(fieldIndex) && Character.isDigit(bytes.getArray()[offsets[fieldIndex]]);
   }
 
   boolean isEmpty(int fieldIndex) {

@@ -8,17 +8,14 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of a delimited file. An empty field is NULL. */
 final class CsvRecordReader implements RecordReader {
   private static final int ALL_FORMATS =
       ValueFormat.createMask(
           EnumSet.range(ValueFormat.BOOLEAN, ValueFormat.TEXT).toArray(ValueFormat[]::new));
-
-  private static final Pattern TOTAL_LABEL =
-      Pattern.compile("(grand |sub-?)?totals?\\b", Pattern.CASE_INSENSITIVE);
 
   private final CsvFields fields;
   private final TextSyntax syntax;
@@ -28,7 +25,7 @@ final class CsvRecordReader implements RecordReader {
   /** The index of each of {@code columns} in a record, or -1 if the file lacks it. */
   private final int[] fieldIndexes;
 
-  private long totalLineNumber;
+  private @Nullable TotalLabel totalLabel;
 
   CsvRecordReader(
       InputStream input, TextSyntax syntax, long headerLineNumber, List<TextColumn> columns) {
@@ -51,7 +48,7 @@ final class CsvRecordReader implements RecordReader {
       return false;
     }
     fields.verifyEncoding();
-    totalLineNumber = hasTotalLabel() ? fields.getLineNumber() : 0;
+    totalLabel = TotalLabel.findLabel(fields, syntax.columnNames());
     List<String> names = syntax.columnNames();
     if (fields.getFieldCount() < names.size()) {
       throw createMismatchError(
@@ -74,8 +71,15 @@ final class CsvRecordReader implements RecordReader {
   }
 
   @Override
-  public long getTotalLineNumber() {
-    return totalLineNumber;
+  public @Nullable TotalLabel getTotalLabel() {
+    return totalLabel;
+  }
+
+  @Override
+  public void addRecordTo(ColumnSums sums) {
+    for (int index = 0; index < syntax.columnNames().size(); index++) {
+      sums.addField(index, fields.getTrimmedText(index));
+    }
   }
 
   @Override
@@ -108,17 +112,6 @@ final class CsvRecordReader implements RecordReader {
       }
     }
     return false;
-  }
-
-  /** Returns whether the first value of the record is a word such as {@code Total}. */
-  private boolean hasTotalLabel() {
-    int index = 0;
-    while (index < fields.getFieldCount() - 1 && fields.isEmpty(index)) {
-      index++;
-    }
-    return fields.startsWithLetter(index)
-        && !fields.isQuoted(index)
-        && TOTAL_LABEL.matcher(fields.getTrimmedText(index)).lookingAt();
   }
 
   private void profileField(int fieldIndex, ColumnProfile profile) {

@@ -3,6 +3,8 @@ package dev.waybill.storage.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -24,10 +26,21 @@ record FileProfile(FileLayout layout, ColumnProfile rows) {
       TextSyntax syntax,
       int threadCount,
       Function<BlockRequest, BlockRequest.Result> executor) {
+    return profileFile(file, syntax, threadCount, executor, /* computesSums= */ false);
+  }
+
+  private static FileProfile profileFile(
+      TextFile file,
+      TextSyntax syntax,
+      int threadCount,
+      Function<BlockRequest, BlockRequest.Result> executor,
+      boolean computesSums) {
     long blockBytes = Math.max(MIN_BLOCK_BYTES, Math.ceilDiv(file.size(), MAX_BLOCK_COUNT));
     List<BlockRequest> requests =
         file.isCompressed()
-            ? List.of(new BlockRequest(file, syntax, syntax.markLength(), Long.MAX_VALUE, true))
+            ? List.of(
+                new BlockRequest(
+                    file, syntax, syntax.markLength(), Long.MAX_VALUE, true, computesSums))
             : LongStream.iterate(0, start -> start < file.size(), start -> start + blockBytes)
                 .mapToObj(start ->
                     new BlockRequest(
@@ -35,7 +48,8 @@ record FileProfile(FileLayout layout, ColumnProfile rows) {
                         syntax,
                         Math.max(start, syntax.markLength()),
                         Math.min(start + blockBytes, file.size()),
-                        start == 0))
+                        start == 0,
+                        computesSums))
                 .toList();
 
     var rows = new ColumnProfile();
@@ -44,6 +58,8 @@ record FileProfile(FileLayout layout, ColumnProfile rows) {
     List<Long> rowIndexes = new ArrayList<>(List.of(0L));
     var lineCount = new AtomicLong();
     var totalLineNumber = new AtomicLong();
+    var mayEndWithName = new AtomicBoolean();
+    var sums = new ColumnSums(syntax.columnNames().size());
     // An iterator would retain the results of all concurrent requests until the last has ended.
     requests.stream()
         .gather(
@@ -56,22 +72,31 @@ record FileProfile(FileLayout layout, ColumnProfile rows) {
             return;
           } else if (block.startOffset() != offsets.getLast()) {
             block =
-                executor.apply(new BlockRequest(file, syntax, offsets.getLast(), endOffset, true));
+                executor.apply(
+                    new BlockRequest(
+                        file, syntax, offsets.getLast(), endOffset, true, computesSums));
           }
           if (block.error() != null) {
             throw new RecordException(block.lineCount(), block.error())
                 .addFileContext(file.uri(), lineCount.get());
           }
           if (block.rowCount() > 0) {
-            totalLineNumber.set(
-                block.totalLineNumber() == 0 ? 0 : lineCount.get() + block.totalLineNumber());
+            TotalLabel label = block.totalLabel();
+            totalLineNumber.set(label == null ? 0 : lineCount.get() + label.lineNumber());
+            mayEndWithName.set(label != null && label.mayBeName());
+            Optional.ofNullable(block.sums()).ifPresent(sums::addSums);
           }
           rows.addProfile(block.rows(), file.uri(), lineCount.getAndAdd(block.lineCount()));
           rows.limitNestedNodes();
           offsets.add(block.endOffset());
           rowIndexes.add(rowIndexes.getLast() + block.rowCount());
         });
-    if (totalLineNumber.get() > 0) {
+    if (mayEndWithName.get() && !computesSums) {
+      return profileFile(file, syntax, threadCount, executor, /* computesSums= */ true);
+    }
+    if (mayEndWithName.get()
+        ? sums.mayEndWithTotal(rowIndexes.getLast())
+        : totalLineNumber.get() > 0) {
       throw new RecordException(
               totalLineNumber.get(),
               "the last line may be a total of the other rows; remove it, or quote its first value if it is a row")

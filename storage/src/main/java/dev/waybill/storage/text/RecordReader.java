@@ -2,6 +2,7 @@ package dev.waybill.storage.text;
 
 import dev.waybill.common.vector.VectorBuilder;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the records of a stream. Each method returns false at its end, and may throw a {@link
@@ -14,8 +15,11 @@ interface RecordReader {
   /** Appends the next record's value of each requested column to its builder. */
   boolean appendRecord(VectorBuilder[] builders) throws IOException;
 
-  /** Returns the line of the latest profiled record if that is labelled as a total, or else 0. */
-  default long getTotalLineNumber() {
-    return 0;
+  /** Returns the label of the latest profiled record, or null if it has none. */
+  default @Nullable TotalLabel getTotalLabel() {
+    return null;
   }
+
+  /** Adds the latest profiled record to {@code sums}, if the format can have a total. */
+  default void addRecordTo(ColumnSums sums) {}
 }

@@ -59,19 +59,41 @@ record TextFile(String uri, long size, String version) {
     if (!isCompressed()) {
       return new RangeInputStream(reader, startOffset, endOffset);
     }
-    var compressed = new RangeInputStream(reader, 0, size);
+    var compressed = new BufferedInputStream(new RangeInputStream(reader, 0, size), BUFFER_BYTES);
     try {
       // The JDK's decoder takes a truncated header of a later member for the end of the file.
       var input =
-          new GzipCompressorInputStream(
-              new BufferedInputStream(compressed, BUFFER_BYTES),
-              /* decompressConcatenated= */ true);
+          GzipCompressorInputStream.builder()
+              .setInputStream(compressed)
+              .setDecompressConcatenated(true)
+              .setOnMemberEnd(_ -> skipPadding(compressed))
+              .get();
       input.skipNBytes(startOffset);
       return input;
     } catch (IOException | RuntimeException e) {
       compressed.close();
       throw e;
     }
+  }
+
+  /** Skips zeros and line breaks up to the end of the file. Elsewhere they may replace a member. */
+  private static void skipPadding(BufferedInputStream compressed) throws IOException {
+    compressed.mark(1);
+    int nextByte = compressed.read();
+    if (!isPadding(nextByte)) {
+      compressed.reset();
+      return;
+    }
+    while (isPadding(nextByte)) {
+      nextByte = compressed.read();
+    }
+    if (nextByte >= 0) {
+      throw new IOException("Data follows the padding after a gzip member");
+    }
+  }
+
+  private static boolean isPadding(int value) {
+    return value == 0 || value == '\n' || value == '\r';
   }
 
   TextSyntax readSyntax() {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.type.Field;
@@ -216,6 +217,40 @@ class TextFormatTest {
         .hasMessageContainingAll("line 3 of", "total of the other rows");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {",Total Energies,5", "TOTAL SE,x,5", ",Total Wine & More,", "total.com,x,5"})
+  void readsALastRowWithANameThatStartsWithTotal(String row) throws IOException {
+    assertThat(ScanFixture.readRows(loadTable("t.csv", "id,item,amount\n1,a,3\n2,b,4\n" + row)))
+        .hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\u00a0Total;;9",
+        "\u00a0;Total;9",
+        " ;Grand\u00a0total;9",
+        ";Total incl. tax;9",
+        ";Total Amount Due;9",
+        ";Total Sales;1.004,5",
+        ";TOTAL SALES;1.005 \u20ac",
+        ";Total Orders;2"
+      })
+  void refusesALastLineThatMayBeATotal(String line) {
+    assertThatThrownBy(() -> loadTable("t.csv", "id;item;amount\n1;a;1.000,5\n2;b;4\n" + line))
+        .hasMessageContainingAll("line 4 of", "may be a total");
+  }
+
+  @Test
+  void comparesTheLastLineWithTheSumOfAllBlocks() throws IOException {
+    String content = "item,amount\n" + ("x".repeat(1000) + ",3\n").repeat(6000) + "Total Energies,";
+
+    assertThat(loadTable("a.csv", content + 3).getRowCount()).isEqualTo(6001);
+    assertThatThrownBy(() -> loadTable("b.csv", content + 18000))
+        .hasMessageContaining("may be a total");
+  }
+
   @Test
   void decidesNoOtherDateByADottedDate() throws IOException {
     loadTable("t/de.csv", "id,day\n1,02.01.2024");
@@ -248,6 +283,33 @@ class TextFormatTest {
           Files.write(
               directory.resolve(size + ".csv.gz"), Arrays.copyOf(members.toByteArray(), size));
       assertThatThrownBy(() -> ScanFixture.loadTable(file)).hasMessageContaining(size + ".csv.gz");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 512", "0, 200000", "10, 1"})
+  void ignoresPaddingOnlyAfterTheLastGzipMember(byte paddingByte, int paddingLength)
+      throws IOException {
+    var output = new ByteArrayOutputStream();
+    try (var compressor = new GZIPOutputStream(output)) {
+      compressor.write("{\"v\": 1}\n".getBytes(UTF_8));
+    }
+    byte[] member = output.toByteArray();
+    byte[] padding = new byte[paddingLength];
+    Arrays.fill(padding, paddingByte);
+
+    Path padded =
+        Files.write(directory.resolve("t.jsonl.gz"), Bytes.concat(member, member, padding));
+    assertThat(ScanFixture.readRows(ScanFixture.loadTable(padded))).hasToString("[[1], [1]]");
+
+    for (byte[] content :
+        List.of(
+            Bytes.concat(member, padding, member),
+            Bytes.concat(member, Arrays.copyOf(member, 1), padding),
+            Bytes.concat(member, Arrays.copyOf(member, 14), padding))) {
+      Path file = Files.write(directory.resolve(content.length + ".jsonl.gz"), content);
+      assertThatThrownBy(() -> ScanFixture.loadTable(file))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_FILE);
     }
   }
 

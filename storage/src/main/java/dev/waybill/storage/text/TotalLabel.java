@@ -1,0 +1,40 @@
+package dev.waybill.storage.text;
+
+import com.google.common.base.CharMatcher;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A first value of a CSV record that starts with a word such as {@code Total}.
+ *
+ * @param mayBeName whether it has the form of a name, such as {@code Total Energies}
+ */
+record TotalLabel(long lineNumber, boolean mayBeName) {
+  private static final Pattern LABEL =
+      Pattern.compile("(grand\\h+|sub-?)?totals?\\b", Pattern.CASE_INSENSITIVE);
+  private static final Pattern NAME = Pattern.compile("(?i:total)([\\h&-]+\\p{Lu}|[.@]\\p{L})");
+  private static final Pattern WORD_SEPARATOR = Pattern.compile("\\P{L}+");
+
+  /** Returns the label of the current record of {@code fields}, or null if it has none. */
+  static @Nullable TotalLabel findLabel(CsvFields fields, List<String> columnNames) {
+    for (int index = 0; index < fields.getFieldCount() && !fields.startsWithDigit(index); index++) {
+      String text = CharMatcher.whitespace().trimLeadingFrom(fields.getTrimmedText(index));
+      if (!text.isEmpty()) {
+        return !fields.isQuoted(index) && LABEL.matcher(text).lookingAt()
+            ? new TotalLabel(fields.getLineNumber(), mayBeName(text, columnNames))
+            : null;
+      }
+    }
+    return null;
+  }
+
+  private static boolean mayBeName(String text, List<String> columnNames) {
+    return NAME.matcher(text).lookingAt()
+        && !text.contains(":")
+        && WORD_SEPARATOR
+            .splitAsStream(text)
+            .skip(1)
+            .noneMatch(word -> columnNames.stream().anyMatch(word::equalsIgnoreCase));
+  }
+}
