@@ -9,6 +9,6 @@
   latest change time of those files must agree with the comparison of ids. If it does not, the input cannot be compared,
   and the write does not repeat.
 - **Failed attempts:** None.
-- **Cost:** Such a write needs `--keep-writes` or another run id. **Still open:** files on S3 and in Iceberg or Delta
-  tables have no change time in their versions, so only the ids are compared.
+- **Cost:** Such a write needs `--keep-writes` or another run id. Files on S3 and in Iceberg or Delta tables have no
+  change time. There, equal ids mean that a repetition would read the same files, and other ids cannot be compared.
 - **Test:** `EarlierRunIdTest`, on summaries converted to that format.

@@ -1,7 +1,10 @@
-# A user that is added again repeats the writes of its run ids
+# A user that was added again repeated the writes of its run ids
 
-- **Found by** a tester of the fixes of access control (a model). `908b1eba` reuses the write.
-- **Symptom.** After a user was removed and added again, the retry of a run id appended a second time.
-- **Cause.** A new user with a removed user's name is another principal, so that it cannot read the former one's results.
-  Run ids belong to a principal.
-- **Open.** No fix was tried, and there is no test. The changelog has the upgrade step.
+- **Found by:** A tester of the fixes of access control (a model). `908b1eba` reuses the write.
+- **Symptom:** After a user was removed and added again, the retry of a run id appended a second time.
+- **Cause:** The new user is another principal, so that it cannot read the former one's results. Query ids derive from the principal.
+- **Fix:** `StatementHistory` also searches the predecessors of the name for a write to a permanent table or view. An unchanged
+  one is reused, and a changed one is refused. Results and temporary tables stay private.
+- **Failed attempts:** None.
+- **Cost:** Such a write cannot be rerun. One that reads a temporary table, or whose outcome is unknown, may need `--keep-writes`.
+- **Test:** `AccessControlTest.repeatsNoWriteOfARemovedUserWithTheSameName`.

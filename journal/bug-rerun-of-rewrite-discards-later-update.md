@@ -8,8 +8,6 @@
   columns, or unknown ones. `LaterWrites.verifyRewrite` permits the first always, and refuses the last after any foreign
   write. It refuses the second after a foreign write in place.
 - **Failed attempts:** None.
-- **Cost:** A harmless rerun can be refused, and then needs another run id. **Still open:** the second form is permitted
-  after another run's `CREATE`, because nightly pipelines replace one day in that way. The replaced table's files are
-  deleted, so nothing shows whether that `CREATE` changed the filtered rows.
-- **Test:** `RepeatedWriteContract.repeatsARewriteOnlyIfItCopiesForeignRows`. Expected to fail:
-  `RepetitionDecisionTest.keepsTheRowsOfAForeignRewriteWhenAFilteringRewriteRepeats`.
+- **Cost:** A harmless rerun can be refused, and then needs another run id. The second form after another run's `CREATE` is
+  [a bug of its own](bug-filtering-rerun-discards-later-rewrite.md).
+- **Test:** `RepeatedWriteContract.repeatsARewriteOnlyIfItCopiesForeignRows`.

@@ -1,11 +1,10 @@
-# The rerun of a CREATE that uses `now()` leaves its readers' writes stale
+# The rerun of a CREATE that uses `now()` left its readers stale
 
-- **Found by:** The independent tester of the core (a model). Script: `bugs/core/rerun_leaves_stale_writes.py`. This bug
-  is open.
-- **Symptom:** The table gets other rows, but a named `INSERT OVERWRITE` that reads it is reused.
+- **Found by:** The independent tester of the core (a model). Script: `bugs/core/rerun_leaves_stale_writes.py`.
+- **Symptom:** The table got other rows, but a named `INSERT OVERWRITE` that reads it was reused.
 - **Cause:** A table of the run is identified by its writers' texts and inputs, which omit the time.
-- **Fix:** None. With the time in that identity, each retry of the same `--rerun` would count as a change, and repeat a
-  named append.
-- **Failed attempts:** None.
-- **Cost:** None.
-- **Test:** Expected to fail: `RepetitionDecisionTest.repeatsTheReaderOfARerunCreationThatUsesTheClock`.
+- **Fix:** The rerun adds a suffix to that id (`ClockKeys`), which derived tables inherit. Another suffix repeats queries, plain
+  `CREATE`s and an overwrite that is the run's last write to its table. Other modifications report the input in `changed_inputs`.
+- **Failed attempts:** None. Counting the time as an ordinary change would repeat a named append at each retry of the `--rerun`.
+- **Cost:** An append or `MERGE` keeps the rows of the earlier time, as it does for its own `now()`.
+- **Test:** `RepetitionDecisionTest.repeatsTheReaderOfARerunCreationThatUsesTheClock` and `appendsOnceWhenARerunThatUsesTheClockIsRetried`.

@@ -1,6 +1,7 @@
 package dev.waybill.common.id;
 
 import java.util.List;
+import java.util.Optional;
 
 /** The authenticated identity on whose behalf a statement runs. */
 public record Principal(String name) {
@@ -15,6 +16,14 @@ public record Principal(String name) {
   public static Principal ofUser(String userName, int generation) {
     return new Principal(
         generation == 0 ? userName : userName + GENERATION_SEPARATOR + (generation + 1));
+  }
+
+  /** Returns the removed user whose name this one received. */
+  public Optional<Principal> findPredecessor() {
+    String[] parts = name.split(GENERATION_SEPARATOR, 2);
+    return parts.length < 2
+        ? Optional.empty()
+        : Optional.of(ofUser(parts[0], Integer.parseInt(parts[1]) - 2));
   }
 
   public String getUserName() {

@@ -1,8 +1,13 @@
 package dev.waybill.coordinator.planning;
 
+import dev.waybill.common.id.IdDigests;
+import dev.waybill.common.type.Type;
+import dev.waybill.coordinator.record.WritePlan;
 import dev.waybill.coordinator.record.WritePlan.RowCopy;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.ComparisonOperator;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Filter;
@@ -11,31 +16,84 @@ import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.Union;
+import dev.waybill.sql.frontend.AnalyzedStatement;
+import dev.waybill.storage.parquet.TypeWidening;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a table that a plan returns unchanged.
  *
  * @param columns the outputs that have the table's columns
  * @param isFiltered whether a condition on those columns removes some rows
+ * @param excludedKey present if the only condition is that a column differs from a constant
  */
-record CopiedRows(List<Column> columns, boolean isFiltered) {
-  /** {@code root} must not be optimized, so that its scans have every column. */
-  static RowCopy classifyCopy(PlanNode root, String tableName) {
-    return findRows(root, tableName)
-        .map(rows -> rows.isFiltered ? RowCopy.FILTERED_ROWS : RowCopy.ALL_ROWS)
-        .orElse(RowCopy.UNKNOWN_ROWS);
+record CopiedRows(Scan scan, List<Column> columns, boolean isFiltered, @Nullable Key excludedKey) {
+  /** The text of a value of the table's column at {@code columnIndex}. */
+  record Key(int columnIndex, String value) {}
+
+  /**
+   * Sets in {@code plan} which rows of {@code tableName} it keeps. {@code query} must not be
+   * optimized, so that its scans have every column.
+   */
+  static void describeCopy(
+      AnalyzedStatement.Query query, String tableName, WritePlan.Builder plan) {
+    CopiedRows rows = findRows(query.root(), tableName).orElse(null);
+    if (rows == null || !rows.keepsColumnNames(query)) {
+      plan.setRowCopy(RowCopy.UNKNOWN_ROWS);
+      return;
+    }
+    plan.setRowCopy(rows.isFiltered ? RowCopy.FILTERED_ROWS : RowCopy.ALL_ROWS);
+    Key key = rows.excludedKey;
+    if (key == null) {
+      return;
+    }
+    Column column = rows.columns.get(key.columnIndex);
+    if (KeyValues.listOtherOrigins(query.root(), column, key.value).equals(List.of(rows.scan))) {
+      String typeName = (column.type().isInteger() ? Type.BIGINT : column.type()).toString();
+      plan.setKeyColumnId(
+              IdDigests.deriveId(List.of(rows.scan.columnNames().get(key.columnIndex), typeName)))
+          .setKeyValueId(IdDigests.deriveId(List.of(key.value)));
+    }
+  }
+
+  private boolean keepsColumnNames(AnalyzedStatement.Query query) {
+    List<Column> outputs = query.root().outputs();
+    return IntStream.range(0, columns.size())
+        .allMatch(index -> {
+          int outputIndex = outputs.indexOf(columns.get(index));
+          return outputIndex < query.fields().size()
+              && query
+                  .fields()
+                  .get(outputIndex)
+                  .name()
+                  .equalsIgnoreCase(scan.columnNames().get(index));
+        });
+  }
+
+  private CopiedRows applyFilter(Expression condition) {
+    Key key =
+        Expressions.findColumns(condition).stream()
+            .filter(column -> !isFiltered && columns.contains(column))
+            .flatMap(column ->
+                KeyValues.matchComparison(condition, column, ComparisonOperator.NOT_EQUAL)
+                    .map(value -> new Key(columns.indexOf(column), value))
+                    .stream())
+            .findFirst()
+            .orElse(null);
+    return new CopiedRows(scan, columns, true, key);
   }
 
   private static Optional<CopiedRows> findRows(PlanNode node, String tableName) {
     return switch (node) {
       case Scan scan when scan.tableName().equals(tableName) ->
-          Optional.of(new CopiedRows(scan.outputs(), false));
+          Optional.of(new CopiedRows(scan, scan.outputs(), false, null));
       case Sort sort -> findRows(sort.input(), tableName);
       case Filter filter ->
-          findRows(filter.input(), tableName).map(rows -> new CopiedRows(rows.columns, true));
+          findRows(filter.input(), tableName).map(rows -> rows.applyFilter(filter.condition()));
       case Aggregate aggregate ->
           findRows(aggregate.input(), tableName)
               .filter(rows -> aggregate.keys().containsAll(rows.columns));
@@ -53,21 +111,32 @@ record CopiedRows(List<Column> columns, boolean isFiltered) {
     };
   }
 
-  /** Returns nothing unless each column is one of {@code expressions}, apart from a cast. */
+  /**
+   * Returns nothing unless each column is one of {@code expressions}, apart from a lossless cast.
+   */
   private Optional<CopiedRows> mapColumns(
       List<? extends Expression> expressions, List<Column> outputs) {
-    List<Expression> sources = expressions.stream().map(CopiedRows::removeCast).toList();
+    List<Expression> sources = expressions.stream().map(CopiedRows::removeLosslessCast).toList();
     return sources.containsAll(columns)
         ? Optional.of(
             new CopiedRows(
+                scan,
                 columns.stream().map(column -> outputs.get(sources.indexOf(column))).toList(),
-                isFiltered))
+                isFiltered,
+                excludedKey))
         : Optional.empty();
   }
 
-  private static Expression removeCast(Expression expression) {
-    return expression instanceof SpecialForm cast && cast.form() == SpecialForm.Form.CAST
-        ? cast.arguments().getFirst()
-        : expression;
+  static Expression removeLosslessCast(Expression expression) {
+    if (!(expression instanceof SpecialForm cast) || cast.form() != SpecialForm.Form.CAST) {
+      return expression;
+    }
+    Type source = cast.arguments().getFirst().type();
+    boolean isLossless =
+        source.equals(cast.type())
+            || (!source.isNested()
+                && !source.equals(Type.TIMESTAMP_NS)
+                && cast.type().equals(TypeWidening.findCommonType(source, cast.type())));
+    return isLossless ? cast.arguments().getFirst() : expression;
   }
 }

@@ -74,10 +74,11 @@ public final class InputContentIds {
         .forEach(name ->
             Optional.ofNullable(views.get(name))
                 .ifPresent(text -> contentIds.put(name, computeDigest(text))));
+    boolean hasJoin = query != null && !query.root().findNodes(Join.class).isEmpty();
     for (String name : plan.tables().keySet()) {
       contentIds.put(
           name.toLowerCase(Locale.ROOT),
-          describeInput(name, submission, plan, referencePlan, tables).formatText());
+          describeInput(name, submission, plan, referencePlan, tables, hasJoin).formatText());
     }
     switch (statement) {
       case AnalyzedStatement.CreateTable create -> contentIds.remove(create.name());
@@ -114,7 +115,8 @@ public final class InputContentIds {
       Submission submission,
       ExecutablePlan plan,
       ExecutablePlan referencePlan,
-      QueryCatalog tables) {
+      QueryCatalog tables,
+      boolean hasJoin) {
     Optional<CatalogEntry> entry = tables.findCreatedTable(name);
     TableSnapshot snapshot = Objects.requireNonNull(plan.tables().get(name)).snapshot();
     String tableId =
@@ -136,6 +138,7 @@ public final class InputContentIds {
     if (entry.isEmpty() && submission.getIsWrite() && !ObjectStores.isRemote(snapshot.uri())) {
       portable.addSelections(referencePlan, name);
     }
+    String changeMillis = portable.formatChangeMillis();
     String selectionId = plan.computeInputDigest(name);
     return new InputIdentity(
         selectionId,
@@ -143,7 +146,7 @@ public final class InputContentIds {
         portable.getId(),
         portable.getObserverId(),
         submission.getIsWrite() ? referencePlan.computeInputDigest(name) : "",
-        referencePlan == plan ? "" : portable.formatChangeMillis());
+        referencePlan == plan ? "" : changeMillis.isEmpty() && hasJoin ? "0" : changeMillis);
   }
 
   /** An external table has the same id whether or not its writer is in the submission. */
@@ -171,7 +174,8 @@ public final class InputContentIds {
     return !entry.hasState()
         || (RunId.isSameRun(submission.getRunKey(), entry.getRunKey())
             && Principal.decodeName(submission.getPrincipal())
-                .equals(Principal.decodeName(entry.getPrincipal())));
+                .getUserName()
+                .equals(Principal.decodeName(entry.getPrincipal()).getUserName()));
   }
 
   private static String computeDigest(String text) {

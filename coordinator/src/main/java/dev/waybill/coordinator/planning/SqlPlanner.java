@@ -38,6 +38,7 @@ import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
 import java.lang.ref.WeakReference;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -47,6 +48,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 
@@ -100,7 +102,9 @@ public final class SqlPlanner implements Planner {
       List<BucketOffer> offers) {
     var settings = new QuerySettings(submission.getSettingsMap());
     QueryCatalog tables = openCatalog(submission, snapshots, catalog);
-    AnalyzedStatement statement = analyzeStatement(submission, tables, catalog);
+    var readsClock = new AtomicBoolean();
+    AnalyzedStatement statement =
+        analyzeStatement(submission, tables, catalog, () -> readsClock.set(true));
     var effect = new StatementEffect(statement, submission, tables, catalog);
     effect
         .listTargetNames()
@@ -142,7 +146,7 @@ public final class SqlPlanner implements Planner {
           case AnalyzedStatement.Explain _, AnalyzedStatement.ExplainWrite _ ->
               createTextPlan(
                   TextStages.PLAN_COLUMN, PlanPrinter.formatPlan(plan.queryPlan()), settings);
-          default -> effect.addChange(plan, writePlanner);
+          default -> effect.addChange(plan, writePlanner, readsClock.get());
         };
     authorizeCatalog(submission, tables).locations().checkWrite(finalPlan.record());
     return finalPlan.withContentIds(contentIds);
@@ -290,6 +294,12 @@ public final class SqlPlanner implements Planner {
 
   private AnalyzedStatement analyzeStatement(
       Submission submission, QueryCatalog tables, Catalog catalog) {
+    return analyzeStatement(submission, tables, catalog, () -> {});
+  }
+
+  /** Runs {@code clockListener} if the statement uses the submission time. */
+  private AnalyzedStatement analyzeStatement(
+      Submission submission, QueryCatalog tables, Catalog catalog, Runnable clockListener) {
     // A CREATE reads its own table at the current version, not at the run's snapshot.
     Optional.ofNullable(
             submission.hasWrite()
@@ -298,8 +308,16 @@ public final class SqlPlanner implements Planner {
                     submission.getSql(), DialectOptions.of(submission.getSettingsMap())))
         .filter(tables.getLoader()::isExternal)
         .ifPresent(tables::loadTarget);
+    AnalysisContext context = createContext(submission, tables, catalog);
+    InstantSource clock =
+        () -> {
+          clockListener.run();
+          return context.submissionTime().instant();
+        };
     return SqlFrontend.analyzeStatement(
-        submission.getSql(), createContext(submission, tables, catalog));
+        submission.getSql(),
+        new AnalysisContext(
+            context.tables(), context.views(), context.parameters(), clock, context.dialect()));
   }
 
   private AnalysisContext createContext(

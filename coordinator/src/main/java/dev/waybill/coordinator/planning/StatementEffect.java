@@ -132,7 +132,8 @@ final class StatementEffect {
   }
 
   /** Returns {@code plan} with what its commit requires. */
-  ExecutablePlan addChange(ExecutablePlan plan, Optional<WritePlanner> planner) {
+  ExecutablePlan addChange(
+      ExecutablePlan plan, Optional<WritePlanner> planner, boolean readsClock) {
     if (change == null) {
       return plan;
     }
@@ -141,7 +142,7 @@ final class StatementEffect {
     if (write == null) {
       return plan.withCatalogChange(boundChange.build());
     }
-    WritePlan.Builder writePlan = planner.orElseThrow().describeWrite();
+    WritePlan.Builder writePlan = planner.orElseThrow().describeWrite().setReadsClock(readsClock);
     if (target != null && readsCurrentVersion(write)) {
       writePlan
           .setReadSnapshotId(target.findSnapshotId().orElseThrow())
@@ -150,9 +151,8 @@ final class StatementEffect {
                   plan, Objects.requireNonNull(write.input()).query(), write.name()));
     }
     if (target != null && write.change() instanceof TableChange.Create) {
-      writePlan.setRowCopy(
-          CopiedRows.classifyCopy(
-              Objects.requireNonNull(write.input()).query().root(), write.name()));
+      CopiedRows.describeCopy(
+          Objects.requireNonNull(write.input()).query(), write.name(), writePlan);
     }
     boolean isOverwrite =
         write.change() instanceof TableChange.Overwrite

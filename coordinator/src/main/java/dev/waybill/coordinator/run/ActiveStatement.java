@@ -81,6 +81,13 @@ final class ActiveStatement {
     return Principal.decodeName(submission.getPrincipal());
   }
 
+  /** Returns whether a predecessor of this statement's user submitted {@code earlier}. */
+  boolean isOfRemovedUser(Submission earlier) {
+    return !earlier.getPrincipal().isEmpty()
+        && getPrincipal().findPredecessor().isPresent()
+        && !earlier.getPrincipal().equals(submission.getPrincipal());
+  }
+
   /** Returns the id of the query number {@code generation} of this statement's run key. */
   QueryId deriveQueryId(int generation) {
     return QueryRecords.deriveKeyedId(getPrincipal(), record.getRunKey(), generation);

@@ -7,6 +7,7 @@ import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogVersion;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.state.ClockKeys;
 import dev.waybill.coordinator.state.InputIdentity;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,8 @@ record InputComparison(
     Map<String, String> tableIds) {
   enum Difference {
     NONE,
+    /** The same statements computed the input from the same sources, with another now(). */
+    CLOCK,
     CHANGED,
     UNKNOWN
   }
@@ -74,6 +77,17 @@ record InputComparison(
     return differences;
   }
 
+  boolean hasOtherClock(QuerySummary committed) {
+    return compareInputs(committed).containsValue(Difference.CLOCK);
+  }
+
+  /** Classifies an input whose table, now with {@code tableId}, differs from {@code earlier}. */
+  private static Difference classifyChange(InputIdentity earlier, String tableId) {
+    return ClockKeys.removeKey(earlier.selectionId()).equals(ClockKeys.removeKey(tableId))
+        ? Difference.CLOCK
+        : Difference.CHANGED;
+  }
+
   private Difference compareInput(
       QuerySummary committed, String name, @Nullable String earlierId, @Nullable String plannedId) {
     boolean hasPendingInput =
@@ -92,7 +106,7 @@ record InputComparison(
               && !version.getContentId().isEmpty()
               && !earlier.hasTableId(version.getContentId());
       return hasOtherContent || PendingVersions.isChanged(version)
-          ? Difference.CHANGED
+          ? classifyChange(earlier, version.getContentId())
           : Difference.NONE;
     } else if (plannedId != null) {
       return earlier.hasTableId(tableIds.getOrDefault(name, ""))
@@ -129,6 +143,6 @@ record InputComparison(
         return Difference.UNKNOWN;
       }
     }
-    return isEquivalent ? Difference.NONE : Difference.CHANGED;
+    return isEquivalent ? Difference.NONE : classifyChange(earlier, planned.tableId());
   }
 }

@@ -13,6 +13,8 @@ import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.run.ActiveStatement.Phase;
 import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.coordinator.state.ClockKeys;
+import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.state.QueryRecords;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -247,7 +249,14 @@ final class RepetitionPreview {
         if (repetition == null) {
           expectExecution(statement, !target.isRemovedByStatement(), "");
         } else {
-          expectWrite(statement, isChanged, Catalog.findWrittenContentId(committed.getFirst()));
+          long clockKey =
+              inputs.hasOtherClock(committed.getFirst())
+                  ? LoggedRun.getOrderKey(statement.run.logged.getRecord())
+                  : repetition.getClockKey();
+          expectWrite(
+              statement,
+              isChanged,
+              ClockKeys.advanceKey(Catalog.findWrittenContentId(committed.getFirst()), clockKey));
           if (statement.record.getWrite().getKind() == TableWrite.Kind.CREATE) {
             repeatedCreations.putIfAbsent(target.getName(), statement);
           } else if (!repetition.getIsTableRecreated() && isNamed(statement)) {
@@ -277,24 +286,32 @@ final class RepetitionPreview {
     }
     target
         .streamRemovalsBeforeAppend(committed)
-        .filter(RepetitionPreview::isNamed)
+        .filter(removal -> isNamed(removal) || Scripts.isSameFile(removal.record, statement.record))
         .filter(
             removal -> findExpectedVersion(removal).filter(PendingVersions::isPending).isEmpty())
         .findFirst()
         .ifPresent(removal -> refuseBesideUnchanged(statement, removal));
   }
 
-  /** A user who names both statements expects both to run, as when they replace one day. */
+  /**
+   * A user who names both statements, or their file, expects both to run, as when they replace one
+   * day.
+   */
   private void refuseBesideUnchanged(ActiveStatement write, ActiveStatement unchanged) {
+    boolean precedesInFile =
+        unchanged.index < write.index && Scripts.isSameFile(unchanged.record, write.record);
+    String message =
+        precedesInFile
+            ? "%3$s would append to %2$s again, because the preceding %1$s does not repeat while it is unchanged or --rerun omits it. Use another run id to run both"
+            : "--rerun also names %1$s, which writes %2$s too, but would not repeat, because its text and inputs are unchanged. Use another run id to run both, or omit --rerun %1$s to repeat only %3$s";
     refusals.putIfAbsent(
         write,
         new WaybillException(
             ErrorCode.WRITE_ALREADY_COMMITTED,
-            "--rerun also names %1$s, which writes %2$s too, but would not repeat, because its text and inputs are unchanged. Use another run id to run both, or omit --rerun %1$s to repeat only %3$s"
-                .formatted(
-                    unchanged.record.getName(),
-                    write.record.getWrite().getName(),
-                    write.record.getName())));
+            message.formatted(
+                unchanged.record.getName(),
+                write.record.getWrite().getName(),
+                write.record.getName())));
   }
 
   private static boolean isNamed(ActiveStatement statement) {

@@ -1,14 +1,18 @@
 package dev.waybill.coordinator.run;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.record.CatalogChange;
+import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RepeatedWrite;
 import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.state.QueryRecords;
 import java.util.List;
 import java.util.Optional;
@@ -77,7 +81,7 @@ final class RepetitionRules {
             results.stream().filter(this::isUpToDate),
             results.stream()
                 .filter(result ->
-                    (keepsWrites() || hasVersion1(result))
+                    (keepsWrites() || hasVersion1(result) || listOutdatedInputs(result).isEmpty())
                         && !inputs.isReadable()
                         && hasSameText(result)))
         .findFirst()
@@ -101,6 +105,9 @@ final class RepetitionRules {
   private Decision decideWrite(QuerySummary committed) {
     Submission earlier = committed.getSubmission();
     CatalogChange change = committed.getCatalogChange();
+    if (statement.isOfRemovedUser(earlier)) {
+      return decideWriteOfRemovedUser(committed);
+    }
     // Neither a tombstone before format version 4 nor a restored write has the digest.
     if (earlier.hasWrite() && !earlier.getScriptDigest().equals(record.getScriptDigest())) {
       return new Refuse(
@@ -137,6 +144,19 @@ final class RepetitionRules {
       return canOverwriteAgain(committed) ? repeatWrite(committed) : repeatIfNamed(committed);
     }
     return decideCreation(committed);
+  }
+
+  /** The statement's user owns none of that user's writes, so it can repeat none. */
+  private Decision decideWriteOfRemovedUser(QuerySummary committed) {
+    if (keepsWrites() || (!committed.getIsCommitUnknown() && isUpToDate(committed))) {
+      return new Reuse(
+          committed.toBuilder().clearFailure().clearStages().build(),
+          hasSameText(committed) ? listOutdatedInputs(committed) : List.of());
+    }
+    return new Refuse(
+        ErrorCode.WRITE_ALREADY_COMMITTED,
+        "A removed user named %s ran the statement under this run id, and its write may be missing or out of date. Use --keep-writes to accept that write, or another run id"
+            .formatted(statement.getPrincipal().getUserName()));
   }
 
   private Decision decideUnknownCommit(QuerySummary attempted) {
@@ -212,7 +232,8 @@ final class RepetitionRules {
     if (record.getIsWrittenOnce() && !(isGone && canRepeat(committed))) {
       return repeatIfNamed(committed);
     }
-    boolean isOutdated = isGone || isDependentOfRerun() || isChanged(committed);
+    boolean isOutdated =
+        isGone || isDependentOfRerun() || isChanged(committed) || inputs.hasOtherClock(committed);
     return isNamedForRerun() || (isOutdated && canRepeat(committed))
         ? repeatWrite(committed)
         : retainWrite(committed);
@@ -223,13 +244,31 @@ final class RepetitionRules {
     return committed.getCatalogChange().getIsBlindOverwrite()
         && !keepsWrites()
         && hasSameText(committed)
-        && isChanged(committed)
+        && (isChanged(committed) || canOverwriteForClock(committed))
         && !record.getIsWrittenOnce()
         && canRepeat(committed)
         && target.listLaterRowChanges().isEmpty();
   }
 
+  /** Another time alone must not displace a modification, which it never repeats. */
+  private boolean canOverwriteForClock(QuerySummary committed) {
+    return committed.getCatalogChange().getIsBlindOverwrite()
+        && inputs.hasOtherClock(committed)
+        && target.isLatestWriteOfRun(committed);
+  }
+
   private Decision repeatIfNamed(QuerySummary committed) {
+    Submission earlier = committed.getSubmission();
+    boolean hasText = !earlier.getSql().isEmpty() || !earlier.getStatementDigest().isEmpty();
+    if (isNamedForRerun()
+        && hasVersion1(committed)
+        && !target.isRemovedByStatement()
+        && (!hasText || hasSameText(committed))) {
+      return new Refuse(
+          ErrorCode.WRITE_ALREADY_COMMITTED,
+          "This run wrote %s in log format 1, which has no record of its inputs, so a rerun could apply the same rows twice. Use another run id, or --keep-writes without --rerun %s"
+              .formatted(target.getName(), record.getName()));
+    }
     return isNamedForRerun() && (isChanged(committed) || target.isOverwrittenSince(committed))
         ? repeatWrite(committed)
         : retainWrite(committed);
@@ -267,7 +306,8 @@ final class RepetitionRules {
     RepeatedWrite previous = committed.getSubmission().getRepeatedWrite();
     if (!isUndone
         && committed.getSubmission().hasRepeatedWrite()
-        && !previous.getIsTableRecreated()) {
+        && !previous.getIsTableRecreated()
+        && !replacedOwnVersionInEarlierFormat(committed)) {
       repetition.setFirstSnapshotId(
           previous.hasFirstSnapshotId() ? previous.getFirstSnapshotId() : previous.getSnapshotId());
       repetition.setWriteSeriesId(previous.getWriteSeriesId());
@@ -275,7 +315,29 @@ final class RepetitionRules {
     if (committed.getCatalogChange().getIsBlindOverwrite() && !isUndone && !isNamedForRerun()) {
       repetition.addAllPrecedingRunKeys(target.listPrecedingRunKeysSince(committed));
     }
+    PlanRecord plan = inputs.plan();
+    boolean advancesClock =
+        (isNamedForRerun() || isDependentOfRerun())
+            && target.isRemovedByStatement()
+            && plan != null
+            && plan.getWrite().getReadsClock();
+    repetition.setClockKey(
+        advancesClock
+            ? LoggedRun.getOrderKey(statement.run.logged.getRecord())
+            : previous.getClockKey());
+    if (!isUndone && !isChanged(committed) && canOverwriteForClock(committed)) {
+      repetition.setRetainedContentId(Catalog.findWrittenContentId(committed));
+    }
     return repetition.build();
+  }
+
+  /** Such a CREATE kept no history, but no write can lie between it and its previous execution. */
+  private boolean replacedOwnVersionInEarlierFormat(QuerySummary committed) {
+    CatalogChange change = committed.getCatalogChange();
+    return committed.getSubmission().getRunOwnerId().isEmpty()
+        && record.getWrite().getKind() == TableWrite.Kind.MODIFY
+        && change.getBaseContentId().isEmpty()
+        && target.isQueryOfStatement(change.getBaseQueryId());
   }
 
   private Decision executeIfReadable(@Nullable RepeatedWrite repetition, boolean isChanged) {
@@ -412,13 +474,19 @@ final class RepetitionRules {
   private List<String> listOutdatedInputs(QuerySummary committed) {
     return target.hasRecreatedSource(committed)
         ? List.of(record.getSourceName())
-        : List.copyOf(inputs.compareInputs(committed).keySet());
+        : List.copyOf(
+            Maps.filterValues(
+                    inputs.compareInputs(committed),
+                    difference -> difference != InputComparison.Difference.CLOCK)
+                .keySet());
   }
 
   private List<String> listReportedInputs(QuerySummary committed) {
-    return Stream.concat(
+    return Streams.concat(
             listOutdatedInputs(committed).stream(),
+            inputs.compareInputs(committed).keySet().stream(),
             Stream.of(target.getName()).filter(_ -> target.isOverwrittenSince(committed)))
+        .distinct()
         .sorted()
         .toList();
   }

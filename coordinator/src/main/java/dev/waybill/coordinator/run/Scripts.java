@@ -59,6 +59,14 @@ final class Scripts {
     return groups;
   }
 
+  static boolean isSameFile(RunStatement left, RunStatement right) {
+    return getFileName(left).equals(getFileName(right));
+  }
+
+  private static String getFileName(RunStatement statement) {
+    return statement.getName().replaceFirst("#\\d+$", "");
+  }
+
   /** The last statement has the name of the file, and the others are {@code NAME#POSITION}. */
   private static List<Part> splitFile(RunRequest.Statement file, Map<String, String> runSettings) {
     DialectOptions dialect = DialectOptions.of(runSettings);

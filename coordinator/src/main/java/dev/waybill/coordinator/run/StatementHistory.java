@@ -4,12 +4,12 @@ import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.QuerySummary;
-import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.run.QueryRunner.UnfinishedQuery;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.DurableState;
 import dev.waybill.coordinator.state.QueryRecords;
+import dev.waybill.coordinator.state.TemporaryNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,11 +42,18 @@ final class StatementHistory {
   private final DurableState state;
   private final QueryRunner queries;
   private final ActiveStatement statement;
+  private final Principal principal;
   private final Map<Integer, CompletableFuture<Optional<QuerySummary>>> summaries = new HashMap<>();
   private final List<QuerySummary> committedQueries = new ArrayList<>();
   private @Nullable UnfinishedQuery unfinishedQuery;
 
   StatementHistory(DurableState state, QueryRunner queries, ActiveStatement statement) {
+    this(state, queries, statement, statement.getPrincipal());
+  }
+
+  private StatementHistory(
+      DurableState state, QueryRunner queries, ActiveStatement statement, Principal principal) {
+    this.principal = principal;
     this.state = state;
     this.queries = queries;
     this.statement = statement;
@@ -60,7 +67,30 @@ final class StatementHistory {
                     statement.record.hasWrite()
                         ? 0
                         : Math.max(0, count - MAX_RESULT_GENERATION_COUNT))
+                .thenCompose(_ -> collectWriteOfRemovedUser())
                 .thenApply(_ -> new Queries(count, unfinishedQuery, committedQueries)));
+  }
+
+  /** A user that was removed and added again has other query ids, but the same permanent tables. */
+  private CompletableFuture<Void> collectWriteOfRemovedUser() {
+    Optional<Principal> predecessor = principal.findPredecessor();
+    if (predecessor.isEmpty()
+        || !committedQueries.isEmpty()
+        || unfinishedQuery != null
+        || !statement.record.hasWrite()
+        || TemporaryNames.isTemporary(statement.record.getWrite().getName())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return new StatementHistory(state, queries, statement, predecessor.get())
+        .findQueries()
+        .thenAccept(earlier -> {
+          unfinishedQuery = earlier.unfinishedQuery();
+          committedQueries.addAll(earlier.committedQueries());
+        });
+  }
+
+  private QueryId deriveQueryId(int generation) {
+    return QueryRecords.deriveKeyedId(principal, statement.record.getRunKey(), generation);
   }
 
   /** Searches exponentially, then by bisection, between the inclusive bounds of the count. */
@@ -69,7 +99,7 @@ final class StatementHistory {
       return CompletableFuture.completedFuture(minCount);
     }
     int generation = Math.min(Math.max(0, 2 * minCount - 1), (minCount + maxCount) >>> 1);
-    if (queries.findUnfinishedQuery(statement.deriveQueryId(generation)) != null) {
+    if (queries.findUnfinishedQuery(deriveQueryId(generation)) != null) {
       return countGenerations(generation + 1, maxCount);
     }
     return findSummary(generation)
@@ -84,7 +114,7 @@ final class StatementHistory {
     for (int generation = lastGeneration;
         generation >= firstGeneration && (!isWrite || committedQueries.isEmpty());
         generation--) {
-      UnfinishedQuery query = queries.findUnfinishedQuery(statement.deriveQueryId(generation));
+      UnfinishedQuery query = queries.findUnfinishedQuery(deriveQueryId(generation));
       if (query != null) {
         if (unfinishedQuery == null
             && (isWrite
@@ -179,19 +209,14 @@ final class StatementHistory {
         : summary.hasResult();
   }
 
-  /** Format version 1 does not mark writes. */
   private boolean isSkippedInVersion1(QuerySummary summary) {
-    return summary.getSubmission().getPrincipal().isEmpty()
-        && summary.getResult().getColumnsList().stream()
-            .map(SavedResult.Column::getName)
-            .toList()
-            .equals(List.of("status"))
+    return QueryRecords.mayBeVersion1Write(summary)
         && (statement.record.getKeepsExisting()
             || statement.record.getWrite().getKind() == TableWrite.Kind.DROP);
   }
 
   private CompletableFuture<Optional<QuerySummary>> findSummary(int generation) {
     return summaries.computeIfAbsent(
-        generation, _ -> queries.findSummary(statement.deriveQueryId(generation)));
+        generation, _ -> queries.findSummary(deriveQueryId(generation)));
   }
 }

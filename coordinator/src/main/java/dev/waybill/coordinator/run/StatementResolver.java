@@ -101,6 +101,7 @@ final class StatementResolver {
           var queryId = new QueryId(query.submission().getQueryId());
           boolean isEqual =
               plan != null
+                  && !statement.isOfRemovedUser(query.submission())
                   && plannedIds.keySet().equals(plan.getContentIdsByInputMap().keySet())
                   && plannedIds.entrySet().stream()
                       .allMatch(entry ->

@@ -179,6 +179,17 @@ final class WriteTarget {
                         > write.getCatalogChange().getState().getSequenceNumber());
   }
 
+  /** Returns whether no other statement of the run has changed the rows since {@code write}. */
+  boolean isLatestWriteOfRun(QuerySummary write) {
+    return listPrecedingRunKeysSince(write).isEmpty()
+        && streamLaterWrites().allMatch(later -> later.record.getWrite().getKeepsRows());
+  }
+
+  boolean isQueryOfStatement(String queryId) {
+    return IntStream.range(0, MAX_GENERATION_COUNT)
+        .anyMatch(generation -> statement.deriveQueryId(generation).value().equals(queryId));
+  }
+
   /** Returns the run keys of the preceding writers that have committed since {@code write}. */
   List<String> listPrecedingRunKeysSince(QuerySummary write) {
     return statement.run.getWriters(getName()).stream()

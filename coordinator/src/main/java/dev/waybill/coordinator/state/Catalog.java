@@ -278,9 +278,14 @@ public record Catalog(Map<String, CatalogEntry> entries) {
   public CatalogChange bindModification(QuerySummary summary) {
     CatalogChange.Builder change = summary.getCatalogChange().toBuilder();
     CatalogEntry base = getModifiedEntry(summary);
+    String contentId = combineContentIds(computeContentId(summary), getContentId(base));
+    String retainedId = summary.getSubmission().getRepeatedWrite().getRetainedContentId();
     change
         .getStateBuilder()
-        .setContentId(IdDigests.deriveId(List.of(computeContentId(summary), getContentId(base))));
+        .setContentId(
+            retainedId.isEmpty()
+                ? contentId
+                : ClockKeys.advanceKey(retainedId, ClockKeys.getKey(contentId)));
     return change.setBaseQueryId(base.getQueryId()).build();
   }
 
@@ -381,7 +386,7 @@ public record Catalog(Map<String, CatalogEntry> entries) {
           .setSpansRuns(
               !isWrittenOnlyByRun(
                   base, submission.getRunKey(), Principal.decodeName(submission.getPrincipal())))
-          .setContentId(IdDigests.deriveId(List.of(entry.getContentId(), baseContentId)))
+          .setContentId(combineContentIds(entry.getContentId(), baseContentId))
           .addAncestorQueryIds(base.getQueryId());
       base.getAncestorQueryIdsList().stream()
           .limit(MAX_ANCESTOR_COUNT - 1)
@@ -447,10 +452,19 @@ public record Catalog(Map<String, CatalogEntry> entries) {
     }
     List<String> parts =
         new ArrayList<>(List.of(submission.getRunKey(), submission.getStatementDigest()));
-    getDefiningInputIds(summary)
-        .forEach(
-            (name, id) -> parts.addAll(List.of(name, InputIdentity.parseText(id).selectionId())));
-    return IdDigests.deriveId(parts);
+    long clockKey = submission.getRepeatedWrite().getClockKey();
+    for (Map.Entry<String, String> input : getDefiningInputIds(summary).entrySet()) {
+      String id = InputIdentity.parseText(input.getValue()).selectionId();
+      parts.addAll(List.of(input.getKey(), ClockKeys.removeKey(id)));
+      clockKey = Math.max(clockKey, ClockKeys.getKey(id));
+    }
+    return ClockKeys.advanceKey(IdDigests.deriveId(parts), clockKey);
+  }
+
+  private static String combineContentIds(String writeId, String baseId) {
+    return ClockKeys.advanceKey(
+        IdDigests.deriveId(List.of(ClockKeys.removeKey(writeId), ClockKeys.removeKey(baseId))),
+        Math.max(ClockKeys.getKey(writeId), ClockKeys.getKey(baseId)));
   }
 
   /** A view that replaced the table that it reads would have no rows to read. */

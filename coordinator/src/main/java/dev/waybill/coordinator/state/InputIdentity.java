@@ -11,8 +11,8 @@ package dev.waybill.coordinator.state;
  * @param observerId covers the hosts and devices that reported those attributes
  * @param filteredId for a write, covers the files that its own filters select, whatever the
  *     optimizer skips besides
- * @param changeMillis if the optimizer may skip some of those files and they are local, their
- *     latest change time
+ * @param changeMillis if the optimizer may skip some of those files, their latest change time. It
+ *     is 0 for the input of a join whose files have none
  */
 public record InputIdentity(
     String selectionId,

@@ -96,12 +96,22 @@ public final class QueryRecords {
         && (summary.getSubmission().getIsWrite() || summary.hasCatalogChange());
   }
 
+  /** Format version 1 does not mark writes, so only its result identifies a skipped one. */
+  public static boolean mayBeVersion1Write(QuerySummary summary) {
+    return summary.getSubmission().getPrincipal().isEmpty()
+        && !summary.getSubmission().getRunKey().isEmpty()
+        && summary.getResult().getColumnsList().stream()
+            .map(SavedResult.Column::getName)
+            .toList()
+            .equals(List.of("status"));
+  }
+
   /** Keeps only the id, and what a repeated run needs to recognize a committed write. */
   public static QuerySummary createTombstone(QuerySummary summary) {
     Submission original = summary.getSubmission();
     var submission = Submission.newBuilder().setQueryId(original.getQueryId());
     var tombstone = QuerySummary.newBuilder();
-    if (isCommittedWrite(summary) || summary.getIsCommitUnknown()) {
+    if (isCommittedWrite(summary) || summary.getIsCommitUnknown() || mayBeVersion1Write(summary)) {
       tombstone.mergeFrom(summary).clearStages();
       submission
           .setRunKey(original.getRunKey())

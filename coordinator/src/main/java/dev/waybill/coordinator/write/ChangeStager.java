@@ -7,6 +7,7 @@ import dev.waybill.storage.table.TableVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,12 +40,17 @@ final class ChangeStager {
   private final TaskFiles files;
   private final CommitRequest request;
 
+  /** Further entries for the summary of the new snapshot. */
+  private final Map<String, String> summary;
+
   /** The paths of the files that are deleted once the commit is durable. */
   private final Set<String> obsoletePaths = ConcurrentHashMap.newKeySet();
 
   private long affectedRowCount;
 
-  ChangeStager(StagedTable staged, TaskFiles files, CommitRequest request) {
+  ChangeStager(
+      StagedTable staged, TaskFiles files, CommitRequest request, Map<String, String> summary) {
+    this.summary = summary;
     this.staged = staged;
     this.files = files;
     this.request = request;
@@ -214,6 +220,7 @@ final class ChangeStager {
   private void commitSnapshot(SnapshotUpdate<?> update) {
     CommitIds.markSnapshot(update, request.submission(), affectedRowCount);
     LaterWrites.recordOwner(update, request.submission());
+    summary.forEach(update::set);
     update.commit();
   }
 

@@ -48,10 +48,10 @@ import org.jspecify.annotations.Nullable;
 /** Refuses a repeated write that would discard a later write. */
 final class LaterWrites {
   /** The entry of a snapshot's summary that names the run id and statement. */
-  private static final String RUN_KEY_PROPERTY = "waybill.run-key";
+  static final String RUN_KEY_PROPERTY = "waybill.run-key";
 
   /** Distinguishes equal run ids of other users and clusters. */
-  private static final String RUN_OWNER_PROPERTY = "waybill.run-owner";
+  static final String RUN_OWNER_PROPERTY = "waybill.run-owner";
 
   /** The digests of the column names and values of an overwritten partition. */
   private static final String PARTITION_PROPERTY = "waybill.partition";
@@ -229,15 +229,15 @@ final class LaterWrites {
 
   /**
    * Throws if a repeated CREATE that reads its table may not copy the rows that another writer has
-   * written since, or may insert those that it has deleted. A condition on the table's own columns
-   * is accepted after another run's CREATE, whose files do not show which rows it has changed.
+   * written since, or may insert those that it has deleted.
    */
   static void verifyRewrite(
       TableLoader tables, Submission submission, PlanRecord plan, @Nullable CatalogEntry entry) {
     WritePlan write = plan.getWrite();
     if (!submission.hasRepeatedWrite()
         || !write.hasRowCopy()
-        || hasNoForeignWrites(submission, entry)) {
+        || hasNoForeignWrites(submission, entry)
+        || (entry != null && isOwnLegacyTable(entry, submission))) {
       return;
     }
     Optional<TargetTable> current = tables.loadTable(plan.getCatalogChange().getName(), entry);
@@ -245,31 +245,28 @@ final class LaterWrites {
       return;
     }
     Table table = new StagedTable(current.get(), "").getTable();
-    boolean isFiltered = write.getRowCopy() == WritePlan.RowCopy.FILTERED_ROWS;
-    long firstSnapshotId = getFirstSnapshotId(submission.getRepeatedWrite());
-    List<Snapshot> history = listSnapshotsAfter(table, firstSnapshotId);
-    List<Snapshot> foreignSnapshots =
-        history.stream()
-            .filter(snapshot -> !isCompaction(snapshot) && !isOwn(snapshot, submission))
-            .toList();
-    if (write.getRowCopy() == WritePlan.RowCopy.ALL_ROWS) {
-      if (foreignSnapshots.stream().anyMatch(snapshot -> removesRows(table, snapshot))) {
+    RepeatedWrite repetition = submission.getRepeatedWrite();
+    long firstSnapshotId = getFirstSnapshotId(repetition);
+    List<Snapshot> history = listSnapshotsAfter(table, TableVersion.NO_SNAPSHOT_ID);
+    boolean copiesAllRows = write.getRowCopy() == WritePlan.RowCopy.ALL_ROWS;
+    for (WriteHistory.Write later : WriteHistory.listWrites(history)) {
+      if (later.snapshotId() == firstSnapshotId) {
+        return;
+      } else if (later.isOwnedBy(submission) || later.isDisjointFrom(write)) {
+        continue;
+      } else if (!copiesAllRows) {
+        throw createError(
+            submission,
+            later.effect() == WriteHistory.Effect.UNKNOWN
+                ? MISSING_HISTORY_CAUSE
+                : "it may not copy the rows that another writer has since changed",
+            false);
+      } else if (later.effect() == WriteHistory.Effect.REMOVAL) {
         throw createError(
             submission, "it may insert rows that another writer has since deleted", false);
       }
-      return;
     }
-    if (foreignSnapshots.stream()
-        .anyMatch(snapshot ->
-            snapshot.parentId() == null
-                ? !isFiltered
-                : streamChangedFiles(table, snapshot).findAny().isPresent())) {
-      throw createError(
-          submission, "it may not copy the rows that another writer has since changed", false);
-    }
-    boolean acceptsCreation = isFiltered || submission.getRepeatedWrite().getIsTableRecreated();
-    if (!reachesSnapshot(table, history, firstSnapshotId)
-        && !(acceptsCreation && reachesCreation(history))) {
+    if (!copiesAllRows && !(repetition.getIsTableRecreated() && reachesCreation(history))) {
       throw createMissingHistoryError(submission);
     }
   }
@@ -335,6 +332,14 @@ final class LaterWrites {
             || (!seriesId.isEmpty() && seriesId.equals(entry.getState().getWriteSeriesId())));
   }
 
+  /** Returns whether the statement created {@code entry} before tables had snapshots. */
+  private static boolean isOwnLegacyTable(CatalogEntry entry, Submission submission) {
+    return !entry.hasState()
+        && entry.getRunKey().equals(submission.getRunKey())
+        && Principal.decodeName(entry.getPrincipal())
+            .equals(Principal.decodeName(submission.getPrincipal()));
+  }
+
   /** Without its history, any later write to the table may have changed the overwritten rows. */
   private static void verifyOverwriteWithoutHistory(
       Submission submission, @Nullable CatalogEntry entry) {
@@ -386,7 +391,7 @@ final class LaterWrites {
     return digests;
   }
 
-  private static Map<String, String> getSummary(Snapshot snapshot) {
+  static Map<String, String> getSummary(Snapshot snapshot) {
     return Objects.requireNonNullElse(snapshot.summary(), Map.of());
   }
 
@@ -430,7 +435,7 @@ final class LaterWrites {
    * Returns the history of {@code table} after {@code snapshotId} or, without that snapshot, all
    * that remains of it, newest first. It continues across a replacement of the table.
    */
-  private static List<Snapshot> listSnapshotsAfter(Table table, long snapshotId) {
+  static List<Snapshot> listSnapshotsAfter(Table table, long snapshotId) {
     List<Snapshot> allSnapshots = ImmutableList.copyOf(table.snapshots());
     Set<Snapshot> history = new LinkedHashSet<>();
     Snapshot snapshot = table.currentSnapshot();
@@ -491,12 +496,6 @@ final class LaterWrites {
 
   private static WaybillException createMissingHistoryError(Submission submission) {
     return createError(submission, MISSING_HISTORY_CAUSE, false);
-  }
-
-  private static boolean removesRows(Table table, Snapshot snapshot) {
-    SnapshotChanges changes = SnapshotChanges.builderFor(table).snapshot(snapshot).build();
-    return changes.removedDataFiles().iterator().hasNext()
-        || changes.addedDeleteFiles().iterator().hasNext();
   }
 
   private static Stream<ContentFile<?>> streamChangedFiles(Table table, Snapshot snapshot) {

@@ -4,6 +4,7 @@ import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.ParameterValue;
 import dev.waybill.storage.table.TableCatalog;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Map;
 
 /**
@@ -17,8 +18,17 @@ public record AnalysisContext(
     TableCatalog tables,
     Map<String, String> views,
     Map<String, ParameterValue> parameters,
-    Instant submissionTime,
+    InstantSource submissionTime,
     DialectOptions dialect) {
+  public AnalysisContext(
+      TableCatalog tables,
+      Map<String, String> views,
+      Map<String, ParameterValue> parameters,
+      Instant submissionTime,
+      DialectOptions dialect) {
+    this(tables, views, parameters, InstantSource.fixed(submissionTime), dialect);
+  }
+
   /** Creates a context for the default dialect. */
   public AnalysisContext(
       TableCatalog tables,

@@ -632,6 +632,22 @@ class AccessControlTest {
     successor.getAccess().revokeToken("reused", tokenId);
   }
 
+  @Test
+  void repeatsNoWriteOfARemovedUserWithTheSameName() {
+    runQuery(administrator, "CREATE TABLE loads (v INTEGER)");
+    String load = "a: INSERT INTO loads VALUES (1)";
+    executeRun(addUser("loader", Privilege.WRITE, "loads"), TestRuns.createRequest("load", load));
+    administrator.getAccess().deleteUser("loader");
+    WaybillClient successor = addUser("loader", Privilege.WRITE, "loads");
+
+    RunInfo retry = executeRun(successor, TestRuns.createRequest("load", load, "b: FROM loads"));
+    RunInfo edited = executeRun(successor, TestRuns.createRequest("load", load + ", (2)"));
+
+    assertThat(TestRuns.describeOutcomes(retry)).containsExactly("a reused", "b executed");
+    assertThat(retry.statements().getLast().rowCount()).isEqualTo(1);
+    assertThat(TestRuns.describeOutcomes(edited)).containsExactly("a WRITE_ALREADY_COMMITTED");
+  }
+
   /** Runs {@code interlude} after the first copy of {@code change} has applied. */
   private static void changeWithLostResponse(Consumer<AccessClient> change, Runnable interlude)
       throws IOException {

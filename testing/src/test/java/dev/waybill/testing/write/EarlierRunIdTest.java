@@ -3,6 +3,7 @@ package dev.waybill.testing.write;
 import static dev.waybill.testing.TestRuns.describeOutcomes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.log.FencedLog;
 import dev.waybill.coordinator.log.SalvagedLog;
 import dev.waybill.coordinator.query.RunRequest;
@@ -44,6 +45,23 @@ class EarlierRunIdTest extends WriteFixture {
   }
 
   @Test
+  void repeatsNoJoinWhoseInputHasNoChangeTimes() {
+    runSql(
+        "CREATE TABLE t AS SELECT 1 AS v",
+        "CREATE TABLE events AS SELECT 1 AS v, 1 AS day",
+        "INSERT INTO events VALUES (50, 1)");
+    String script =
+        (DELETION + "; INSERT INTO t SELECT v FROM feed WHERE day = 1").replace("feed", "events");
+    runNight(1, script);
+    convertSummariesToVersion3();
+    runSql("INSERT INTO events VALUES (7, 2)");
+
+    assertThat(describeOutcomes(runNight(1, List.of("a#1", "--keep-writes"), script)))
+        .containsExactly("a#1 reused", "a reused");
+    assertThat(runSql("FROM t ORDER BY v")).isEqualTo("[[1], [50]]");
+  }
+
+  @Test
   void reportsALateFileThatTheBoundsOfTheTargetSkip() {
     runSql("CREATE TABLE t AS SELECT * FROM (VALUES (0), (1), (2)) r(v)");
     writeFeed(1, 1);
@@ -59,15 +77,40 @@ class EarlierRunIdTest extends WriteFixture {
   }
 
   @Test
-  void repeatsNoAppendThatExpiredInVersion1() {
+  void refusesTheRerunOfAnUneditedAppendOfVersion1() {
+    copyVersion1Store();
+    startCluster();
+    appendNight("3");
+    String expectedRows = runSql("FROM history ORDER BY ALL");
+
+    assertThat(appendNight("1", "append")).isEqualTo("append WRITE_ALREADY_COMMITTED");
+    assertThat(appendNight("1")).isEqualTo("append reused");
+    assertThat(runSql("FROM history ORDER BY ALL")).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void repeatsNoSkippedDropOfVersion1AfterItsQueryIsDeleted() {
+    String drop = "a: DROP TABLE IF EXISTS t";
+    QueryId queryId = runNight(1, List.of(), drop).statements().getFirst().queryId();
     stopCluster();
-    directory = directory.resolve("version-1");
-    ObjectStore fixture =
-        ObjectStores.open(
-            Path.of("src/test/resources/stores/version-1-runs").toAbsolutePath().toString());
-    for (ObjectInfo object : fixture.listObjects("")) {
-      openStore().putObject(object.key(), fixture.readObject(object.key()).orElseThrow());
-    }
+    editSummariesAndStart(summary ->
+        summary
+            .getSubmissionBuilder()
+            .clearPrincipal()
+            .clearIsWrite()
+            .clearWrite()
+            .clearStatementDigest()
+            .clearRunOwnerId());
+    cluster.getService().deleteQuery(queryId);
+    runSql("CREATE TABLE t AS SELECT 1 AS v");
+
+    assertThat(runNight(1, drop)).containsExactly("a reused");
+    assertThat(runSql("FROM t")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void repeatsNoAppendThatExpiredInVersion1() {
+    copyVersion1Store();
     editSummariesAndStart(summary -> {
       Submission submission = summary.getSubmission();
       if (submission.getRunKey().equals("night-1/append")) {
@@ -83,12 +126,24 @@ class EarlierRunIdTest extends WriteFixture {
     ExpectedFailure.verifyOutcome(appendNight("1"), "append reused", "append executed");
   }
 
-  private String appendNight(String night) {
+  private void copyVersion1Store() {
+    stopCluster();
+    directory = directory.resolve("version-1");
+    ObjectStore fixture =
+        ObjectStores.open(
+            Path.of("src/test/resources/stores/version-1-runs").toAbsolutePath().toString());
+    for (ObjectInfo object : fixture.listObjects("")) {
+      openStore().putObject(object.key(), fixture.readObject(object.key()).orElseThrow());
+    }
+  }
+
+  private String appendNight(String night, String... rerunNames) {
     RunRequest request =
         TestRuns.createRequest(
-            "night-" + night,
-            Map.of("night", night),
-            "append: CREATE OR REPLACE TABLE history AS SELECT * FROM history UNION ALL SELECT CAST(:night AS INTEGER)");
+                "night-" + night,
+                Map.of("night", night),
+                "append: CREATE OR REPLACE TABLE history AS SELECT * FROM history UNION ALL SELECT CAST(:night AS INTEGER)")
+            .withRepetition(new RunRequest.Repetition(false, List.of(rerunNames)));
     return describeOutcomes(TestRuns.executeRun(cluster.getService(), request)).getFirst();
   }
 

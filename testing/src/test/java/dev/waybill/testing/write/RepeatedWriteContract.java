@@ -189,7 +189,8 @@ abstract class RepeatedWriteContract extends WriteFixture {
           FROM @t WHERE v NOT IN (SELECT v FROM feed) UNION ALL | CREATE OR REPLACE TABLE @t AS SELECT v, n + 7 AS n FROM @t | WRITE_ALREADY_COMMITTED
           FROM @t WHERE v NOT IN (SELECT v FROM feed) UNION ALL | SELECT 1 | executed
           FROM @t WHERE v > 9 UNION ALL | UPDATE @t SET n = 7 | WRITE_ALREADY_COMMITTED
-          FROM @t WHERE v > 9 UNION ALL | CREATE OR REPLACE TABLE @t AS FROM @t UNION ALL SELECT 10, 7 | executed
+          FROM @t WHERE v > 9 UNION ALL | CREATE OR REPLACE TABLE @t AS FROM @t UNION ALL SELECT 9, 7 | WRITE_ALREADY_COMMITTED
+          FROM @t WHERE n <> 0 UNION ALL | CREATE OR REPLACE TABLE @t AS FROM @t WHERE n <> 7 UNION ALL SELECT 10, 7 | executed
           FROM @t UNION | UPDATE @t SET n = 7 | WRITE_ALREADY_COMMITTED
           FROM @t UNION | INSERT INTO @t VALUES (1, 7) | executed
           """)

@@ -7,7 +7,6 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementInfo;
-import dev.waybill.testing.ExpectedFailure;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RepetitionDecisionTest extends WriteFixture {
   private static final String PARTITIONED =
       "CREATE TABLE t (v BIGINT, p INTEGER) PARTITIONED BY (p)";
+  private static final String DAY_REPLACEMENT =
+      "a: CREATE OR REPLACE TABLE t AS FROM t WHERE day <> :day UNION ALL FROM feed WHERE day = :day";
   private static final String MERGE =
       "a: MERGE INTO t USING feed ON t.v = feed.v WHEN MATCHED THEN UPDATE SET p = day WHEN NOT MATCHED THEN INSERT VALUES (feed.v, day)";
 
@@ -230,31 +231,109 @@ class RepetitionDecisionTest extends WriteFixture {
     assertThat(runSql("FROM t")).isEqualTo("[]");
   }
 
-  @Test
-  void keepsTheRowsOfAForeignRewriteWhenAFilteringRewriteRepeats() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          FROM t UNION ALL SELECT 7, 1                 | WRITE_ALREADY_COMMITTED | [[1], [7]]
+          FROM t WHERE day <> 1 UNION ALL SELECT 7, 1  | WRITE_ALREADY_COMMITTED | [[7]]
+          FROM t WHERE day <> 2 UNION ALL SELECT 7, 1  | WRITE_ALREADY_COMMITTED | [[1], [7]]
+          FROM t WHERE v <> 7 UNION ALL SELECT 7, 1    | WRITE_ALREADY_COMMITTED | [[1], [7]]
+          FROM t WHERE day <> 2 UNION ALL SELECT 7, 2  | executed                | [[1], [2], [7]]
+          """)
+  void keepsTheRowsOfAForeignRewriteWhenAFilteringRewriteRepeats(
+      String foreignQuery, String expectedOutcome, String expectedRows) {
     runSql("CREATE TABLE t (v INTEGER, day BIGINT)");
-    String rewrite = "a: CREATE OR REPLACE TABLE t AS FROM t WHERE day <> 1 UNION ALL FROM feed";
+    writeFeed(1, 1);
+    runNight(1, DAY_REPLACEMENT);
+    runSql("CREATE OR REPLACE TABLE t AS " + foreignQuery);
+    runNight(3, DAY_REPLACEMENT);
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a"), DAY_REPLACEMENT)))
+        .containsExactly("a " + expectedOutcome);
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void rerunsAFilteringRewriteTwiceAfterACompaction() {
+    runSql("CREATE TABLE t AS SELECT 100 AS v");
+    String upsert =
+        "a: CREATE OR REPLACE TABLE t AS FROM t WHERE v NOT IN (SELECT v FROM feed) UNION ALL SELECT v FROM feed";
+    writeFeed(1, 1);
+    runNight(1, upsert);
+    runSql("OPTIMIZE t");
+
+    for (int value = 2; value <= 3; value++) {
+      writeFeed(1, value);
+      assertThat(describeOutcomes(runNight(1, List.of("a"), upsert))).containsExactly("a executed");
+    }
+    assertThat(runSql("FROM t ORDER BY v")).isEqualTo("[[1], [2], [3], [100]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x::INTEGER AS x, y", "y AS x, x AS y"})
+  void changesNoForeignRowWhenAConvertingRewriteRepeats(String columns) {
+    runSql("CREATE TABLE t (x DOUBLE, y DOUBLE)");
+    String rewrite =
+        "a: CREATE OR REPLACE TABLE t AS SELECT %s FROM t UNION ALL SELECT v::DOUBLE, 0 FROM feed"
+            .formatted(columns);
     writeFeed(1, 1);
     runNight(1, rewrite);
-    runSql("CREATE OR REPLACE TABLE t AS FROM t UNION ALL SELECT 7, 1");
+    runSql("INSERT INTO t VALUES (7.25, 8)");
     writeFeed(1, 2);
 
     runNight(1, List.of("a"), rewrite);
 
-    ExpectedFailure.verifyOutcome(runSql("SELECT v FROM t WHERE v = 7"), "[[7]]", "[]");
+    assertThat(runSql("FROM t WHERE x > 2")).isEqualTo("[[7.25, 8.0]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM t WHERE p = 1", "TRUNCATE t"})
+  void refusesTheRerunOfAnAppendWithoutThePrecedingRemovalOfItsFile(String removal) {
+    runSql(PARTITIONED);
+    String script = "a: " + removal + "; INSERT INTO t FROM feed";
+    writeFeed(1, 1);
+    runNight(1, script);
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a"), script)))
+        .containsExactly("a#1 reused", "a WRITE_ALREADY_COMMITTED");
+    assertThat(runSql("FROM t")).isEqualTo("[[1, 1]]");
   }
 
   @Test
   void repeatsTheReaderOfARerunCreationThatUsesTheClock() {
     runSql("CREATE TABLE t (v TIMESTAMP)");
-    String script =
-        "a: CREATE OR REPLACE TABLE s AS SELECT now()::TIMESTAMP AS v; INSERT OVERWRITE t FROM s";
-    runNight(1, script);
+    String[] night = {
+      "a: CREATE OR REPLACE TABLE s AS SELECT now()::TIMESTAMP AS v",
+      "b: CREATE OR REPLACE TABLE copied AS FROM s; INSERT OVERWRITE t FROM copied"
+    };
+    runNight(1, night);
 
-    ExpectedFailure.verifyOutcome(
-        describeOutcomes(runNight(1, List.of("a#1", "a"), script)).getLast(),
-        "a executed",
-        "a reused");
+    for (int count = 0; count < 2; count++) {
+      assertThat(describeOutcomes(runNight(1, List.of("a", "b"), night))).endsWith("b executed");
+    }
+    runNight(1, List.of("a"), night[0]);
+    assertThat(runNight(1, night)).containsExactly("a reused", "b#1 executed", "b executed");
+    assertThat(runSql("FROM t")).isEqualTo(runSql("FROM s"));
+    assertThat(runNight(1, night)).allMatch(outcome -> outcome.endsWith("reused"));
+  }
+
+  @Test
+  void appendsOnceWhenARerunThatUsesTheClockIsRetried() {
+    runSql("CREATE TABLE t (v INTEGER, loaded TIMESTAMP)");
+    String script =
+        "a: CREATE TABLE s AS SELECT v, now()::TIMESTAMP AS loaded FROM feed; INSERT INTO t FROM s; DROP TABLE s";
+    List<String> names = List.of("a#1", "a#2");
+    writeFeed(1, 1);
+    runNight(1, script);
+    assertThat(runNight(1, script)).contains("a#2 reused");
+
+    assertThat(runNight(1, names, script).statements().get(1).changedInputs()).containsExactly("s");
+    assertThat(runNight(1, script)).contains("a#2 reused");
+    assertThat(runSql("SELECT count(*) FROM t")).isEqualTo("[[1]]");
   }
 
   @Test

@@ -17,7 +17,7 @@ import dev.waybill.sql.frontend.parser.ViewDefinition;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
 import dev.waybill.storage.table.TimeTravel;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class BindingState {
   private final TableCatalog tables;
   private final Map<String, String> views;
-  private final Instant submissionTime;
+  private final InstantSource submissionTime;
   private final ColumnFactory columnFactory = new ColumnFactory();
   private final SeriesPlanner seriesPlanner = new SeriesPlanner(columnFactory);
   private final Map<String, TableSnapshot> scannedTables = new LinkedHashMap<>();
@@ -56,7 +56,7 @@ final class BindingState {
   BindingState(
       TableCatalog tables,
       Map<String, String> views,
-      Instant submissionTime,
+      InstantSource submissionTime,
       StatementParameters parameters,
       DialectOptions dialect) {
     rules = DialectRules.of(dialect);
@@ -67,7 +67,7 @@ final class BindingState {
     this.parameters = parameters;
   }
 
-  Instant getSubmissionTime() {
+  InstantSource getSubmissionTime() {
     return submissionTime;
   }
 

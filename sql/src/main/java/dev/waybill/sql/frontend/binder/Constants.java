@@ -10,10 +10,11 @@ import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Creates and evaluates constant expressions. */
@@ -79,8 +80,9 @@ final class Constants {
   }
 
   /** Returns the value of a function such as {@code now} or {@code current_date}. */
-  static Optional<Expression> findCurrentTime(String name, Instant submissionTime) {
-    LocalDateTime time = LocalDateTime.ofInstant(submissionTime, ZoneOffset.UTC);
+  static Optional<Expression> findCurrentTime(String name, InstantSource submissionTime) {
+    Supplier<LocalDateTime> time =
+        () -> LocalDateTime.ofInstant(submissionTime.instant(), ZoneOffset.UTC);
     Literal value =
         switch (name) {
           case "now",
@@ -88,10 +90,10 @@ final class Constants {
               "get_current_timestamp",
               "transaction_timestamp",
               "statement_timestamp" ->
-              Literal.of(Type.TIMESTAMPTZ, submissionTime);
-          case "localtimestamp", "current_localtimestamp" -> Literal.of(Type.TIMESTAMP, time);
-          case "current_date", "today" -> Literal.of(Type.DATE, time.toLocalDate());
-          case "current_time", "localtime" -> Literal.of(Type.TIME, time.toLocalTime());
+              Literal.of(Type.TIMESTAMPTZ, submissionTime.instant());
+          case "localtimestamp", "current_localtimestamp" -> Literal.of(Type.TIMESTAMP, time.get());
+          case "current_date", "today" -> Literal.of(Type.DATE, time.get().toLocalDate());
+          case "current_time", "localtime" -> Literal.of(Type.TIME, time.get().toLocalTime());
           default -> null;
         };
     return Optional.ofNullable(value);

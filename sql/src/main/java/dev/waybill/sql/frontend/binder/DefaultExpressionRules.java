@@ -4,7 +4,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.sql.frontend.parser.SqlParser.DataTypeContext;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Optional;
 import org.antlr.v4.runtime.ParserRuleContext;
 
@@ -21,7 +21,7 @@ final class DefaultExpressionRules implements ExpressionRules {
   }
 
   @Override
-  public Optional<Expression> findCurrentTime(String name, Instant submissionTime) {
+  public Optional<Expression> findCurrentTime(String name, InstantSource submissionTime) {
     return Constants.findCurrentTime(name, submissionTime);
   }
 

@@ -4,7 +4,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.sql.frontend.parser.SqlParser.DataTypeContext;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Optional;
 import org.antlr.v4.runtime.ParserRuleContext;
 
@@ -16,7 +16,7 @@ interface ExpressionRules {
   Type resolveDataType(DataTypeContext syntax);
 
   /** Returns the value of a function or keyword such as {@code current_date}. */
-  Optional<Expression> findCurrentTime(String name, Instant submissionTime);
+  Optional<Expression> findCurrentTime(String name, InstantSource submissionTime);
 
   /** Binds {@code value.name}. */
   Expression selectField(Expression value, String name);

@@ -20,7 +20,7 @@ import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +43,7 @@ public final class RootQueryBinder {
   public RootQueryBinder(
       TableCatalog tables,
       Map<String, String> views,
-      Instant submissionTime,
+      InstantSource submissionTime,
       StatementParameters parameters,
       DialectOptions dialect) {
     state = new BindingState(tables, views, submissionTime, parameters, dialect);

@@ -158,7 +158,7 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
       return bindZip(arguments);
     } else if (name.equals("unix_timestamp") && arguments.isEmpty()) {
       return dialect.resolveCall(
-          name, Literal.of(Type.TIMESTAMPTZ, binder.getState().getSubmissionTime()));
+          name, Literal.of(Type.TIMESTAMPTZ, binder.getState().getSubmissionTime().instant()));
     }
     String unitFunction = UNIT_FUNCTIONS.get(name);
     return unitFunction != null && arguments.size() == 3

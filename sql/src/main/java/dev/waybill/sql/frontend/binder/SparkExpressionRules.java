@@ -42,13 +42,14 @@ import dev.waybill.sql.frontend.parser.SqlParser.UnaryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.WhenClauseContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -153,13 +154,14 @@ record SparkExpressionRules(Dialect dialect) implements ExpressionRules {
   }
 
   @Override
-  public Optional<Expression> findCurrentTime(String name, Instant submissionTime) {
-    LocalDateTime time = LocalDateTime.ofInstant(submissionTime, dialect.getZone());
+  public Optional<Expression> findCurrentTime(String name, InstantSource submissionTime) {
+    Supplier<LocalDateTime> time =
+        () -> LocalDateTime.ofInstant(submissionTime.instant(), dialect.getZone());
     return Optional.ofNullable(
         switch (name) {
-          case "now", "current_timestamp" -> Literal.of(Type.TIMESTAMPTZ, submissionTime);
-          case "localtimestamp" -> Literal.of(Type.TIMESTAMP, time);
-          case "current_date", "curdate" -> Literal.of(Type.DATE, time.toLocalDate());
+          case "now", "current_timestamp" -> Literal.of(Type.TIMESTAMPTZ, submissionTime.instant());
+          case "localtimestamp" -> Literal.of(Type.TIMESTAMP, time.get());
+          case "current_date", "curdate" -> Literal.of(Type.DATE, time.get().toLocalDate());
           default -> null;
         });
   }

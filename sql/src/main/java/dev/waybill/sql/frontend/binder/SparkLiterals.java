@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Reads the numeric and typed literals of the Spark dialect. */
 final class SparkLiterals {
@@ -139,14 +140,15 @@ final class SparkLiterals {
       return Optional.empty();
     }
     Dialect dialect = state.getDialect();
-    LocalDate today = LocalDate.ofInstant(state.getSubmissionTime(), dialect.getZone());
+    Supplier<LocalDate> today =
+        () -> LocalDate.ofInstant(state.getSubmissionTime().instant(), dialect.getZone());
     return Optional.ofNullable(
             switch (Syntax.foldKeyword(literal.text().strip())) {
               case "epoch" -> new Literal(type, /* isNull= */ false, 0, 0, "");
-              case "now" -> Literal.of(Type.TIMESTAMPTZ, state.getSubmissionTime());
-              case "today" -> Literal.of(Type.DATE, today);
-              case "tomorrow" -> Literal.of(Type.DATE, today.plusDays(1));
-              case "yesterday" -> Literal.of(Type.DATE, today.minusDays(1));
+              case "now" -> Literal.of(Type.TIMESTAMPTZ, state.getSubmissionTime().instant());
+              case "today" -> Literal.of(Type.DATE, today.get());
+              case "tomorrow" -> Literal.of(Type.DATE, today.get().plusDays(1));
+              case "yesterday" -> Literal.of(Type.DATE, today.get().minusDays(1));
               default -> null;
             })
         .map(special -> dialect.coerce(special, type));

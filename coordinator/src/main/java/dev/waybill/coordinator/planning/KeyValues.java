@@ -1,0 +1,86 @@
+package dev.waybill.coordinator.planning;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.function.ConstantFolder;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.ComparisonOperator;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.JoinType;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.Sort;
+import dev.waybill.plan.node.Union;
+import dev.waybill.sql.rewrite.Comparison;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Finds the constants that a plan gives to a column, or compares with it. */
+final class KeyValues {
+  /** The types, besides integers, whose values are equal exactly if their texts are. */
+  private static final Set<Type> KEY_TYPES =
+      Set.of(Type.VARCHAR, Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ);
+
+  private KeyValues() {}
+
+  /** Returns the text of the constant if {@code condition} is {@code column operator constant}. */
+  static Optional<String> matchComparison(
+      Expression condition, Column column, ComparisonOperator operator) {
+    return Optional.ofNullable(Comparison.match(ConstantFolder.foldConstants(condition)))
+        .filter(match -> match.operator() == operator && removeCast(match.value()).equals(column))
+        .flatMap(match -> formatValue(match.literal()));
+  }
+
+  /**
+   * Returns the origins of the rows of {@code node} whose {@code column} may not be {@code value}.
+   */
+  static List<PlanNode> listOtherOrigins(PlanNode node, Column column, String value) {
+    return switch (node) {
+      case Filter filter ->
+          Expressions.splitConjuncts(filter.condition()).stream()
+                  .flatMap(term -> matchComparison(term, column, ComparisonOperator.EQUAL).stream())
+                  .anyMatch(value::equals)
+              ? List.of()
+              : listOtherOrigins(filter.input(), column, value);
+      case Project project -> {
+        Expression source = project.expressions().get(project.outputs().indexOf(column));
+        yield switch (removeCast(ConstantFolder.foldConstants(source))) {
+          case Column input -> listOtherOrigins(project.input(), input, value);
+          case Literal literal when formatValue(literal).equals(Optional.of(value)) -> List.of();
+          default -> List.of(node);
+        };
+      }
+      case Sort sort -> listOtherOrigins(sort.input(), column, value);
+      case Aggregate aggregate when aggregate.keys().contains(column) ->
+          listOtherOrigins(aggregate.input(), column, value);
+      case Join join
+          when (join.type() == JoinType.INNER || join.type() == JoinType.LEFT)
+              && join.left().outputs().contains(column) ->
+          listOtherOrigins(join.left(), column, value);
+      case Join join when join.type() == JoinType.INNER ->
+          listOtherOrigins(join.right(), column, value);
+      case Union union -> {
+        int index = union.outputs().indexOf(column);
+        yield union.inputs().stream()
+            .flatMap(input -> listOtherOrigins(input, input.outputs().get(index), value).stream())
+            .toList();
+      }
+      default -> List.of(node);
+    };
+  }
+
+  private static Expression removeCast(Expression expression) {
+    return expression.type().isInteger() ? CopiedRows.removeLosslessCast(expression) : expression;
+  }
+
+  private static Optional<String> formatValue(Literal literal) {
+    return literal.type().isInteger() || KEY_TYPES.contains(literal.type())
+        ? Optional.ofNullable(literal.getValue()).map(Object::toString)
+        : Optional.empty();
+  }
+}

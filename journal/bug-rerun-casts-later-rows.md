@@ -1,0 +1,9 @@
+# The rerun of a CREATE converted another run's rows
+
+- **Found by:** A tester of the fixes of repeated runs (a model).
+- **Symptom:** A rerun of `CREATE OR REPLACE TABLE t AS SELECT x::INTEGER AS x FROM t UNION ALL ...` changed a later 7.25 to 7.
+- **Cause:** `CopiedRows` took any cast for a copy, and also columns whose names were swapped.
+- **Fix:** A copied column keeps its name, and passes only through lossless casts.
+- **Failed attempts:** None.
+- **Cost:** A cast of a nested type counts as a change.
+- **Test:** `RepetitionDecisionTest.changesNoForeignRowWhenAConvertingRewriteRepeats`.
