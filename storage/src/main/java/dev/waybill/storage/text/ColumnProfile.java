@@ -6,9 +6,11 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,12 @@ final class ColumnProfile {
           EnumSet.range(ValueFormat.INTEGER, ValueFormat.DECIMAL_COMMA)
               .toArray(ValueFormat[]::new));
 
+  /** The separators of dates that can be day first or month first. */
+  private static final String DATE_SEPARATORS = "/-";
+
+  private static final EnumSet<ValueFormat> YEAR_LAST_FORMATS =
+      EnumSet.range(ValueFormat.DAY_FIRST_DATE, ValueFormat.MONTH_FIRST_TIMESTAMP);
+
   /** A value that has different meanings in two formats that fit all earlier values. */
   record Example(String text, String uri, long lineNumber) {}
 
@@ -46,6 +54,9 @@ final class ColumnProfile {
   private @Nullable LinkedHashMap<String, ColumnProfile> children;
 
   private @Nullable Example example;
+
+  /** One bit for each of {@link #DATE_SEPARATORS} that a date has. */
+  private int dateSeparatorMask;
 
   ColumnProfile getChild(String name) {
     if (children == null) {
@@ -61,6 +72,13 @@ final class ColumnProfile {
   /** Returns a value whose meaning the other values do not decide. */
   Optional<Example> findAmbiguousValue() {
     return findRivalFormat().map(_ -> example);
+  }
+
+  List<Character> listDateSeparators() {
+    return IntStream.range(0, DATE_SEPARATORS.length())
+        .filter(index -> (dateSeparatorMask & (1 << index)) != 0)
+        .mapToObj(DATE_SEPARATORS::charAt)
+        .toList();
   }
 
   boolean allowsFormat(ValueFormat format) {
@@ -100,6 +118,17 @@ final class ColumnProfile {
         formatMask &= ~format.getMask();
       } else {
         untestedMask &= ~getImpliedFormats(format, text);
+        if (YEAR_LAST_FORMATS.contains(format)) {
+          recordDateSeparator(text);
+        }
+      }
+    }
+  }
+
+  private void recordDateSeparator(String date) {
+    for (int index = 0; index < DATE_SEPARATORS.length(); index++) {
+      if (date.indexOf(DATE_SEPARATORS.charAt(index)) >= 0) {
+        dateSeparatorMask |= 1 << index;
       }
     }
   }
@@ -118,6 +147,7 @@ final class ColumnProfile {
   void addProfile(ColumnProfile other, String uri, long lineCount) {
     other.getChildren().forEach((name, child) -> getChild(name).addProfile(child, uri, lineCount));
     retainFormats(other.formatMask);
+    dateSeparatorMask |= other.dateSeparatorMask;
     if (example == null && other.example != null) {
       example = new Example(other.example.text(), uri, lineCount + other.example.lineNumber());
     }

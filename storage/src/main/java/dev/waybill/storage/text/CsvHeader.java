@@ -35,7 +35,17 @@ final class CsvHeader {
               EnumSet.range(ValueFormat.BOOLEAN, ValueFormat.MONTH_FIRST_TIMESTAMP).stream()
                   .anyMatch(format -> format.parseValue(text) != null));
 
+  private static final Predicate<String> IS_NULL_MARKER =
+      Pattern.compile("\\\\N|null|none|#?n/?a", Pattern.CASE_INSENSITIVE).asMatchPredicate();
+
+  private static final String UNNAMED_FIRST_COLUMN = "column0";
+
   private CsvHeader() {}
+
+  /** Returns whether a header has {@code name} as a text that is no number or time. */
+  static boolean isUntypedName(String name) {
+    return !name.isEmpty() && !name.equals(UNNAMED_FIRST_COLUMN) && !IS_FORMATTED_VALUE.test(name);
+  }
 
   /** {@code prefix} starts after the byte order mark, and may end inside a record. */
   static TextSyntax parseHeader(byte[] prefix, int markLength, boolean isTabSeparated) {
@@ -129,7 +139,7 @@ final class CsvHeader {
     }
     // pandas and R write their row index without a name.
     if (names.getFirst().isEmpty()) {
-      names.set(0, "column0");
+      names.set(0, UNNAMED_FIRST_COLUMN);
     }
     Set<String> distinctNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     for (String name : names) {
@@ -148,6 +158,7 @@ final class CsvHeader {
   private static TextSyntax verifyNamesDifferFromValues(CsvFields fields, TextSyntax syntax) {
     BitSet plainNames = findTypedFields(fields, CsvHeader::isPlainValue);
     BitSet formattedNames = findTypedFields(fields, IS_FORMATTED_VALUE);
+    BitSet nullMarkers = findTypedFields(fields, IS_NULL_MARKER);
     if (formattedNames.isEmpty()) {
       return syntax;
     } else if (!fields.nextRecord()) {
@@ -159,8 +170,10 @@ final class CsvHeader {
           syntax.columnNames(),
           syntax.columnNames().get(formattedNames.nextSetBit(0)));
     }
-    verifyUntypedName(plainNames, findTypedFields(fields, CsvHeader::isPlainValue), syntax);
-    verifyUntypedName(formattedNames, findTypedFields(fields, IS_FORMATTED_VALUE), syntax);
+    verifyUntypedName(
+        plainNames, nullMarkers, findTypedFields(fields, CsvHeader::isPlainValue), syntax);
+    verifyUntypedName(
+        formattedNames, nullMarkers, findTypedFields(fields, IS_FORMATTED_VALUE), syntax);
     return syntax;
   }
 
@@ -168,7 +181,9 @@ final class CsvHeader {
     return TextValues.parseNumber(text) != null || TextValues.parseTimestamp(text) != null;
   }
 
-  private static void verifyUntypedName(BitSet typedNames, BitSet typedValues, TextSyntax syntax) {
+  private static void verifyUntypedName(
+      BitSet typedNames, BitSet nullMarkers, BitSet typedValues, TextSyntax syntax) {
+    typedValues.andNot(nullMarkers);
     if (!typedValues.isEmpty() && typedValues.stream().allMatch(typedNames::get)) {
       throw syntax.createMissingHeaderError(syntax.columnNames().get(typedValues.nextSetBit(0)));
     }

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Combines the profiles of a table's files into its snapshot. */
 final class TextSnapshotBuilder {
@@ -34,6 +35,9 @@ final class TextSnapshotBuilder {
 
   /** The numeric columns of the files with each delimiter, which share a number format. */
   private final Map<Character, ColumnProfile> numbersByDelimiter = new TreeMap<>();
+
+  /** The columns of the files with each separator in their dates, which share a date format. */
+  private final Map<Character, ColumnProfile> datesBySeparator = new TreeMap<>();
 
   /** The files whose only line may be a row, by URI. */
   private final Map<String, TextSyntax> ambiguousHeaders = new TreeMap<>();
@@ -101,6 +105,13 @@ final class TextSnapshotBuilder {
           if (!file.isJson() && column.getFormat().getType().isNumeric()) {
             addNumbers(firstName, column, file, profile.layout().syntax().delimiter());
           }
+          column
+              .listDateSeparators()
+              .forEach(separator ->
+                  datesBySeparator
+                      .computeIfAbsent(separator, _ -> new ColumnProfile())
+                      .getChild(firstName)
+                      .addProfile(column, file.uri(), 0));
         });
     rows.limitMembers();
     rows.limitNestedNodes();
@@ -126,10 +137,16 @@ final class TextSnapshotBuilder {
   private void verifyHeaders() {
     ambiguousHeaders.forEach((uri, syntax) -> {
       String name = syntax.ambiguousName();
-      if (name != null && !certainNames.contains(name)) {
+      if (name != null && !(certainNames.contains(name) && isKnownHeader(syntax.columnNames()))) {
         throw syntax.createMissingHeaderError(name).addFileContext(uri, 0);
       }
     });
+  }
+
+  /** A row can share a number with a header, but hardly all of its names or one of its words. */
+  private boolean isKnownHeader(List<String> names) {
+    return certainNames.containsAll(names)
+        || names.stream().filter(CsvHeader::isUntypedName).anyMatch(certainNames::contains);
   }
 
   private void addNumbers(String name, ColumnProfile column, TextFile file, char delimiter) {
@@ -138,14 +155,17 @@ final class TextSnapshotBuilder {
         .getChild(name)
         .addProfile(column, file.uri(), 0);
     // By itself, this file has decimal points. No other file makes them thousands separators.
-    if (delimiter != ';' && column.getFormat() == ValueFormat.NUMBER) {
+    if (delimiter != ';'
+        && (column.getFormat() == ValueFormat.NUMBER
+            || (column.getFormat() == ValueFormat.GROUPED_NUMBER
+                && column.findAmbiguousValue().isEmpty()))) {
       rows.getChild(name).retainFormats(~ValueFormat.DECIMAL_COMMA.getMask());
     }
   }
 
   private List<TextColumn> inferColumns() {
-    numbersByDelimiter.values().stream()
-        .flatMap(numbers -> numbers.getChildren().entrySet().stream())
+    Stream.concat(numbersByDelimiter.values().stream(), datesBySeparator.values().stream())
+        .flatMap(columns -> columns.getChildren().entrySet().stream())
         .filter(column -> rows.getChild(column.getKey()).getFormat() != ValueFormat.TEXT)
         .forEach(column -> refuseIfAmbiguous(column.getKey(), column.getValue()));
     rows.getChildren().forEach(this::refuseIfAmbiguous);

@@ -251,6 +251,48 @@ class TextFormatTest {
         .hasMessageContaining("may be a total");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"(2.500)", "2.500-"})
+  void keepsAnAccountingFractionBesideAFileWithADecimalComma(String text) throws IOException {
+    loadTable("t/a.tsv", "id\tv\n1\t" + text);
+    loadTable("t/b.csv", "id;v\n2;0,5");
+
+    assertThat(ScanFixture.readRows(ScanFixture.loadTable(directory.resolve("t"))))
+        .containsExactlyInAnyOrder(createRow(1L, text), createRow(2L, "0,5"));
+  }
+
+  @Test
+  void decidesADateOnlyByFilesWithItsSeparator() throws IOException {
+    loadTable("t/a.csv", "id,day\n1,01/02/2024");
+    loadTable("t/b.csv", "id,day\n2,31-01-2024");
+    assertThat(ScanFixture.loadTable(directory.resolve("t")).schema().unsupportedColumns())
+        .containsOnlyKeys("day");
+
+    loadTable("t/c.csv", "id,day\n3,30/01/2024");
+    assertThat(ScanFixture.readRows(ScanFixture.loadTable(directory.resolve("t"))))
+        .contains(createRow(1L, LocalDate.of(2024, 2, 1)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\N", "NULL", "n/a"})
+  void refusesAFirstLineWithANullMarkerBesideNumbers(String marker) throws IOException {
+    assertThatThrownBy(() -> loadTable("a.csv", "1," + marker + ",6\n2,8,9"))
+        .hasMessageContaining("add a header");
+    assertThat(loadTable("b.csv", ",0,1\n0,8,9").getRowCount()).isOne();
+    assertThat(loadTable("c.csv", "name,NA\nx,8").getRowCount()).isOne();
+  }
+
+  @Test
+  void refusesAnOnlyLineThatSharesOnlyANumberWithAHeader() throws IOException {
+    loadTable("t/a.csv", ",0,1\n0,a,b");
+    Files.writeString(directory.resolve("t/b.csv"), ",0,1");
+    assertThat(ScanFixture.loadTable(directory.resolve("t")).getRowCount()).isOne();
+
+    Files.writeString(directory.resolve("t/c.csv"), "1,c,d");
+    assertThatThrownBy(() -> ScanFixture.loadTable(directory.resolve("t")))
+        .hasMessageContainingAll("c.csv", "add a header");
+  }
+
   @Test
   void decidesNoOtherDateByADottedDate() throws IOException {
     loadTable("t/de.csv", "id,day\n1,02.01.2024");
