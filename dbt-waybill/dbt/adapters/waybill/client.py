@@ -7,7 +7,7 @@ import uuid
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Any, Callable, ClassVar
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 import pyarrow
 import pyarrow.parquet
@@ -51,8 +51,6 @@ class Client:
 
     # dbt opens a connection for each node, and each would otherwise wait for a paused coordinator.
     leader_url: ClassVar[str] = ""
-    # The tables that the statements of this dbt command have modified.
-    modified_table_names: ClassVar[set[str]] = set()
 
     coordinator_urls: list[str]
     token: str = field(repr=False)
@@ -99,8 +97,6 @@ class Client:
         self.running_query_id = None
         if query["state"] != "SUCCEEDED":
             raise WaybillError("{code}: {message}".format(**query["error"]))
-        if write := query["result"].get("write"):
-            Client.modified_table_names.add(write["table_name"])
         return query
 
     def wait_for_earlier_queries(self) -> None:
@@ -134,6 +130,13 @@ class Client:
     def load_partitioning(self, schema: str, name: str) -> dict[str, Any]:
         table_name = name if schema == "main" else f"{schema}.{name}"
         return self.send_request("GET", "/v1/partitioning?" + urlencode({"table": table_name})).json()
+
+    def list_snapshots(self, table_name: str) -> list[dict[str, Any]]:
+        """Returns the Iceberg snapshots of a built-in table, oldest first."""
+        schema, _, name = table_name.rpartition(".")
+        path = f"/iceberg/v1/namespaces/{quote(schema or 'main', safe='')}/tables/{quote(name, safe='')}"
+        snapshots = self.send_request("GET", path).json()["metadata"]["snapshots"]
+        return sorted(snapshots, key=lambda snapshot: snapshot["sequence-number"])
 
     def read_rows(self, query_id: str, max_row_count: int | None) -> list[tuple[Any, ...]]:
         content = self.send_request("GET", f"/v1/queries/{query_id}/result").content

@@ -15,7 +15,7 @@ from typing import Any, Iterator, Mapping
 from dbt.adapters.base import BaseRelation, available
 from dbt.adapters.sql import SQLAdapter
 from dbt.adapters.waybill.client import Client, Request, WaybillError
-from dbt.adapters.waybill.retries import ModelAttempts, inherit_first_invocation_id
+from dbt.adapters.waybill.retries import ModelAttempts, describe_source, inherit_first_invocation_id
 from dbt.adapters.waybill.staging import StagingRelation
 from dbt_common.invocation import get_invocation_id
 
@@ -33,7 +33,6 @@ class NodeAdapter(SQLAdapter):
         super().__init__(config, mp_context)
         self.staging_suffix = f"__dbt_tmp_{int(time.time())}_{secrets.token_hex(4)}"
         self.node_state = NodeState()
-        Client.modified_table_names.clear()
         self.retried_invocation_id = inherit_first_invocation_id(config.project_root, config.target_path)
         if threading.current_thread() is threading.main_thread() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
             # dbt cancels its queries on SystemExit, as on SIGINT.
@@ -82,9 +81,13 @@ class NodeAdapter(SQLAdapter):
                     self.cache_added(current)
 
     @available
-    def is_committed_by_retried_command(self, node: Mapping[str, Any], sql: str) -> bool:
+    def is_committed_by_retried_command(self, node: Mapping[str, Any], sql: str, nodes_by_id: Mapping[str, Any]) -> bool:
         """Otherwise selects the request of the main statement, which a later `dbt retry` finds."""
-        source = json.dumps([node["raw_code"], self.config.cli_vars], sort_keys=True, default=str)
+        texts = [node["raw_code"], *(nodes_by_id[ephemeral["id"]]["raw_code"] for ephemeral in node["extra_ctes"])]
+        variables = self.config.vars.to_dict()
+        variables = variables | (variables.get(node["package_name"]) or {}) | self.config.cli_vars
+        source = describe_source(texts, self.get_macro_resolver().macros.values(), variables)
+        source += json.dumps(self.config.cli_vars, sort_keys=True, default=str)
         attempts = ModelAttempts(self.retried_invocation_id or get_invocation_id(), node["unique_id"], [source, sql.strip()])
         if self.retried_invocation_id is None:
             self.node_state.main_request = attempts.create_request(0)

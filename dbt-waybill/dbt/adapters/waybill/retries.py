@@ -7,10 +7,11 @@ import hashlib
 import itertools
 import json
 import os
+import re
 import uuid
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, Collection, Mapping
 
 import click
 from dbt.adapters.waybill.client import Client, QueryNotFoundError, Request, WaybillError
@@ -37,8 +38,44 @@ def inherit_first_invocation_id(project_root: str, target_path: str) -> str | No
     return os.environ.get(METADATA_VARIABLE)
 
 
-def get_written_name(result: dict[str, Any]) -> str | None:
-    return result["write"]["table_name"] if result.get("write") else result.get("created_table")
+def describe_source(texts: list[str], macros: Collection[Any], variables: Mapping[str, Any]) -> str:
+    """Returns `texts` with the macros, variables and environment variables that they name, also indirectly."""
+    macro_texts: list[str] = []
+    while True:
+        source = "\n".join(texts + macro_texts)
+        words = set(re.findall(r"\w+", source))
+        # adapter.dispatch("name") selects a macro such as default__name.
+        named_texts = sorted(macro.macro_sql for macro in macros if {macro.name, macro.name.partition("__")[2]} & words)
+        if named_texts == macro_texts:
+            break
+        macro_texts = named_texts
+    values = {name: value for name, value in variables.items() if name in words}
+    environment = [os.environ.get(name) for name in re.findall(r"env_var\W+(\w+)", source)]
+    return json.dumps([source, values, environment], sort_keys=True, default=str)
+
+
+def check_rows_remain(client: Client, query: dict[str, Any]) -> None:
+    """Fails if a statement other than the node's own hooks may have removed the rows that `query` committed."""
+    result = query["result"]
+    try:
+        snapshots = client.list_snapshots(result["write"]["table_name"] if result.get("write") else result["created_table"])
+        for summary in (snapshot["summary"] for snapshot in reversed(snapshots)):
+            query_id = summary.get("waybill.query-id")
+            if query_id == query["query_id"]:
+                return
+            removes_rows = summary["operation"] in ("delete", "overwrite") and (
+                summary.get("waybill.row-count") != "0" or "deleted-records" in summary
+            )
+            if removes_rows and client.send_request("GET", f"/v1/queries/{query_id}").json()["name"] != client.query_name:
+                break
+    except WaybillError as error:
+        # A dropped table, and a query that is deleted or another user's, are refused.
+        if isinstance(error, UnansweredError) and not isinstance(error, QueryNotFoundError):
+            raise
+    raise WaybillError(
+        f"Query {query['query_id']} of the retried command committed this model's rows, but a user or a hook has"
+        " since modified or dropped the table. If the rows are gone, use another command than `dbt retry`"
+    )
 
 
 @dataclass(frozen=True)
@@ -71,11 +108,7 @@ class ModelAttempts:
                         f"The model has changed since query {query['query_id']} of the retried command committed its"
                         " rows. To execute it again, use another command than `dbt retry`"
                     )
-                if get_written_name(query["result"]) in Client.modified_table_names:
-                    raise WaybillError(
-                        f"Query {query['query_id']} of the retried command committed this model's rows, but a hook has"
-                        " since modified the table. If it deleted them, use another command than `dbt retry`"
-                    )
+                check_rows_remain(client, query)
                 return None
             if (query.get("error") or {}).get("code") == "COMMIT_STATE_UNKNOWN":
                 raise WaybillError(f"COMMIT_STATE_UNKNOWN: query {query['query_id']} {UNKNOWN_OUTCOME_ADVICE}")

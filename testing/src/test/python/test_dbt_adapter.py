@@ -220,6 +220,28 @@ class AdapterTest(unittest.TestCase):
             file.write(f"on-run-start: delete from {self.schema}.loads where night = 2\n")
         self.assertIn("a hook has since modified", self.run_dbt("retry", 2).get("loads", ""))
 
+    def test_retries_only_models_whose_queries_and_rows_are_unchanged(self):
+        def write_rate(rate):
+            self.write_files({"macros/rate.sql": "{%% macro get_rate() %%}{{ get_base() }}{%% endmacro %%}"
+                                                 "{%% macro get_base() %%}%d{%% endmacro %%}" % rate,
+                              "models/rates.sql": create_model(f"select {rate} as night", "ephemeral")})
+
+        gate = f"select * from {self.schema}.gate"
+        queries = dict.fromkeys(["deleted", "dropped", "replaced", "appended"], NIGHT + " -- {{ invocation_id }}") | {
+            "edited_macro": "select {{ get_rate() }} as night", "edited_parent": "select * from {{ ref('rates') }}"}
+        self.write_files({f"models/{name}.sql": create_model(query, post_hook=gate) for name, query in queries.items()})
+        self.write_files({"models/pruned.sql": create_model(NIGHT, post_hook=["delete from {{ this }}", gate])})
+        write_rate(1)
+        self.assertEqual(set(self.run_dbt("run")), {*queries, "pruned"})
+        for sql in ("create table %s.gate as select 1 as id", "delete from %s.deleted", "drop table %s.dropped",
+                    "create or replace table %s.replaced as select 0 as night", "insert into %s.appended values (0)",
+                    "delete from %s.appended where night = 7"):
+            read_rows(sql % self.schema)
+        write_rate(2)
+
+        self.assertEqual(set(self.run_dbt("retry")), set(queries) - {"appended"})
+        self.assertEqual(self.read_table("appended"), [(0,), (1,)])
+
     def test_reports_the_unknown_outcome_of_a_deleted_query(self):
         self.write_files({"models/loads.sql": create_model(NIGHT, post_hook="select 'after'")})
         self.assertEqual(self.run_dbt(), {})
