@@ -11,4 +11,4 @@ The independent testers (models) left these leads. Those that led to a fix have 
 | `json_index()` contains a random id | Its documented format is internal. A call with a constant had the id 0; calls on columns were not examined |
 | `USING iceberg` keeps `TINYINT` | True, and listed as a difference. Widening would change the types of tables that existing scripts create |
 | A Delta Lake `CHAR(4)` value is not padded | From reading, true, and listed as a difference. Padding alone would make `c = 'a'` false, so it needs Spark's `CHAR` comparisons, which the dialect lacks |
-| Invalid UTF-8 in a dictionary fails a query that excludes its row | Reproduced. It is open, with the [infinite date](bug-infinite-date-fails-by-file-layout.md) |
+| Invalid UTF-8 in a dictionary fails a query that excludes its row | Reproduced, and fixed with the [infinite date](bug-infinite-date-fails-by-file-layout.md) |

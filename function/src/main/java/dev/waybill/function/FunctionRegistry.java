@@ -111,7 +111,8 @@ public final class FunctionRegistry {
 
   /**
    * Returns whether {@code expression} or a subexpression can raise an error for some input.
-   * Resource limits, and dates more than 100,000 years from today, are disregarded.
+   * Resource limits, and dates more than 100,000 years from today, are disregarded; the optimizer
+   * marks the calculations on such dates.
    */
   public static boolean canFail(Expression expression) {
     if (Expressions.isForm(expression, SpecialForm.Form.IN_RANGE)) {

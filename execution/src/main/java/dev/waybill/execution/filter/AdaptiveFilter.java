@@ -1,5 +1,6 @@
 package dev.waybill.execution.filter;
 
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.ColumnIndexes;
@@ -10,6 +11,7 @@ import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.RuntimeFilter;
+import dev.waybill.storage.decoder.InvalidValuesException;
 import dev.waybill.storage.scan.ColumnRange;
 import dev.waybill.storage.scan.TableReader;
 import java.util.ArrayList;
@@ -40,6 +42,8 @@ public final class AdaptiveFilter implements BatchSink {
   private final int[] outputIndexes;
   private final BatchSink output;
   private final int[] scratchRows = new int[Batch.MAX_ROW_COUNT];
+  private final List<Column> outputs;
+  private @Nullable InvalidRowFilter invalidRowFilter;
   private long batchCount;
 
   public AdaptiveFilter(
@@ -50,6 +54,7 @@ public final class AdaptiveFilter implements BatchSink {
       BatchSink output) {
     this.chain = chain;
     this.inputs = inputs;
+    this.outputs = outputs;
     this.keyFilters = chain.runtimeFilters().stream().map(keyFilterLookup).toList();
     this.columns = new SelectedColumns(Column.getTypes(inputs));
     this.outputIndexes = ColumnIndexes.findIndexes(outputs, inputs);
@@ -83,7 +88,18 @@ public final class AdaptiveFilter implements BatchSink {
   /** Returns the accepted rows for {@link #emitBatch}, or null if there are none. */
   @Nullable Batch filterScannedBatch(TableReader cursor, int rowCount) {
     columns.startBatch(cursor, rowCount);
-    return filterBatch();
+    try {
+      return filterBatch();
+    } catch (WaybillException e) {
+      if (!(e.getCause() instanceof InvalidValuesException)) {
+        throw e;
+      }
+    }
+    if (invalidRowFilter == null) {
+      invalidRowFilter = new InvalidRowFilter(chain, keyFilters, inputs, outputs);
+    }
+    invalidRowFilter.removeRows(columns);
+    return columns.getRowCount() == 0 ? null : filterBatch();
   }
 
   void emitBatch(@Nullable Batch batch) {

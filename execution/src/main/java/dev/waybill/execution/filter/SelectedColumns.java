@@ -1,14 +1,18 @@
 package dev.waybill.execution.filter;
 
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.ViewSelector;
+import dev.waybill.storage.decoder.InvalidValuesException;
 import dev.waybill.storage.scan.TableReader;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class SelectedColumns {
   private final LazyColumn[] columns;
   private final RowSubset selectedRows = new RowSubset();
+  private final Map<Integer, InvalidColumn> invalidColumns = new TreeMap<>();
   private @Nullable TableReader cursor;
   private int rowCount;
+
+  /** {@code failure} names the file, and {@code details} is its cause. */
+  record InvalidColumn(WaybillException failure, InvalidValuesException details) {}
 
   SelectedColumns(List<Type> types) {
     columns = new LazyColumn[types.size()];
@@ -33,6 +41,7 @@ final class SelectedColumns {
   /** Selects all rows of the current batch of {@code scanCursor}. */
   void startBatch(TableReader scanCursor, int batchRowCount) {
     cursor = scanCursor;
+    invalidColumns.clear();
     selectAllRows(batchRowCount);
     for (LazyColumn column : columns) {
       column.setSource(null, false);
@@ -66,7 +75,23 @@ final class SelectedColumns {
     for (int index = 0; index < vectors.length; index++) {
       vectors[index] = readColumn(columnIndexes[index]);
     }
+    if (!invalidColumns.isEmpty()) {
+      throw invalidColumns.values().iterator().next().failure();
+    }
     return new Batch(rowCount, vectors);
+  }
+
+  /**
+   * Decodes the rest of {@code columnIndexes} after {@link #readColumns} failed. Returns the
+   * columns with invalid values by index; later reads of them succeed.
+   */
+  Map<Integer, InvalidColumn> takeInvalidColumns(int[] columnIndexes) {
+    for (int columnIndex : columnIndexes) {
+      readColumn(columnIndex);
+    }
+    Map<Integer, InvalidColumn> result = new TreeMap<>(invalidColumns);
+    invalidColumns.clear();
+    return result;
   }
 
   private void selectAllRows(int batchRowCount) {
@@ -87,10 +112,19 @@ final class SelectedColumns {
   }
 
   private Vector decodeColumn(int columnIndex, TableReader scanCursor) {
-    Vector values =
-        selectedRows.isComplete
-            ? scanCursor.readColumn(columnIndex)
-            : scanCursor.readColumn(columnIndex, selectedRows.indexes, rowCount);
+    Vector values;
+    try {
+      values =
+          selectedRows.isComplete
+              ? scanCursor.readColumn(columnIndex)
+              : scanCursor.readColumn(columnIndex, selectedRows.indexes, rowCount);
+    } catch (WaybillException e) {
+      if (!(e.getCause() instanceof InvalidValuesException details)) {
+        throw e;
+      }
+      invalidColumns.put(columnIndex, new InvalidColumn(e, details));
+      values = details.getValues();
+    }
     columns[columnIndex].setSource(values, !selectedRows.isComplete);
     return values;
   }

@@ -87,6 +87,7 @@ public final class LogicalOptimizer {
     plan = TieBreaker.breakTies(OrderNormalizer.normalizeOrder(plan), snapshots, allocator);
     simplifyAndPrune();
     plan = OverflowAnalyzer.markSafeArithmetic(plan, snapshots);
+    plan = DistantDateMarker.markCalculations(plan, snapshots);
     pushFilters();
     // Predicates that the first pass moved out of join conditions can now cross other joins.
     if (!plan.findNodes(Join.class).isEmpty()) {

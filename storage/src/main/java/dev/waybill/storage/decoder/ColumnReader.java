@@ -88,7 +88,8 @@ public final class ColumnReader implements AutoCloseable {
       readSpan(rows, start, end);
       start = end;
     }
-    return decoder.finishBatch(count, hasNulls ? nulls : null);
+    return Objects.requireNonNull(loader, "no current chunk")
+        .finishBatch(count, hasNulls ? nulls : null);
   }
 
   /** Consumes a new chunk of {@code rowCount} rows and returns whether any of them is not NULL. */

@@ -1,5 +1,6 @@
 package dev.waybill.storage.decoder;
 
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteReader;
 import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.type.Type;
@@ -12,7 +13,7 @@ import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rejects the values with which DuckDB and PostgreSQL encode an infinite date or timestamp: the
+ * Detects the values with which DuckDB and PostgreSQL encode an infinite date or timestamp: the
  * maximum of the physical integer type and its negation.
  */
 final class InfinityValidator {
@@ -35,20 +36,29 @@ final class InfinityValidator {
   }
 
   /** Checks the PLAIN {@code values} of a data or dictionary page without consuming them. */
-  void validateValues(ByteReader values) {
-    if (!mayContainInfinity) {
-      return;
-    }
+  boolean containsInfinity(ByteReader values) {
     int width = column.valueWidth();
     int lastOffset = values.getPosition() + values.getRemainingBytes() - width;
-    for (int offset = values.getPosition(); offset <= lastOffset; offset += width) {
-      long value = getValue(values.getBuffer(), offset);
-      if (value == infinity || value == -infinity) {
-        throw ParquetErrors.createUnsupportedError(
-            "the %s value %s in column %s"
-                .formatted(column.type(), value < 0 ? "-infinity" : "infinity", column.name()));
+    for (int offset = values.getPosition();
+        mayContainInfinity && offset <= lastOffset;
+        offset += width) {
+      if (getInfinitySign(values.getBuffer(), offset) != 0) {
+        return true;
       }
     }
+    return false;
+  }
+
+  /** Returns the sign of the PLAIN value at {@code offset} if it is infinite, and otherwise 0. */
+  int getInfinitySign(byte[] data, int offset) {
+    long value = mayContainInfinity ? getValue(data, offset) : 0;
+    return value == infinity || value == -infinity ? Long.signum(value) : 0;
+  }
+
+  WaybillException createError(long infiniteValue) {
+    return ParquetErrors.createUnsupportedError(
+        "the %s value %s in column %s"
+            .formatted(column.type(), infiniteValue < 0 ? "-infinity" : "infinity", column.name()));
   }
 
   private boolean isFiniteBound(@Nullable ByteBuffer bound) {

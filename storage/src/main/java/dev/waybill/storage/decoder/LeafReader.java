@@ -7,6 +7,7 @@ import dev.waybill.storage.parquet.ParquetColumn;
 import dev.waybill.storage.parquet.ParquetErrors;
 import dev.waybill.storage.parquet.ParquetFile;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class LeafReader implements AutoCloseable {
   private int[] definitionLevels = new int[LOOKAHEAD_ENTRY_COUNT];
   private int entryCount;
   private int valueCount;
+  private @Nullable InvalidValuesException valueError;
 
   /** Reads only the levels if {@code tableType} is null. */
   LeafReader(ParquetColumn column, @Nullable Type tableType, boolean truncatesNanoseconds) {
@@ -63,6 +65,7 @@ final class LeafReader implements AutoCloseable {
   void readRows(long firstRow, int rowCount) {
     entryCount = 0;
     valueCount = 0;
+    valueError = null;
     consumeRows(firstRow - nextRow, /* isSkipped= */ true);
     consumeRows(rowCount, /* isSkipped= */ false);
     nextRow = firstRow + rowCount;
@@ -93,7 +96,25 @@ final class LeafReader implements AutoCloseable {
    */
   Vector finishValues() {
     decoder.fillNullRows(1, valueCount);
-    return decoder.finishBatch(valueCount, null);
+    try {
+      return Objects.requireNonNull(loader, "no current chunk").finishBatch(valueCount, null);
+    } catch (InvalidValuesException e) {
+      valueError = e;
+      return e.getValues();
+    }
+  }
+
+  /** Adds the error of each current row in which {@link #finishValues} found an invalid value. */
+  void collectErrors(Map<Integer, WaybillException> errorsByRow) {
+    int row = -1;
+    int valueIndex = 0;
+    for (int entry = 0; valueError != null && entry < entryCount; entry++) {
+      row += repetitionLevels[entry] == 0 ? 1 : 0;
+      if (definitionLevels[entry] == column.definitionLevel()
+          && valueError.getInvalidRows().get(valueIndex++)) {
+        errorsByRow.putIfAbsent(row, valueError);
+      }
+    }
   }
 
   WaybillException createLevelError() {

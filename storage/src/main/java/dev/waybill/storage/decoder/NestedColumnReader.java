@@ -1,13 +1,17 @@
 package dev.waybill.storage.decoder;
 
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.NullVectors;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.ViewSelector;
 import dev.waybill.storage.parquet.ParquetColumn;
 import dev.waybill.storage.parquet.ParquetFile;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.parquet.format.RowGroup;
 
 /** Like {@link ColumnReader}, for a LIST, STRUCT or MAP column of files with one schema. */
@@ -40,7 +44,23 @@ public final class NestedColumnReader implements AutoCloseable {
     int spanRowCount = rows[count - 1] + 1;
     leaves.values().forEach(leaf -> leaf.readRows(firstRow, spanRowCount));
     Vector span = assembler.assembleRows(spanRowCount);
-    return count == spanRowCount ? span : selector.selectRows(span, rows, 0, count);
+    return validateRows(
+        count == spanRowCount ? span : selector.selectRows(span, rows, 0, count), rows, count);
+  }
+
+  private Vector validateRows(Vector values, int[] rows, int count) {
+    Map<Integer, WaybillException> errorsByRow = new HashMap<>();
+    leaves.values().forEach(leaf -> leaf.collectErrors(errorsByRow));
+    var invalidRows = new BitSet();
+    for (int index = 0; !errorsByRow.isEmpty() && index < count; index++) {
+      invalidRows.set(index, errorsByRow.containsKey(rows[index]));
+    }
+    if (!invalidRows.isEmpty()) {
+      WaybillException error =
+          Objects.requireNonNull(errorsByRow.get(rows[invalidRows.nextSetBit(0)]));
+      throw new InvalidValuesException(error, values, invalidRows, null);
+    }
+    return values;
   }
 
   public long getRetainedBytes() {

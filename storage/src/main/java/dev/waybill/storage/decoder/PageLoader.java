@@ -1,6 +1,7 @@
 package dev.waybill.storage.decoder;
 
 import dev.waybill.common.io.ByteReader;
+import dev.waybill.common.vector.Vector;
 import dev.waybill.storage.parquet.ParquetColumn;
 import dev.waybill.storage.parquet.ParquetErrors;
 import dev.waybill.storage.parquet.ParquetFile;
@@ -52,8 +53,7 @@ final class PageLoader {
   private static final int LARGE_PAGE_BYTES = 512 << 10;
 
   private final ParquetColumn column;
-  private final ValueConverter converter;
-  private final InfinityValidator infinityValidator;
+  private final PageConverter pageConverter;
   private final ValueDecoder decoder;
   private final Buffers buffers;
   private final PageReader pages;
@@ -75,10 +75,9 @@ final class PageLoader {
     this.column = column;
     this.decoder = decoder;
     this.buffers = buffers;
-    this.converter = converter;
     ColumnMetaData chunk = file.getFooter().getChunk(rowGroup, column);
     pages = new PageReader(file, file.getFooter().getChunkRange(chunk), buffers.stored());
-    infinityValidator = new InfinityValidator(column, chunk.getStatistics());
+    pageConverter = new PageConverter(column, chunk.getStatistics(), converter);
     codec = chunk.getCodec();
     chunkBytes = chunk.getTotal_uncompressed_size();
     chunkRowCount = chunk.getNum_values();
@@ -106,6 +105,11 @@ final class PageLoader {
   /** Returns the current page's repetition levels, or null if the column is not repeated. */
   @Nullable RleDecoder getRepetitionLevels() {
     return repetitionLevels;
+  }
+
+  /** Like {@link ValueDecoder#finishBatch}, and also refuses the values that have no conversion. */
+  Vector finishBatch(int rowCount, boolean @Nullable [] nulls) {
+    return pageConverter.validateRows(decoder.finishBatch(rowCount, nulls), rowCount);
   }
 
   /** Loads the page that contains {@code rowIndex}, which follows the current page. */
@@ -257,8 +261,7 @@ final class PageLoader {
   }
 
   private ByteReader convertValues(ByteReader plain) {
-    infinityValidator.validateValues(plain);
-    return converter.convertValues(plain, buffers.converted());
+    return pageConverter.convertPage(plain, buffers.converted());
   }
 
   private static int getBitWidth(int maxLevel) {

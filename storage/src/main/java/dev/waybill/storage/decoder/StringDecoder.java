@@ -7,6 +7,7 @@ import dev.waybill.common.vector.DictionaryVector;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.storage.parquet.ParquetErrors;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,11 @@ final class StringDecoder extends ValueDecoder {
   private byte[] data = new byte[0];
   private BytesVector dictionary = EMPTY_STRING;
   private int entryCount;
+
+  /** The dictionary that consumers receive, in which the {@code invalidEntries} are empty. */
+  private BytesVector validDictionary = EMPTY_STRING;
+
+  private final BitSet invalidEntries = new BitSet();
 
   /** The leading rows of the batch that are in {@code data}. Later rows are in {@code ids}. */
   private int flatRowCount;
@@ -46,6 +52,8 @@ final class StringDecoder extends ValueDecoder {
   void startChunk(int valueWidth) {
     flatRowCount = 0;
     dictionary = EMPTY_STRING;
+    validDictionary = EMPTY_STRING;
+    invalidEntries.clear();
     entryCount = 0;
   }
 
@@ -60,9 +68,10 @@ final class StringDecoder extends ValueDecoder {
           new BytesVector(new byte[byteCount + SHORT_STRING_BYTES], new int[count + 1], null);
       entryCount = count;
       copyValues(values.getBuffer(), positions, count, dictionary.data(), dictionary.offsets(), 0);
-      if (requiresUtf8) {
-        Utf8Validator.validateValues(dictionary.data(), dictionary.offsets(), count);
-      }
+      validDictionary =
+          !requiresUtf8 || Utf8Validator.areValid(dictionary.data(), dictionary.offsets(), count)
+              ? dictionary
+              : Utf8Validator.clearInvalidValues(dictionary, count, invalidEntries);
     }
   }
 
@@ -130,14 +139,30 @@ final class StringDecoder extends ValueDecoder {
   @Override
   Vector finishBatch(int rowCount, boolean @Nullable [] nulls) {
     if (flatRowCount == 0) {
-      return new DictionaryVector(dictionary, Math.max(entryCount, 1), ids, nulls);
+      return finishEncodedBatch(rowCount, nulls);
     }
     flattenIds(rowCount);
     flatRowCount = 0;
-    if (requiresUtf8) {
-      Utf8Validator.validateValues(data, offsets, rowCount);
+    var values = new BytesVector(data, offsets, nulls);
+    if (!requiresUtf8 || Utf8Validator.areValid(data, offsets, rowCount)) {
+      return values;
     }
-    return new BytesVector(data, offsets, nulls);
+    var invalidRows = new BitSet();
+    return Utf8Validator.validateRows(
+        Utf8Validator.clearInvalidValues(values, rowCount, invalidRows), invalidRows, values);
+  }
+
+  private Vector finishEncodedBatch(int rowCount, boolean @Nullable [] nulls) {
+    var values = new DictionaryVector(validDictionary, Math.max(entryCount, 1), ids, nulls);
+    if (invalidEntries.isEmpty()) {
+      return values;
+    }
+    var invalidRows = new BitSet();
+    for (int row = 0; row < rowCount; row++) {
+      invalidRows.set(row, !values.isNull(row) && invalidEntries.get(ids[row]));
+    }
+    return Utf8Validator.validateRows(
+        values, invalidRows, new DictionaryVector(dictionary, entryCount, ids, nulls));
   }
 
   /** Returns the length of the strings that the unfinished batch has copied. */
@@ -149,6 +174,7 @@ final class StringDecoder extends ValueDecoder {
   long getRetainedBytes() {
     return (long) data.length
         + dictionary.data().length
+        + (invalidEntries.isEmpty() ? 0 : validDictionary.data().length)
         + Integer.BYTES * (3L * ids.length + entryCount);
   }
 

@@ -72,7 +72,7 @@ abstract sealed class ValueDecoder permits FixedWidthDecoder, StringDecoder {
   /** Makes {@code count} NULL rows from {@code targetOffset} safe to read. */
   abstract void fillNullRows(int count, int targetOffset);
 
-  /** Returns the batch and prepares for the next. */
+  /** Returns the batch or throws {@link InvalidValuesException}, and prepares for the next. */
   abstract Vector finishBatch(int rowCount, boolean @Nullable [] nulls);
 
   abstract long getRetainedBytes();

@@ -137,7 +137,7 @@ final class CachingColumnReader implements AutoCloseable {
       encoder.finishChunk();
       return chunk.file().findContentId().isPresent();
     } catch (RuntimeException _) {
-      // The scan fails only if it requires the page that has the error, as it does without a cache.
+      // The scan fails only if it requires the row that has the error, as it does without a cache.
       return false;
     } finally {
       chunk.file().releaseRange(chunk.range());

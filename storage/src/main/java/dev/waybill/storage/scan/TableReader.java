@@ -26,7 +26,9 @@ public interface TableReader extends AutoCloseable {
    * be read at most once per batch, with either method.
    *
    * <p>Both may throw {@link OversizedBatchException} beyond {@link ScanOptions#maxStringBytes}.
-   * The following batches are then shorter, and start with the same row.
+   * The following batches are then shorter, and start with the same row. The reader also stays
+   * usable after a failure whose cause is an {@link
+   * dev.waybill.storage.decoder.InvalidValuesException}.
    */
   Vector readColumn(int columnIndex);
 

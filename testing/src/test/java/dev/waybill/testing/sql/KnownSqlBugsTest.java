@@ -3,7 +3,6 @@ package dev.waybill.testing.sql;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.waybill.benchmark.reference.DuckDb;
-import dev.waybill.common.error.WaybillException;
 import dev.waybill.testing.EmbeddedCluster;
 import dev.waybill.testing.ExpectedFailure;
 import java.io.IOException;
@@ -52,17 +51,14 @@ class KnownSqlBugsTest {
       quoteCharacter = '`',
       textBlock =
           """
-          default | SELECT b FROM pairs | [[1]] | [[null]]
-          default | SELECT max(day) FROM days WHERE id = 1 | [[2026-01-01]] | UNSUPPORTED_FEATURE
-          default | SELECT max(text) FROM texts WHERE id = 1 | [[a]] | CORRUPT_FILE
+          SELECT b FROM pairs | [[1]] | [[null]]
+          SELECT max(day) FROM days JOIN base USING (id) | [[2026-01-01]] | UNSUPPORTED_FEATURE
+          SELECT max(text) FROM texts JOIN base USING (id) | [[a]] | CORRUPT_FILE
           """)
-  void returnsTheReferenceRows(String dialect, String sql, String expected, String knownOutcome) {
-    String actual;
-    try {
-      actual = cluster.queryRows(sql, Map.of("sql.dialect", dialect)).toString();
-    } catch (WaybillException e) {
-      actual = e.getCode().name();
-    }
+  void returnsTheReferenceRows(String sql, String expected, String knownOutcome) {
+    String actual =
+        QueryOutcomes.computeOutcome(
+            cluster, sql, Map.of("optimizer.runtime_filters", "false", "scan.pruning", "false"));
     ExpectedFailure.verifyOutcome(actual, expected, knownOutcome);
   }
 }
