@@ -129,8 +129,8 @@ public final class ParquetPartStream extends InputStream {
       long footerLengthPosition = file.size() - 2 * Integer.BYTES;
       if (length == file.size()) {
         System.arraycopy(block, (int) footerLengthPosition, block, 0, Integer.BYTES);
-      } else if (position == 0) {
-        reader.readFully(footerLengthPosition, block, 0, Integer.BYTES);
+      } else if (position < Integer.BYTES) {
+        reader.readFully(footerLengthPosition + position, block, 0, Integer.BYTES - (int) position);
       }
       reader.verifyUnchanged();
     }
