@@ -274,8 +274,8 @@ public final class WorkerSession implements ConnectionListener {
         workerId = reply.getWorkerId();
         taskCommands = new TaskCommandHandler(backend, metadata, controlThread, current::send);
         reply.getReleasedStageIdsList().stream().map(StageId::new).forEach(this::releaseShuffle);
-        LOGGER.info("Registered as worker {} in epoch {}", workerId, highestEpoch);
         registration.complete(null);
+        LOGGER.info("Registered as worker {} in epoch {}", workerId, highestEpoch);
       }
       case REMOVED -> {
         LOGGER.info("Worker {} was removed; starting a new incarnation", workerId);

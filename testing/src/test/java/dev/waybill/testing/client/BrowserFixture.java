@@ -78,12 +78,17 @@ abstract class BrowserFixture {
   }
 
   static void waitForText(String... expectedTexts) {
-    Polling.waitUntil(
-        "the page shows " + List.of(expectedTexts),
-        () -> {
-          String text = String.valueOf(browser.executeScript("return document.body?.innerText"));
-          return Arrays.stream(expectedTexts).allMatch(text::contains);
-        });
+    try {
+      Polling.waitUntil(
+          "the page shows " + List.of(expectedTexts),
+          () -> Arrays.stream(expectedTexts).allMatch(getPageText()::contains));
+    } catch (AssertionError e) {
+      throw new AssertionError(e.getMessage() + "; its text is: " + getPageText(), e);
+    }
+  }
+
+  private static String getPageText() {
+    return String.valueOf(browser.executeScript("return document.body?.innerText"));
   }
 
   static void verifyPage(String screenshotName, String... expectedTexts) throws IOException {

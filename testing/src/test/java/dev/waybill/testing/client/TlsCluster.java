@@ -4,7 +4,6 @@ import dev.waybill.cli.client.LeaderConnection;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.cluster.ClusterConfig;
 import dev.waybill.cli.support.LocalFiles;
-import dev.waybill.coordinator.cluster.WorkerInfo;
 import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.Polling;
 import dev.waybill.testing.TestTools;
@@ -21,8 +20,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -91,13 +88,6 @@ final class TlsCluster implements AutoCloseable {
 
   /** Starts the only worker, and waits for its registration. */
   CommandProcess startWorker() {
-    WaybillClient client = createClient(SECRET);
-    Supplier<List<UUID>> incarnations =
-        () ->
-            client.getClusterInfo().status().workers().stream()
-                .map(WorkerInfo::incarnation)
-                .toList();
-    List<UUID> earlierIncarnations = incarnations.get();
     CommandProcess worker =
         startServer(
             "worker",
@@ -110,8 +100,9 @@ final class TlsCluster implements AutoCloseable {
             "--port=" + workerPort,
             "--threads=2",
             "--memory=512m");
+    // The coordinator lists the worker earlier, but SIGTERM drains it only after the reply.
     Polling.waitUntil(
-        "the worker registers", () -> !earlierIncarnations.containsAll(incarnations.get()));
+        "the worker registers", () -> worker.getErrorOutput().contains("Registered as worker"));
     return worker;
   }
 
