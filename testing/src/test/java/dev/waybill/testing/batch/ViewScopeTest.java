@@ -91,6 +91,24 @@ class ViewScopeTest extends RunFixture {
   }
 
   @Test
+  void columnListHidesAddedColumnsOnlyFromItsOwnStar() {
+    List.of(
+            "CREATE TABLE scans AS SELECT 1 AS id",
+            "CREATE VIEW counted (n) AS SELECT count(*) FROM (SELECT DISTINCT * FROM scans)",
+            "CREATE VIEW wrapped (n) AS WITH a AS (SELECT DISTINCT * FROM scans), b AS (SELECT count(*) FROM a) FROM b",
+            """
+            CREATE VIEW mixed (scan, n) AS WITH a AS (FROM scans)
+            SELECT *, (SELECT count(*) FROM (TABLE scans UNION TABLE scans)) AS id FROM a\
+            """,
+            "ALTER TABLE scans ADD COLUMN dock INTEGER",
+            "INSERT INTO scans VALUES (1, 7)")
+        .forEach(sql -> cluster.runQuery(sql, Map.of()));
+
+    assertThat(cluster.queryRows("FROM counted, wrapped", Map.of())).hasToString("[[2, 2]]");
+    assertThat(cluster.queryRows("FROM mixed", Map.of())).hasToString("[[1, 2], [1, 2]]");
+  }
+
+  @Test
   void columnListOverAJoinSurvivesAddedColumns() {
     List.of(
             "CREATE TABLE parcels AS SELECT 1 AS id",

@@ -1,5 +1,8 @@
 package dev.waybill.sql.frontend.binder;
 
+import java.util.stream.Collectors;
+import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
+import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
@@ -39,7 +42,7 @@ final class BindingState {
   private final SeriesPlanner seriesPlanner = new SeriesPlanner(columnFactory);
   private final Map<String, TableSnapshot> scannedTables = new LinkedHashMap<>();
   private final Map<String, Optional<TableSnapshot>> tablesByName = new HashMap<>();
-  private final Map<String, List<String>> sourceColumns = new HashMap<>();
+  private final Map<NameContext, List<String>> sourceColumns = new HashMap<>();
   private final StatementParameters parameters;
   private final ExpansionLimiter expansionLimiter = new ExpansionLimiter();
   private final IdentityHashMap<PlanNode, Integer> depthByNode = new IdentityHashMap<>();
@@ -133,19 +136,21 @@ final class BindingState {
                 _ -> listObjectNames().stream().anyMatch(qualifiedName::equalsIgnoreCase)));
   }
 
-  /** Returns the columns of the table or view {@code name} that the current query can see. */
-  Relation selectSourceColumns(String name, Relation source) {
+  /** Returns the columns of the table or view {@code reference} that the current query can see. */
+  Relation selectSourceColumns(NameContext reference, Relation source) {
     if (currentView == null) {
-      sourceColumns.put(name, source.getNames());
+      sourceColumns.put(reference, source.getNames());
       return source;
     }
-    List<String> names = currentView.sourceColumns().get(name);
-    return names == null ? source : source.selectColumns(names);
+    List<String> names = currentView.sourceColumns().get(Syntax.getObjectName(reference));
+    return names == null || !StarSources.isStarSource(reference) ? source : source.selectColumns(names);
   }
 
-  /** Returns the columns of the tables and views that the statement itself names. */
+  /** Returns the columns of the tables and views that the statement itself outputs through {@code *}. */
   Map<String, List<String>> getSourceColumns() {
-    return Map.copyOf(sourceColumns);
+    return sourceColumns.entrySet().stream()
+        .filter(source -> StarSources.isStarSource(source.getKey()))
+        .collect(Collectors.toMap(source -> Syntax.getObjectName(source.getKey()), Map.Entry::getValue, (first, _) -> first));
   }
 
   DialectOptions getOptions() {
