@@ -3,7 +3,6 @@ package dev.waybill.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.benchmark.reference.DuckDb;
-import dev.waybill.common.error.WaybillException;
 import dev.waybill.testing.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,6 +59,32 @@ class EncodingIndependenceTest {
           "list_aggregate([s, part], 'max')",
           "map([part], [{'text': s}])['a']");
 
+  private static final List<String> SPARK_EXPRESSIONS =
+      List.of(
+          "get_json_object(payload, '$.stops[1]')",
+          "to_json(from_json(payload, 'late BOOLEAN, stops ARRAY<INT>'))",
+          "initcap(s) || lpad(part, 3, 'x') || instr(s, part)",
+          "regexp_replace(s, part, '<$0>')",
+          "md5(s) || xxhash64(s, part)",
+          "date_format(add_months(to_date(day), length(s)), 'yyyy-DDD')",
+          "try_to_number(number, 'S99.9')",
+          "make_time(length(s), length(part), 0)",
+          "bround(CAST(number AS DECIMAL(9, 2)) * 3, 1) + ln(length(s))",
+          "length(s) / number",
+          "CAST(s AS INT) & length(part)",
+          "greatest(nvl(nullif(s, ''), part), number) <=> s",
+          "sort_array(split(s, part))",
+          "aggregate(array(s, part), 0, (total, text) -> total + length(text))",
+          "try_element_at(map(part, named_struct('text', s)), 'a')");
+
+  private static final List<String> SPARK_CONTEXTS =
+      List.of(
+          "SELECT DISTINCT id, string($VALUE) FROM $TABLE",
+          "SELECT DISTINCT id, try_add(hash($VALUE), id) FROM $TABLE",
+          "SELECT DISTINCT id, string(transform(weights, w -> string($VALUE) || w)) FROM $TABLE",
+          "SELECT DISTINCT id, string($VALUE) FROM $TABLE WHERE get_json_object(payload, '$.late') = 'true'",
+          "SELECT DISTINCT id FROM $TABLE WHERE md5(string($VALUE)) > '8'");
+
   private static final List<String> CONTEXTS =
       List.of(
           "SELECT DISTINCT id, ($VALUE)::VARCHAR FROM $TABLE",
@@ -91,17 +116,19 @@ class EncodingIndependenceTest {
 
   @Test
   void evaluatesDefaultFunctionsEqually() {
-    assertEqualOutcomes(
-        "default",
-        EXPRESSIONS.stream()
-            .flatMap(value -> CONTEXTS.stream().map(sql -> sql.replace("$VALUE", value)))
-            .toList());
+    assertEqualOutcomes("default", "default", createStatements(EXPRESSIONS, CONTEXTS));
+  }
+
+  @Test
+  void evaluatesSparkFamiliesEquallyInEachContext() {
+    assertEqualOutcomes("spark", "default", createStatements(SPARK_EXPRESSIONS, SPARK_CONTEXTS));
   }
 
   @Test
   void evaluatesSparkFunctionsEqually() throws IOException {
     var random = new Random(SEED);
     assertEqualOutcomes(
+        "spark",
         "spark",
         Files.readAllLines(Path.of("src/test/resources/spark/functions.txt")).stream()
             .filter(line -> !line.isBlank() && !line.startsWith("--"))
@@ -113,28 +140,28 @@ class EncodingIndependenceTest {
             .toList());
   }
 
-  private static void writeLayouts(
-      DuckDb database, Path directory, String dialect, String rowsSql) {
+  private static void writeLayouts(DuckDb database, Path directory, String table, String rowsSql) {
     Path dataDirectory = directory.resolve("data");
-    database.writeParquet(rowsSql, dataDirectory.resolve(dialect + "_small.parquet"));
+    database.writeParquet(rowsSql, dataDirectory.resolve(table + "_small.parquet"));
     Map.of("_plain.parquet", 0, "_dictionary.parquet", 1000)
         .forEach((suffix, entryLimit) ->
             database.execute(
                 "COPY (SELECT t.* FROM range(150) r(repetition), (%s) t ORDER BY repetition, id) TO %s (DICTIONARY_SIZE_LIMIT %d)"
                     .formatted(
                         rowsSql,
-                        DuckDb.quoteLiteral(dataDirectory.resolve(dialect + suffix)),
+                        DuckDb.quoteLiteral(dataDirectory.resolve(table + suffix)),
                         entryLimit)));
   }
 
-  private static void assertEqualOutcomes(String dialect, List<String> statements) {
+  private static void assertEqualOutcomes(String dialect, String table, List<String> statements) {
     List<String> differences = new ArrayList<>();
     int successCount = 0;
     for (String sql : statements) {
-      String expected = computeOutcome(sql, dialect, "small");
+      String expected = computeOutcome(sql, dialect, table + "_small");
+      assertThat(expected).as(sql).isNotIn("SYNTAX_ERROR", "INVALID_QUERY", "INTERNAL_ERROR");
       successCount += expected.startsWith("[") ? 1 : 0;
       for (String layout : List.of("plain", "dictionary")) {
-        if (!computeOutcome(sql, dialect, layout).equals(expected)) {
+        if (!computeOutcome(sql, dialect, table + "_" + layout).equals(expected)) {
           differences.add(layout + ": " + sql);
         }
       }
@@ -144,15 +171,14 @@ class EncodingIndependenceTest {
     assertThat(successCount).isGreaterThan(statements.size() / 2);
   }
 
-  private static String computeOutcome(String sql, String dialect, String layout) {
-    try {
-      return cluster
-          .queryRows(
-              sql.replace("$TABLE", dialect + "_" + layout) + " ORDER BY 1",
-              Map.of("sql.dialect", dialect))
-          .toString();
-    } catch (WaybillException e) {
-      return e.getCode().name();
-    }
+  private static List<String> createStatements(List<String> expressions, List<String> contexts) {
+    return expressions.stream()
+        .flatMap(value -> contexts.stream().map(sql -> sql.replace("$VALUE", value)))
+        .toList();
+  }
+
+  private static String computeOutcome(String sql, String dialect, String table) {
+    return QueryOutcomes.computeOutcome(
+        cluster, sql.replace("$TABLE", table) + " ORDER BY 1", Map.of("sql.dialect", dialect));
   }
 }

@@ -1,8 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import java.util.stream.Collectors;
-import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
-import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
@@ -14,7 +11,9 @@ import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.parser.SqlLimits;
+import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
+import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.sql.frontend.parser.ViewDefinition;
 import dev.waybill.storage.table.TableCatalog;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,14 +143,23 @@ final class BindingState {
       return source;
     }
     List<String> names = currentView.sourceColumns().get(Syntax.getObjectName(reference));
-    return names == null || !StarSources.isStarSource(reference) ? source : source.selectColumns(names);
+    return names == null || !StarSources.isStarSource(reference)
+        ? source
+        : source.selectColumns(names);
   }
 
-  /** Returns the columns of the tables and views that the statement itself outputs through {@code *}. */
+  /**
+   * Returns the columns of the tables and views that the statement itself outputs through {@code
+   * *}.
+   */
   Map<String, List<String>> getSourceColumns() {
     return sourceColumns.entrySet().stream()
         .filter(source -> StarSources.isStarSource(source.getKey()))
-        .collect(Collectors.toMap(source -> Syntax.getObjectName(source.getKey()), Map.Entry::getValue, (first, _) -> first));
+        .collect(
+            Collectors.toMap(
+                source -> Syntax.getObjectName(source.getKey()),
+                Map.Entry::getValue,
+                (first, _) -> first));
   }
 
   DialectOptions getOptions() {

@@ -66,7 +66,8 @@ final class FromBinder {
         .map(definition -> queries.bindCommonTable(definition, reference))
         .or(() ->
             findCatalogObject(state.resolveName(name), reference)
-                .map(source -> state.selectSourceColumns(reference, source.withNames(name, List.of()))))
+                .map(source ->
+                    state.selectSourceColumns(reference, source.withNames(name, List.of()))))
         .orElseThrow(() ->
             new SqlException(
                 ErrorCode.TABLE_NOT_FOUND,

@@ -1,22 +1,25 @@
 package dev.waybill.sql.frontend.binder;
 
-import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CommonTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
-import java.util.HashSet;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NamedTableContext;
-import java.util.Optional;
-import org.antlr.v4.runtime.ParserRuleContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.SelectContext;
-import java.util.Set;
 import dev.waybill.sql.frontend.parser.SqlParser.StarItemContext;
-import java.util.stream.Stream;
-import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
-import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.sql.frontend.parser.SqlParser.ValueContext;
-/** Finds the table references whose columns reach the output of their statement through {@code *}. */
+import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.frontend.parser.TableReferences;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
+
+/**
+ * Finds the table references whose columns reach the output of their statement through {@code *}.
+ */
 final class StarSources {
   private final Set<CommonTableContext> visitedDefinitions = new HashSet<>();
 
@@ -30,9 +33,11 @@ final class StarSources {
     return switch (node.getParent()) {
       case null -> true;
       case ExpressionContext _, ValueContext _ -> false;
-      case SelectContext select -> (hasStar(select) || appliesColumnList(select)) && reachesOutput(select);
+      case SelectContext select ->
+          (hasStar(select) || appliesColumnList(select)) && reachesOutput(select);
       case CommonTableContext definition ->
-          visitedDefinitions.add(definition) && streamReferences(definition).anyMatch(this::reachesOutput);
+          visitedDefinitions.add(definition)
+              && streamReferences(definition).anyMatch(this::reachesOutput);
       case ParserRuleContext parent -> reachesOutput(parent);
     };
   }
@@ -43,12 +48,15 @@ final class StarSources {
   }
 
   private static boolean hasStar(SelectContext select) {
-    return select.selectClause() == null || !select.selectClause().getRuleContexts(StarItemContext.class).isEmpty();
+    return select.selectClause() == null
+        || !select.selectClause().getRuleContexts(StarItemContext.class).isEmpty();
   }
 
   private static Stream<NameContext> streamReferences(CommonTableContext definition) {
     return Syntax.findNodes(definition.getParent().getParent(), NameContext.class).stream()
-        .filter(name -> name.getParent() instanceof NamedTableContext || name.getParent() instanceof TableQueryContext)
+        .filter(name ->
+            name.getParent() instanceof NamedTableContext
+                || name.getParent() instanceof TableQueryContext)
         .filter(name -> TableReferences.findCommonTable(name).equals(Optional.of(definition)));
   }
 }
