@@ -8,7 +8,7 @@ The testers (models) listed these leads without a script.
 | `runs wait` orders submissions by the leaders' clocks | [Fixed](bug-runs-wait-saves-earlier-submission.md) |
 | A metadata path with `//../` | [Fixed](bug-metadata-path-with-empty-segment.md) |
 | A new user with a removed user's name | [Fixed](bug-new-user-inherits-removed-user.md) |
-| The successor of a paused client finds its store in use | [Open](bug-paused-client-keeps-its-store.md) |
+| The successor of a paused client finds its store in use | [Fixed](bug-paused-client-keeps-its-store.md) |
 | An empty `executeBatch()` | [Open, in the driver](bug-jdbc-empty-batch-repeats-row.md) |
 | JDBC's `cancel()` does not cancel an `INSERT` | The manual says so for every write |
 | Concurrent snapshots, or a killed seed and its retry, share a staging table | [Fixed](bug-concurrent-builds-duplicate-seed-rows.md) |

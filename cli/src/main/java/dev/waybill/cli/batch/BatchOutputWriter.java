@@ -1,9 +1,11 @@
 package dev.waybill.cli.batch;
 
 import dev.waybill.cli.support.LocalFiles;
+import dev.waybill.cli.support.OutputLockEpoch;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes the entries directly in the output directory of a run. Thread-safe for distinct names.
@@ -32,6 +34,11 @@ interface BatchOutputWriter extends AutoCloseable {
   void deleteFile(String name);
 
   void deleteDirectory(String path);
+
+  /** Returns null if no other client can take over the lock. */
+  default @Nullable OutputLockEpoch getLockEpoch() {
+    return null;
+  }
 
   List<String> listEntries();
 

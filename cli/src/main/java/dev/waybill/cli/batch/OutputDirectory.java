@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waybill.cli.support.DirectoryLock;
 import dev.waybill.cli.support.LocalFiles;
+import dev.waybill.cli.support.OutputLockEpoch;
 import dev.waybill.cli.support.UsageException;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -37,6 +38,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The output directory of a run, local or on S3: which entries it has, and when they are retired.
@@ -165,6 +167,10 @@ final class OutputDirectory implements AutoCloseable {
   String getStoreUri(String runId) {
     return directory.resolveUri(
         STORE_DIRECTORY + "/" + UUID.nameUUIDFromBytes(runId.getBytes(UTF_8)));
+  }
+
+  @Nullable OutputLockEpoch getLockEpoch() {
+    return writer.getLockEpoch();
   }
 
   void deleteSuccessMarker() {

@@ -2,10 +2,10 @@ package dev.waybill.cli.batch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waybill.cli.support.OutputLockEpoch;
 import dev.waybill.cli.support.UsageException;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
-import dev.waybill.storage.store.DatedObject;
 import dev.waybill.storage.store.FencingStore;
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectWriter;
@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -39,7 +38,7 @@ import java.util.function.Consumer;
 final class OutputLease implements AutoCloseable {
   static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final String DIRECTORY = ".waybill-lock-v1";
+  private static final String DIRECTORY = OutputLockEpoch.LOCK_DIRECTORY;
   private static final String UPLOAD_DIRECTORY = DIRECTORY + "/uploads";
   private static final int RENEWALS_PER_TIMEOUT = 5;
   private static final int MAX_DELETION_ATTEMPTS = 3;
@@ -70,6 +69,10 @@ final class OutputLease implements AutoCloseable {
     var _ =
         renewer.scheduleWithFixedDelay(
             this::tryRenewLease, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+  }
+
+  OutputLockEpoch getEpoch() {
+    return new OutputLockEpoch(store.getUri(), epoch);
   }
 
   /** Creates or replaces {@code key} with what {@code content} writes, unless the lock is lost. */
@@ -214,14 +217,7 @@ final class OutputLease implements AutoCloseable {
   }
 
   private NavigableMap<Long, Instant> listRenewalTimes() {
-    NavigableMap<Long, Instant> timesByEpoch = new TreeMap<>();
-    for (DatedObject object : store.listDatedObjects(DIRECTORY, "")) {
-      String name = object.key().substring(DIRECTORY.length() + 1);
-      if (name.matches("\\d{1,18}")) {
-        timesByEpoch.put(Long.valueOf(name), object.modificationTime());
-      }
-    }
-    return timesByEpoch;
+    return OutputLockEpoch.listRenewalTimes(store);
   }
 
   private static String getKey(long epoch) {

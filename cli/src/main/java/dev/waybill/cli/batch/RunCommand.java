@@ -91,7 +91,7 @@ public final class RunCommand implements Callable<Integer> {
     if (!isDetached) {
       throw new UsageException("Missing required option: '--output=OUTPUT'");
     }
-    try (ClusterSession session = connectionOptions.openSession(null)) {
+    try (ClusterSession session = connectionOptions.openSession()) {
       return printSubmission(submitRun(session.client(), request));
     }
   }
@@ -104,7 +104,8 @@ public final class RunCommand implements Callable<Integer> {
           connectionOptions.openSession(
               connectionOptions.isTemporary() && !runId.isEmpty()
                   ? output.getStoreUri(runId)
-                  : null)) {
+                  : null,
+              output.getLockEpoch())) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> cancelAndWait(finished)));
         return runBatch(session.client(), request, SqlFile.getPathsByName(files), output);
       } catch (WaybillException e) {
@@ -130,7 +131,7 @@ public final class RunCommand implements Callable<Integer> {
         OutputDirectory.callCluster(
             outputUri,
             () -> {
-              try (ClusterSession session = connectionOptions.openSession(null)) {
+              try (ClusterSession session = connectionOptions.openSession()) {
                 return session.client().getClusterInfo().dataRoots();
               }
             }));

@@ -3,6 +3,7 @@ package dev.waybill.cli.batch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waybill.cli.support.LocalFiles;
+import dev.waybill.cli.support.OutputLockEpoch;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.server.api.ApiJson;
@@ -53,6 +54,11 @@ final class S3OutputWriter implements BatchOutputWriter {
   S3OutputWriter(FencingStore store, Duration leaseTimeout) {
     this.store = store;
     lease = new OutputLease(store, leaseTimeout);
+  }
+
+  @Override
+  public OutputLockEpoch getLockEpoch() {
+    return lease.getEpoch();
   }
 
   @Override

@@ -134,6 +134,10 @@ public final class LocalCluster {
     }
   }
 
+  boolean hasExitedProcess() {
+    return !startedProcesses.values().stream().allMatch(Process::isAlive);
+  }
+
   /** Starts the processes that are not running. */
   void startMissingProcesses() {
     for (ManagedProcess process : listProcesses()) {

@@ -2,6 +2,7 @@ package dev.waybill.cli.cluster;
 
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.support.LocalFiles;
+import dev.waybill.cli.support.OutputLockEpoch;
 import dev.waybill.protocol.StoreKeys;
 import dev.waybill.storage.store.ObjectStores;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ public final class TemporaryCluster implements AutoCloseable {
       List<String> dataRoots,
       Map<String, String> catalogUrls,
       @Nullable String storeUri,
+      @Nullable OutputLockEpoch outputLock,
       WorkerShape shape) {
     Path directory = LocalFiles.createTemporaryDirectory();
     String store =
@@ -47,6 +49,9 @@ public final class TemporaryCluster implements AutoCloseable {
             ClusterConfig.create(dataRoots, catalogUrls, store, 1, shape),
             storeUri != null);
     try {
+      if (outputLock != null) {
+        outputLock.writeTo(directory);
+      }
       if (storeUri != null
           && ObjectStores.open(storeUri).findObject(StoreKeys.CLUSTER_ID).isPresent()) {
         temporary.cluster.startLeader();
@@ -59,7 +64,7 @@ public final class TemporaryCluster implements AutoCloseable {
       }
       var _ =
           temporary.supervisor.scheduleWithFixedDelay(
-              temporary.cluster::startMissingProcesses, 1, 1, TimeUnit.SECONDS);
+              () -> temporary.restartProcesses(outputLock), 1, 1, TimeUnit.SECONDS);
       return temporary;
     } catch (RuntimeException e) {
       temporary.close();
@@ -81,6 +86,12 @@ public final class TemporaryCluster implements AutoCloseable {
     }
     cluster.stopProcesses();
     LocalFiles.deleteRecursively(directory);
+  }
+
+  private void restartProcesses(@Nullable OutputLockEpoch outputLock) {
+    if (cluster.hasExitedProcess() && (outputLock == null || !outputLock.isSuperseded())) {
+      cluster.startMissingProcesses();
+    }
   }
 
   /** Unfinished work in the store has lost its client, and may have had other data roots. */

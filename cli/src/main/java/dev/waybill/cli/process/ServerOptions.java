@@ -2,6 +2,7 @@ package dev.waybill.cli.process;
 
 import dev.waybill.cli.support.Converters;
 import dev.waybill.cli.support.LocalFiles;
+import dev.waybill.cli.support.OutputLockEpoch;
 import dev.waybill.cli.support.UsageException;
 import dev.waybill.protocol.transport.TransportSecurity;
 import dev.waybill.server.TlsFiles;
@@ -11,11 +12,15 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that coordinators and workers have in common. */
 final class ServerOptions {
+  private static final Duration OUTPUT_LOCK_POLL_INTERVAL = Duration.ofSeconds(2);
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -104,12 +109,28 @@ final class ServerOptions {
 
   /**
    * In a temporary cluster, ends this process and deletes the cluster's files when the client ends.
+   * The process also ends when another client takes over the output directory.
    */
   void watchClientProcess() {
     Path directory = temporaryClusterDirectory;
     if (directory != null) {
       Thread.ofPlatform().name("client-watcher").daemon().start(() -> exitAtEndOfInput(directory));
+      OutputLockEpoch.readFrom(directory)
+          .ifPresent(lock ->
+              Thread.ofPlatform()
+                  .name("output-lock-watcher")
+                  .daemon()
+                  .start(() -> exitWhenSuperseded(lock)));
     }
+  }
+
+  @SuppressWarnings("SystemExitOutsideMain")
+  private static void exitWhenSuperseded(OutputLockEpoch lock) {
+    do {
+      LockSupport.parkNanos(OUTPUT_LOCK_POLL_INTERVAL.toNanos());
+    } while (!lock.isSuperseded());
+    System.err.println("Another run has taken over the lock of " + lock.outputUri());
+    System.exit(1);
   }
 
   @SuppressWarnings("SystemExitOutsideMain")

@@ -7,6 +7,7 @@ import dev.waybill.cli.cluster.WorkerShape;
 import dev.waybill.cli.cluster.WorkerShapeOptions;
 import dev.waybill.cli.support.CatalogOptions;
 import dev.waybill.cli.support.Converters;
+import dev.waybill.cli.support.OutputLockEpoch;
 import dev.waybill.cli.support.UsageException;
 import dev.waybill.storage.store.Locations;
 import java.nio.file.Path;
@@ -61,23 +62,35 @@ public final class ConnectionOptions {
         : LocalCluster.open(clusterDirectory).getConfig().dataRoots();
   }
 
+  public ClusterSession openSession() {
+    return openSession(null, null);
+  }
+
   /**
    * Connects. A temporary cluster keeps its store at --store, or else in {@code defaultStoreUri},
-   * if either is given.
+   * if either is given. It then ends when {@code outputLock} is superseded.
    */
-  public ClusterSession openSession(@Nullable String defaultStoreUri) {
-    return openSession(defaultStoreUri, () -> shapeOptions.resolveShape(1));
+  public ClusterSession openSession(
+      @Nullable String defaultStoreUri, @Nullable OutputLockEpoch outputLock) {
+    return openSession(defaultStoreUri, outputLock, () -> shapeOptions.resolveShape(1));
   }
 
   private ClusterSession openSession(
-      @Nullable String defaultStoreUri, Supplier<WorkerShape> shape) {
+      @Nullable String defaultStoreUri,
+      @Nullable OutputLockEpoch outputLock,
+      Supplier<WorkerShape> shape) {
     validateTarget();
     if (!isTemporary()) {
       return new ClusterSession(runningCluster.createClient(), null);
     }
     String durableStoreUri = storeUri != null ? storeUri : defaultStoreUri;
     var cluster =
-        TemporaryCluster.start(dataRoots, catalogOptions.getUrls(), durableStoreUri, shape.get());
+        TemporaryCluster.start(
+            dataRoots,
+            catalogOptions.getUrls(),
+            durableStoreUri,
+            durableStoreUri == null ? null : outputLock,
+            shape.get());
     return new ClusterSession(cluster.createClient(runningCluster.retryTimeout), cluster);
   }
 
@@ -91,7 +104,7 @@ public final class ConnectionOptions {
 
   /** Connects only to plan statements, so a temporary cluster has no workers. */
   public ClusterSession openPlanningSession() {
-    return openSession(null, () -> new WorkerShape(0, 0, 0));
+    return openSession(null, null, () -> new WorkerShape(0, 0, 0));
   }
 
   private void validateTarget() {

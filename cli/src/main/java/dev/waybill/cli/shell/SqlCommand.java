@@ -44,7 +44,7 @@ public final class SqlCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     statementOptions.validateSettings();
     String script = readScript();
-    try (ClusterSession session = connectionOptions.openSession(null)) {
+    try (ClusterSession session = connectionOptions.openSession()) {
       var runner = new StatementRunner(session.client(), statementOptions, format);
       Runtime.getRuntime().addShutdownHook(new Thread(runner::cancelStatement));
       if (script == null) {

@@ -2,6 +2,7 @@ package dev.waybill.server.flight;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.type.Field;
 import dev.waybill.coordinator.StatementService;
@@ -75,12 +76,13 @@ final class StatementExecutor {
     QueryInfo query = service.getQueryForDownload(awaitQuery(queryId).queryId());
     QueryResult result = Objects.requireNonNull(query.result());
 
+    Principal user = service.getPrincipal();
     SavedResults.checkFilesExist(store, query, result.files());
     try (var root = VectorSchemaRoot.create(ArrowTypes.createSchema(result.fields()), allocator)) {
       listener.start(root);
       for (ResultFile file : result.files()) {
         memoryLimiter.runWithMemory(
-            store, file.key(), () -> streamFile(file, result.fields(), root, listener));
+            user, store, file.key(), () -> streamFile(file, result.fields(), root, listener));
       }
       listener.completed();
     }

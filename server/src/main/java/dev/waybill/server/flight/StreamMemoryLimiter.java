@@ -1,8 +1,11 @@
 package dev.waybill.server.flight;
 
+import dev.waybill.common.id.Principal;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.storage.parquet.ParquetFile;
 import dev.waybill.storage.store.ObjectStore;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.apache.parquet.format.RowGroup;
 
@@ -27,22 +30,41 @@ final class StreamMemoryLimiter {
   /** A vector grows by doubling, and each allocation is rounded up to a power of two. */
   private static final int ARROW_GROWTH_FACTOR = 4;
 
-  private final Semaphore arrowPermits = new Semaphore(ARROW_PERMIT_COUNT);
-  private final int maxPermitCount;
+  /** The semaphores are unfair, so that a small result does not wait behind a large one. */
+  private record Budget(Semaphore heapPermits, Semaphore arrowPermits) {
+    Budget(int heapPermitCount, int arrowPermitCount) {
+      this(new Semaphore(heapPermitCount), new Semaphore(arrowPermitCount));
+    }
 
-  /** Unfair, so that a small result does not wait behind a large one. */
-  private final Semaphore permits;
+    void runWithPermits(int heapPermitCount, int arrowPermitCount, Runnable action) {
+      heapPermits.acquireUninterruptibly(heapPermitCount);
+      arrowPermits.acquireUninterruptibly(arrowPermitCount);
+      try {
+        action.run();
+      } finally {
+        arrowPermits.release(arrowPermitCount);
+        heapPermits.release(heapPermitCount);
+      }
+    }
+  }
+
+  private static final int USER_ARROW_PERMIT_COUNT = ARROW_PERMIT_COUNT * 7 / 8;
+
+  private final Budget totalBudget;
+  private final Map<Principal, Budget> budgetsByUser = new ConcurrentHashMap<>();
+  private final int userPermitCount;
 
   StreamMemoryLimiter(long limitBytes) {
-    maxPermitCount = Math.toIntExact(limitBytes / BYTES_PER_PERMIT);
-    permits = new Semaphore(maxPermitCount);
+    int maxPermitCount = Math.toIntExact(limitBytes / BYTES_PER_PERMIT);
+    totalBudget = new Budget(maxPermitCount, ARROW_PERMIT_COUNT);
+    userPermitCount = maxPermitCount * 7 / 8;
   }
 
   /**
-   * Runs {@code reader} as soon as there is memory for the file {@code key}. One file takes at most
+   * Runs {@code reader} as soon as there is memory for the file {@code key}. One user takes at most
    * 7/8 of a limit.
    */
-  void runWithMemory(ObjectStore store, String key, Runnable reader) {
+  void runWithMemory(Principal user, ObjectStore store, String key, Runnable reader) {
     long batchBytes = 0;
     long messageBytes = 0;
     try (ParquetFile file = ParquetFile.open(store, key)) {
@@ -51,19 +73,16 @@ final class StreamMemoryLimiter {
         messageBytes = Math.max(messageBytes, estimateMessageBytes(rowGroup));
       }
     }
-    int permitCount =
-        Math.clamp(COPY_COUNT * batchBytes / BYTES_PER_PERMIT, 1, maxPermitCount * 7 / 8);
+    int permitCount = Math.clamp(COPY_COUNT * batchBytes / BYTES_PER_PERMIT, 1, userPermitCount);
     int arrowPermitCount =
         Math.clamp(
-            ARROW_GROWTH_FACTOR * messageBytes / BYTES_PER_PERMIT, 1, ARROW_PERMIT_COUNT * 7 / 8);
-    permits.acquireUninterruptibly(permitCount);
-    arrowPermits.acquireUninterruptibly(arrowPermitCount);
-    try {
-      reader.run();
-    } finally {
-      arrowPermits.release(arrowPermitCount);
-      permits.release(permitCount);
-    }
+            ARROW_GROWTH_FACTOR * messageBytes / BYTES_PER_PERMIT, 1, USER_ARROW_PERMIT_COUNT);
+    budgetsByUser
+        .computeIfAbsent(user, _ -> new Budget(userPermitCount, USER_ARROW_PERMIT_COUNT))
+        .runWithPermits(
+            permitCount,
+            arrowPermitCount,
+            () -> totalBudget.runWithPermits(permitCount, arrowPermitCount, reader));
   }
 
   /**

@@ -24,8 +24,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.arrow.flight.CallOptions;
 import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.FlightStream;
@@ -108,25 +110,11 @@ class ConcurrentDownloadTest {
   @Test
   void streamsAWideResultToManyFlightClients() {
     var allocator = new RootAllocator();
-    var option = new CredentialCallOption(new BearerCredentialWriter(secret));
     String sql = "SELECT " + listColumns("(i + %d) %% 2", 500) + " FROM range(8000) t(i)";
-    Ticket ticket = null;
+    Ticket ticket = getTicket(allocator, secret, sql);
     List<FlightStream> streams = new ArrayList<>();
     for (int index = 0; index < DOWNLOAD_COUNT; index++) {
-      FlightClient flightClient =
-          FlightClient.builder(
-                  allocator, Location.forGrpcInsecure("127.0.0.1", coordinator.flightPort()))
-              .build();
-      connections.add(flightClient);
-      if (ticket == null) {
-        ticket =
-            flightClient
-                .getInfo(FlightDescriptor.command(sql.getBytes(UTF_8)), option)
-                .getEndpoints()
-                .getFirst()
-                .getTicket();
-      }
-      streams.add(flightClient.getStream(ticket, option));
+      streams.add(connectFlightClient(allocator).getStream(ticket, createCredential(secret)));
       connections.add(streams.getLast());
     }
 
@@ -134,6 +122,52 @@ class ConcurrentDownloadTest {
         streams.stream().map(stream -> callAsync(() -> countRows(stream))).toList();
 
     assertThat(rowCounts).map(CompletableFuture::join).containsOnly(8000L);
+  }
+
+  @Test
+  void streamsAResultBesideAnotherUsersUnreadStreams() throws Exception {
+    client.getAccess().putUser("analyst", List.of());
+    String token = client.getAccess().createToken("analyst", null).secret();
+    var allocator = new RootAllocator();
+    Ticket ticket =
+        getTicket(allocator, token, "SELECT repeat('x', 400) || (i % 3) FROM range(200000) t(i)");
+    for (int index = 0; index < DOWNLOAD_COUNT; index++) {
+      FlightStream stream =
+          connectFlightClient(allocator).getStream(ticket, createCredential(token));
+      connections.add(stream);
+      // The schema directly precedes the reservation of memory.
+      assertThat(stream.getSchema().getFields()).hasSize(1);
+    }
+
+    try (FlightStream stream =
+        connectFlightClient(allocator)
+            .getStream(
+                getTicket(allocator, secret, "FROM range(1000)"),
+                createCredential(secret),
+                CallOptions.timeout(1, TimeUnit.MINUTES))) {
+      assertThat(countRows(stream)).isEqualTo(1000);
+    }
+  }
+
+  private FlightClient connectFlightClient(RootAllocator allocator) {
+    FlightClient flightClient =
+        FlightClient.builder(
+                allocator, Location.forGrpcInsecure("127.0.0.1", coordinator.flightPort()))
+            .build();
+    connections.add(flightClient);
+    return flightClient;
+  }
+
+  private Ticket getTicket(RootAllocator allocator, String token, String sql) {
+    return connectFlightClient(allocator)
+        .getInfo(FlightDescriptor.command(sql.getBytes(UTF_8)), createCredential(token))
+        .getEndpoints()
+        .getFirst()
+        .getTicket();
+  }
+
+  private static CredentialCallOption createCredential(String token) {
+    return new CredentialCallOption(new BearerCredentialWriter(token));
   }
 
   private static long countRows(FlightStream stream) {
