@@ -5,6 +5,7 @@
 - **Cause:** A table of the run is identified by its writers' texts and inputs, which omit the time.
 - **Fix:** The rerun adds a suffix to that id (`ClockKeys`), which derived tables inherit. Another suffix repeats queries, plain
   `CREATE`s and an overwrite that is the run's last write to its table. Other modifications report the input in `changed_inputs`.
-- **Failed attempts:** None. Counting the time as an ordinary change would repeat a named append at each retry of the `--rerun`.
+- **Failed attempts:** The first version also repeated an overwrite whose table a named append reads. Its new files repeated
+  the append at each retry of the `--rerun`, so such an overwrite is now reused.
 - **Cost:** An append or `MERGE` keeps the rows of the earlier time, as it does for its own `now()`.
 - **Test:** `RepetitionDecisionTest.repeatsTheReaderOfARerunCreationThatUsesTheClock` and `appendsOnceWhenARerunThatUsesTheClockIsRetried`.

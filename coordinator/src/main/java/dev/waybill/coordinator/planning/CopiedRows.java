@@ -5,7 +5,6 @@ import dev.waybill.common.type.Type;
 import dev.waybill.coordinator.record.WritePlan;
 import dev.waybill.coordinator.record.WritePlan.RowCopy;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.expression.ComparisonOperator;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.SpecialForm;
@@ -52,7 +51,13 @@ record CopiedRows(Scan scan, List<Column> columns, boolean isFiltered, @Nullable
       return;
     }
     Column column = rows.columns.get(key.columnIndex);
-    if (KeyValues.listOtherOrigins(query.root(), column, key.value).equals(List.of(rows.scan))) {
+    List<PlanNode> origins =
+        KeyValues.listOtherOrigins(query.root(), column, key.value).stream()
+            .filter(origin ->
+                origin.node().equals(rows.scan) || !origin.hasOnlyValue(key.value, query.tables()))
+            .map(KeyValues.Origin::node)
+            .toList();
+    if (origins.equals(List.of(rows.scan))) {
       String typeName = (column.type().isInteger() ? Type.BIGINT : column.type()).toString();
       plan.setKeyColumnId(
               IdDigests.deriveId(List.of(rows.scan.columnNames().get(key.columnIndex), typeName)))
@@ -79,7 +84,7 @@ record CopiedRows(Scan scan, List<Column> columns, boolean isFiltered, @Nullable
         Expressions.findColumns(condition).stream()
             .filter(column -> !isFiltered && columns.contains(column))
             .flatMap(column ->
-                KeyValues.matchComparison(condition, column, ComparisonOperator.NOT_EQUAL)
+                KeyValues.findExcludedValue(condition, column)
                     .map(value -> new Key(columns.indexOf(column), value))
                     .stream())
             .findFirst()

@@ -1,9 +1,13 @@
 package dev.waybill.coordinator.planning;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.waybill.common.type.Type;
 import dev.waybill.function.ConstantFolder;
+import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.ComparisonOperator;
+import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
@@ -13,12 +17,19 @@ import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.Union;
 import dev.waybill.sql.rewrite.Comparison;
+import dev.waybill.storage.table.ColumnBounds;
+import dev.waybill.storage.table.FileFilter;
+import dev.waybill.storage.table.TableSnapshot;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Finds the constants that a plan gives to a column, or compares with it. */
 final class KeyValues {
@@ -28,10 +39,45 @@ final class KeyValues {
 
   private KeyValues() {}
 
+  /** A node that produces rows, and its output that has their key. */
+  record Origin(PlanNode node, Column column) {
+    /** Returns whether the bounds of a scanned table prove that every key is {@code value}. */
+    boolean hasOnlyValue(String value, Map<String, TableSnapshot> tables) {
+      if (!(node instanceof Scan scan)) {
+        return false;
+      }
+      TableSnapshot table = Objects.requireNonNull(tables.get(scan.tableName()));
+      ColumnBounds bounds =
+          table
+              .selectFiles(FileFilter.ALL_FILES)
+              .computeBounds(table.schema().findFieldIndex(scan.getColumnName(column)));
+      return !bounds.mayHaveNull()
+          && (!bounds.mayHaveValues()
+              || Stream.of(
+                      Optional.ofNullable(bounds.minimum()), Optional.ofNullable(bounds.maximum()))
+                  .allMatch(bound -> bound.map(Origin::formatBound).equals(Optional.of(value))));
+    }
+
+    private static String formatBound(Object bound) {
+      return bound instanceof byte[] bytes ? new String(bytes, UTF_8) : bound.toString();
+    }
+  }
+
+  /** Returns the only value, besides NULL, of {@code column} that {@code condition} rejects. */
+  static Optional<String> findExcludedValue(Expression condition, Column column) {
+    return condition instanceof Call call && call.function() == CoreFunction.NOT
+        ? matchComparison(call.arguments().getFirst(), column, ComparisonOperator.EQUAL)
+        : matchComparison(condition, column, ComparisonOperator.NOT_EQUAL);
+  }
+
   /** Returns the text of the constant if {@code condition} is {@code column operator constant}. */
-  static Optional<String> matchComparison(
+  private static Optional<String> matchComparison(
       Expression condition, Column column, ComparisonOperator operator) {
-    return Optional.ofNullable(Comparison.match(ConstantFolder.foldConstants(condition)))
+    Expression comparison =
+        condition instanceof Call call && call.function() == CoreFunction.IS_NOT_DISTINCT_FROM
+            ? new Call(ComparisonOperator.EQUAL, call.arguments(), call.type())
+            : condition;
+    return Optional.ofNullable(Comparison.match(ConstantFolder.foldConstants(comparison)))
         .filter(match -> match.operator() == operator && removeCast(match.value()).equals(column))
         .flatMap(match -> formatValue(match.literal()));
   }
@@ -39,7 +85,7 @@ final class KeyValues {
   /**
    * Returns the origins of the rows of {@code node} whose {@code column} may not be {@code value}.
    */
-  static List<PlanNode> listOtherOrigins(PlanNode node, Column column, String value) {
+  static List<Origin> listOtherOrigins(PlanNode node, Column column, String value) {
     return switch (node) {
       case Filter filter ->
           Expressions.splitConjuncts(filter.condition()).stream()
@@ -52,7 +98,7 @@ final class KeyValues {
         yield switch (removeCast(ConstantFolder.foldConstants(source))) {
           case Column input -> listOtherOrigins(project.input(), input, value);
           case Literal literal when formatValue(literal).equals(Optional.of(value)) -> List.of();
-          default -> List.of(node);
+          default -> List.of(new Origin(node, column));
         };
       }
       case Sort sort -> listOtherOrigins(sort.input(), column, value);
@@ -70,7 +116,7 @@ final class KeyValues {
             .flatMap(input -> listOtherOrigins(input, input.outputs().get(index), value).stream())
             .toList();
       }
-      default -> List.of(node);
+      default -> List.of(new Origin(node, column));
     };
   }
 

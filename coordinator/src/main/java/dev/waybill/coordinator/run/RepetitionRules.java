@@ -250,11 +250,12 @@ final class RepetitionRules {
         && target.listLaterRowChanges().isEmpty();
   }
 
-  /** Another time alone must not displace a modification, which it never repeats. */
+  /** Another time alone must neither undo a modification nor change its input files. */
   private boolean canOverwriteForClock(QuerySummary committed) {
     return committed.getCatalogChange().getIsBlindOverwrite()
         && inputs.hasOtherClock(committed)
-        && target.isLatestWriteOfRun(committed);
+        && target.isLatestWriteOfRun(committed)
+        && !target.isInputOfLaterModification();
   }
 
   private Decision repeatIfNamed(QuerySummary committed) {
@@ -325,9 +326,6 @@ final class RepetitionRules {
         advancesClock
             ? LoggedRun.getOrderKey(statement.run.logged.getRecord())
             : previous.getClockKey());
-    if (!isUndone && !isChanged(committed) && canOverwriteForClock(committed)) {
-      repetition.setRetainedContentId(Catalog.findWrittenContentId(committed));
-    }
     return repetition.build();
   }
 

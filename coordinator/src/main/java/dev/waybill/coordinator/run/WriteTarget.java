@@ -11,9 +11,12 @@ import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryRecords;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -183,6 +186,23 @@ final class WriteTarget {
   boolean isLatestWriteOfRun(QuerySummary write) {
     return listPrecedingRunKeysSince(write).isEmpty()
         && streamLaterWrites().allMatch(later -> later.record.getWrite().getKeepsRows());
+  }
+
+  /** Returns whether a later modification reads this table, also through created tables. */
+  boolean isInputOfLaterModification() {
+    Set<String> derivedNames = new HashSet<>(Set.of(getName()));
+    List<ActiveStatement> statements = statement.run.statements;
+    for (ActiveStatement later : statements.subList(statement.index + 1, statements.size())) {
+      if (later.record.hasWrite()
+          && !later.record.getWrite().getKeepsRows()
+          && !Collections.disjoint(derivedNames, later.record.getReadNamesList())) {
+        if (!removesName(later)) {
+          return true;
+        }
+        derivedNames.add(later.record.getWrite().getName());
+      }
+    }
+    return false;
   }
 
   boolean isQueryOfStatement(String queryId) {

@@ -278,14 +278,9 @@ public record Catalog(Map<String, CatalogEntry> entries) {
   public CatalogChange bindModification(QuerySummary summary) {
     CatalogChange.Builder change = summary.getCatalogChange().toBuilder();
     CatalogEntry base = getModifiedEntry(summary);
-    String contentId = combineContentIds(computeContentId(summary), getContentId(base));
-    String retainedId = summary.getSubmission().getRepeatedWrite().getRetainedContentId();
     change
         .getStateBuilder()
-        .setContentId(
-            retainedId.isEmpty()
-                ? contentId
-                : ClockKeys.advanceKey(retainedId, ClockKeys.getKey(contentId)));
+        .setContentId(combineContentIds(computeContentId(summary), getContentId(base)));
     return change.setBaseQueryId(base.getQueryId()).build();
   }
 

@@ -337,6 +337,46 @@ class RepetitionDecisionTest extends WriteFixture {
   }
 
   @Test
+  void repeatsNoAppendBehindAnOverwriteWhoseInputUsesTheClock() {
+    runSql("CREATE TABLE t (v TIMESTAMP)", "CREATE TABLE history (v TIMESTAMP)");
+    String script =
+        """
+        a: CREATE TABLE s AS SELECT now()::TIMESTAMP AS v; INSERT OVERWRITE t FROM s;
+        CREATE TABLE copied AS FROM t; INSERT INTO history FROM copied
+        """;
+    runNight(1, script);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a#1", "a"), script))).endsWith("a reused");
+    assertThat(runSql("SELECT count(*) FROM history")).isEqualTo("[[1]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          day IS DISTINCT FROM :day | day = :day  | executed                | [[1], [2], [3]]
+          NOT day = :day            | day = :day  | executed                | [[1], [2], [3]]
+          day <> :day               | day <= :day | WRITE_ALREADY_COMMITTED | [[1], [1], [2]]
+          """)
+  void repeatsARewriteFromAStagingTableOnlyIfEachNightStagedItsOwnDay(
+      String copyCondition, String stagingCondition, String expectedOutcome, String expectedRows) {
+    runSql("CREATE TABLE t (v INTEGER, day BIGINT)");
+    String script =
+        "a: CREATE TEMP TABLE s AS FROM feed WHERE %s; CREATE OR REPLACE TABLE t AS FROM t WHERE %s UNION ALL FROM s"
+            .formatted(stagingCondition, copyCondition);
+    for (int day = 1; day <= 2; day++) {
+      writeFeed(day, day);
+      runNight(day, script);
+    }
+    writeFeed(1, 3);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a"), script)))
+        .endsWith("a " + expectedOutcome);
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo(expectedRows);
+  }
+
+  @Test
   void repeatsARowChangeBesideALaterRunsRows() {
     runSql(PARTITIONED);
     runSql("INSERT INTO t VALUES (1, 1), (2, 1), (3, 1)");
