@@ -14,5 +14,5 @@ A worker on another host read new content under the old version, and pruning tru
 | **The coordinator checks the snapshot's files before each commit** | One `stat` per file, shared by concurrent queries. Not needed for S3 or for formats with immutable files |
 
 The check ignores a file whose size or modification time changed: readers detect that, and a query that prunes it is
-correct for its snapshot. `chmod` also changes the change time, so the first such change of a file restarts the query
-and records a digest of the content, and later ones compare that digest. The cost on a large local table was not measured.
+correct for its snapshot. `chmod` also changes the change time, so it restarts the query;
+comparing digests instead [missed rewrites](bug-alternating-rewrite-is-undetected.md). The cost on a large local table was not measured.

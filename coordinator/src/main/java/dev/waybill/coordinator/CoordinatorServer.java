@@ -1,5 +1,8 @@
 package dev.waybill.coordinator;
 
+import java.util.concurrent.CompletableFuture;
+import dev.waybill.protocol.MetadataMessages;
+import dev.waybill.protocol.message.StoreOrigin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waybill.common.error.ErrorCode;
@@ -76,6 +79,7 @@ public final class CoordinatorServer implements AutoCloseable {
             config,
             store,
             clusterId,
+MountGuard.findCreationTime(store, StoreKeys.CLUSTER_ID).map(time -> MetadataMessages.describeStore(store.getUri(), time)).orElse(StoreOrigin.getDefaultInstance()),
             planner,
             task -> plannerPool.execute(() -> planningMemory.runTask(task)),
             storePool,
@@ -99,6 +103,11 @@ public final class CoordinatorServer implements AutoCloseable {
 
   public QueryService getQueryService() {
     return queryService;
+  }
+
+  /** Completes with an error if the cluster's store is mounted over this one. The process must exit. */
+  public CompletableFuture<WaybillException> getStoreReplacement() {
+    return leadership.getStoreReplacement();
   }
 
   /** Returns the bound address at which workers connect. */

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator;
 
+import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.thread.ThreadPools;
@@ -76,6 +77,7 @@ final class LeaderTerm implements ConnectionListener {
       CoordinatorConfig config,
       ObjectStore store,
       String clusterId,
+      StoreOrigin storeOrigin,
       Planner planner,
       Executor plannerPool,
       Executor storePool,
@@ -90,6 +92,7 @@ final class LeaderTerm implements ConnectionListener {
   private volatile @Nullable AccessPolicy accessPolicy;
   private volatile Exit unrecordedExit = Exit.NORMAL;
   private volatile boolean isStoreFull;
+  private volatile @Nullable String conflictingHost;
 
   private LeaderTerm() {}
 
@@ -116,6 +119,11 @@ final class LeaderTerm implements ConnectionListener {
   /** Returns whether this term ended because the store had no space for the log. */
   boolean isStoreFull() {
     return isStoreFull;
+  }
+
+  /** See {@link Scheduler#findConflictingHost}. */
+  @Nullable String findConflictingHost() {
+    return conflictingHost;
   }
 
   /** Returns whether recovery is complete and the term has not ended. */
@@ -237,6 +245,7 @@ final class LeaderTerm implements ConnectionListener {
                 resources.config().buildId(),
                 resources.clusterId(),
                 fencedLog.getStoreToken(),
+resources.storeOrigin(),
                 Runtime.getRuntime().maxMemory() / 2,
                 InstantSource.system(),
                 log,
@@ -340,6 +349,7 @@ final class LeaderTerm implements ConnectionListener {
     long nextTickNanos = System.nanoTime() + tickNanos;
     long batchStartNanos = System.nanoTime();
     while (!isEnded()) {
+      conflictingHost = scheduler.findConflictingHost().orElse(null);
       scheduler.finishEvents();
       int otherQueryCount =
           Math.clamp(scheduler.getRunningQueryCount() - 1L, 0, MAX_PACING_QUERY_COUNT);

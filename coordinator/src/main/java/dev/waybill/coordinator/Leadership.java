@@ -1,5 +1,10 @@
 package dev.waybill.coordinator;
 
+import java.util.concurrent.CompletableFuture;
+import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.MountGuard;
+import dev.waybill.protocol.StoreKeys;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.cache.CacheBuilder;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -39,6 +44,7 @@ final class Leadership implements ConnectionListener, AutoCloseable {
   private final LeaderLease lease;
   private final StandbyBeacon beacon;
   private final FullStoreRecovery fullStoreRecovery;
+  private final CompletableFuture<WaybillException> storeReplacement = new CompletableFuture<>();
   private final Set<String> coordinatorUrls =
       Collections.newSetFromMap(
           CacheBuilder.newBuilder()
@@ -88,6 +94,10 @@ final class Leadership implements ConnectionListener, AutoCloseable {
             this::pollLease, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
+  CompletableFuture<WaybillException> getStoreReplacement() {
+    return storeReplacement;
+  }
+
   @Nullable LeaderTerm findTerm() {
     return term;
   }
@@ -104,13 +114,20 @@ final class Leadership implements ConnectionListener, AutoCloseable {
     return current;
   }
 
-  /** Throws NOT_LEADER on a standby, and while the lease has expired, so that clients move on. */
+  /** Throws NOT_LEADER, so that clients move on, on a standby, while the lease has expired, and on the wrong store. */
   LeaderTerm getServingTerm() {
     LeaderTerm current = getCurrentTerm();
     if (System.nanoTime() - servingDeadlineNanos > 0) {
       throw new WaybillException(
           ErrorCode.NOT_LEADER,
           "This coordinator cannot renew its lease in the store " + resources.store().getUri());
+    }
+    String conflictingHost = current.findConflictingHost();
+    if (conflictingHost != null) {
+      throw new WaybillException(
+          ErrorCode.NOT_LEADER,
+          "The store %s is probably not mounted on this coordinator's host: the worker on %s has the store of another cluster"
+              .formatted(resources.store().getUri(), conflictingHost));
     }
     return current;
   }
@@ -170,6 +187,7 @@ final class Leadership implements ConnectionListener, AutoCloseable {
   private void pollLease() {
     try {
       long startNanos = System.nanoTime();
+      detectOlderStore();
       freeSpaceIfStoreIsFull();
       updateTerm();
       lastPollNanos = startNanos;
@@ -191,6 +209,21 @@ final class Leadership implements ConnectionListener, AutoCloseable {
       isStoreFull =
           WaybillException.from(e).getCode() == ErrorCode.DISK_FULL
               && System.nanoTime() - lastPollNanos > AsyncRecordLog.STORE_TIMEOUT.toNanos();
+    }
+  }
+
+  private void detectOlderStore() {
+    ObjectStore store = resources.store();
+    if (MountGuard.findCreationTime(store, StoreKeys.CLUSTER_ID)
+        .filter(time -> time.toEpochMilli() < resources.storeOrigin().getCreationMillis())
+        .flatMap(_ -> store.readObject(StoreKeys.CLUSTER_ID))
+        .filter(id -> !new String(id, UTF_8).equals(resources.clusterId()))
+        .isPresent()) {
+      storeReplacement.complete(
+          new WaybillException(
+              ErrorCode.STORE_UNAVAILABLE,
+              "The store of an older cluster was mounted at %s; start this coordinator again"
+                  .formatted(store.getUri())));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.waybill.protocol;
 
+import java.time.Instant;
+import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.metadata.LocationDelta;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
@@ -16,6 +18,10 @@ import java.util.function.UnaryOperator;
 /** Converts directory entries and location tables to and from their messages. */
 public final class MetadataMessages {
   private MetadataMessages() {}
+
+  public static StoreOrigin describeStore(String uri, Instant creationTime) {
+    return StoreOrigin.newBuilder().setUri(uri).setCreationMillis(creationTime.toEpochMilli()).build();
+  }
 
   public static WorkerDescription describeWorker(
       UUID incarnation, String host, int shufflePort, int slotCount) {

@@ -1,5 +1,7 @@
 package dev.waybill.worker;
 
+import dev.waybill.protocol.MetadataMessages;
+import dev.waybill.protocol.message.StoreOrigin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -99,6 +101,13 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
       mountGuard = MountGuard.open(store, StoreKeys.CLUSTER_ID, clusterId);
     }
     return clusterId;
+  }
+
+  @Override
+  public StoreOrigin readStoreOrigin() {
+    return MountGuard.findCreationTime(environment.store(), StoreKeys.CLUSTER_ID)
+        .map(time -> MetadataMessages.describeStore(environment.store().getUri(), time))
+        .orElse(StoreOrigin.getDefaultInstance());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.waybill.cli.process;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.waybill.cli.client.LeaderConnection;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.cluster.CrashReporter;
@@ -44,6 +45,9 @@ import picocli.CommandLine.Option;
     name = "coordinator",
     description = "Runs a coordinator in the foreground. It is a standby while another one leads.")
 public final class CoordinatorCommand implements Callable<Integer> {
+  /** Running workers connect within this time, and so reveal an unmounted store before any client uses it. */
+  private static final Duration WORKER_CONNECTION_DELAY = Duration.ofMillis(1500);
+
   @Mixin ServerOptions options = new ServerOptions();
 
   @Option(
@@ -170,7 +174,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
             SchedulerOptions.of(maxRunningQueries, workerTimeout, resultRetention));
     var tablePolicy =
         new TableAccessPolicy(Stream.concat(dataRoots.stream(), tableRoots.stream()).toList());
-    var refusal = new CompletableFuture<UsageException>();
+    var refusal = new CompletableFuture<RuntimeException>();
     var coordinator =
         CoordinatorServer.start(
             config,
@@ -180,6 +184,10 @@ public final class CoordinatorCommand implements Callable<Integer> {
     if (options.temporaryClusterDirectory == null) {
       // Releasing the lease lets a standby take over at once.
       Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close));
+    }
+    var _ = coordinator.getStoreReplacement().thenAccept(refusal::complete);
+    if (localClusterDirectory == null && !ObjectStores.isRemote(options.storeUri)) {
+      Uninterruptibles.sleepUninterruptibly(WORKER_CONNECTION_DELAY);
     }
     // Coordinators share one certificate. Sharing the TLS context lets them keep their connections.
     var peerConnection =

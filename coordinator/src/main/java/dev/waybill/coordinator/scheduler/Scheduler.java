@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler;
 
+import java.util.Optional;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.waybill.coordinator.cluster.ClusterEvent;
 import dev.waybill.coordinator.cluster.ClusterStatus;
@@ -229,6 +230,11 @@ public final class Scheduler implements ConnectionListener {
     shortQueries.dispatchTasks(executions);
     unflushedConnections.forEach(Connection::flush);
     unflushedConnections.clear();
+  }
+
+  /** Returns the host of a worker that shows this coordinator's store not to be the cluster's. */
+  public Optional<String> findConflictingHost() {
+    return workers.findConflictingHost();
   }
 
   public int getRunningQueryCount() {

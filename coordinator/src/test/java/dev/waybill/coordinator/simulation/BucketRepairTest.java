@@ -1,5 +1,9 @@
 package dev.waybill.coordinator.simulation;
 
+import java.util.stream.IntStream;
+import dev.waybill.protocol.worker.TaskOutcome;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.coordinator.cluster.Metric;
@@ -131,6 +135,21 @@ class BucketRepairTest {
 
     assertThat(countReaderTasks()).isLessThan(512);
     assertThat(wideReader.isFinished()).isFalse();
+  }
+
+  @Test
+  void retriesTasksWhileMoreBucketCountsAreInUseThanTheLogRetains() {
+    cluster.taskDurationMillis = task -> task.getPlanStageId() == 1 ? 2000 : 1;
+    var failure = new TaskOutcome.Failed(new WaybillException(ErrorCode.INTERNAL_ERROR, "test"));
+    cluster.taskInterceptor = task -> task.getPlanStageId() == 1 ? failure : null;
+
+    List<SimulatedClient> readers =
+        IntStream.rangeClosed(2, 9)
+            .mapToObj(count -> cluster.submitQuery(SyntheticQuery.createBucketReader(1, count, Volume.TINY)))
+            .toList();
+
+    readers.forEach(reader ->
+        assertThat(cluster.awaitOutcome(reader).error().code()).isEqualTo(ErrorCode.INTERNAL_ERROR));
   }
 
   private List<SimulatedClient> runHalfOfPass() {

@@ -159,6 +159,21 @@ class LinkFailureTest {
   }
 
   @Test
+  void continuesOnTheSideOfAPartitionThatReachesTheStore() {
+    var cluster = SimulatedCluster.start(3, 1);
+    cluster.network.blockLink("worker-2", "worker-0");
+    cluster.network.blockLink("worker-2", "worker-1");
+    cluster.awaitSuccess(submitAndSealFirstStage(cluster, 6));
+    assertThat(listExcludedHosts(cluster)).containsExactly("worker-2");
+    var failure = new TaskOutcome.Failed(new WaybillException(ErrorCode.STORE_UNAVAILABLE, "timeout"));
+    cluster.taskInterceptor = task -> task.worker().process.host.equals("worker-2") ? null : failure;
+
+    cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createChain(2, 4, Volume.LARGE)));
+
+    assertThat(listExcludedHosts(cluster)).containsExactlyInAnyOrder("worker-0", "worker-1");
+  }
+
+  @Test
   void resignsOnTheMinoritySideOfAPartitionUnderLoad() {
     var cluster = SimulatedCluster.start(3, 1);
     SimulatedCoordinator leader = cluster.findLeader();

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.simulation;
 
+import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.log.FencedLog;
 import dev.waybill.coordinator.log.LeaderLease;
@@ -160,6 +161,7 @@ final class SimulatedCoordinator implements ConnectionListener {
                 buildId,
                 SimulatedCluster.CLUSTER_ID,
                 StoreToken.getDefaultInstance(),
+StoreOrigin.getDefaultInstance(),
                 SimulatedCluster.MAX_METADATA_BYTES,
                 () -> Instant.ofEpochMilli(events.getNowMillis() + clockSkewMillis),
                 log,

@@ -1,5 +1,7 @@
 package dev.waybill.protocol.transport;
 
+import jdk.net.ExtendedSocketOptions;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -18,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure completes the close future.
 public final class ControlConnector implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
+  /** A standby sends nothing, so only a probe reveals that its host has restarted. */
+  private static final int KEEPALIVE_SECONDS = 1;
+
   private static final int MIN_RECONNECT_DELAY_MILLIS = 20;
   private static final int MAX_RECONNECT_DELAY_MILLIS = 500;
   private static final Executor RESOLVER_THREADS =
@@ -60,6 +66,9 @@ public final class ControlConnector implements AutoCloseable {
             .group(eventLoop)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(ChannelOption.SO_KEEPALIVE, true)
+            .option(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_SECONDS)
+            .option(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEPALIVE_SECONDS)
             .handler(
                 new ChannelInitializer<>() {
                   @Override

@@ -1,5 +1,7 @@
 package dev.waybill.protocol.worker;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import dev.waybill.common.thread.ThreadPools;
 import dev.waybill.protocol.transport.ControlConnector;
 import dev.waybill.protocol.transport.TransportSecurity;
@@ -23,6 +25,8 @@ public final class CoordinatorClient implements AutoCloseable {
                   .factory(),
               NioIoHandler.newFactory())
           .next();
+  private final ExecutorService storeThread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store-check").daemon().factory());
   private final WorkerSession session;
   private final List<ControlConnector> connectors;
 
@@ -32,7 +36,7 @@ public final class CoordinatorClient implements AutoCloseable {
       TransportSecurity security,
       WorkerProperties properties,
       WorkerBackend backend) {
-    session = new WorkerSession(properties, backend, eventLoop);
+    session = new WorkerSession(properties, backend, eventLoop, storeThread, coordinatorAddresses.size());
     connectors =
         coordinatorAddresses.stream()
             .map(address -> new ControlConnector(eventLoop, address, security, session))
@@ -66,6 +70,7 @@ public final class CoordinatorClient implements AutoCloseable {
     if (!eventLoop.isShuttingDown()) {
       connectors.forEach(ControlConnector::close);
       eventLoop.parent().shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+      storeThread.shutdownNow();
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.waybill.protocol.worker;
 
+import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.metadata.FetchActivity;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
@@ -14,8 +15,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The task runner and shuffle storage that a {@link WorkerSession} controls. All calls come from
- * one control thread, which also sends heartbeats, so they must not wait for tasks.
+ * The task runner and shuffle storage that a {@link WorkerSession} controls. Calls come from one
+ * control thread, which also sends heartbeats, so they must not wait for tasks. Those that may
+ * block come from one other thread.
  */
 public interface WorkerBackend {
   /** Returns the random id of the current incarnation. */
@@ -26,6 +28,11 @@ public interface WorkerBackend {
 
   /** Reads {@code StoreKeys.CLUSTER_ID} from the store; returns "" if absent. May block. */
   String readClusterId();
+
+  /** May block. */
+  default StoreOrigin readStoreOrigin() {
+    return StoreOrigin.getDefaultInstance();
+  }
 
   /** Returns the id under which this process reports its crash, or "" if it reports none. */
   default String getCrashReportId() {

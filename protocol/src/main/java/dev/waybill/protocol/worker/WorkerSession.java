@@ -1,5 +1,8 @@
 package dev.waybill.protocol.worker;
 
+import java.util.Optional;
+import java.util.HashMap;
+import dev.waybill.protocol.message.StoreOrigin;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.waybill.common.environment.EnvironmentFingerprint;
 import dev.waybill.common.error.ErrorCode;
@@ -71,9 +74,15 @@ public final class WorkerSession implements ConnectionListener {
     }
   }
 
+  /** What this worker's store held when a leader announced {@code token}. */
+  private record StoreCheck(StoreToken token, boolean hasToken, String clusterId, StoreOrigin origin) {}
+
   private final WorkerProperties properties;
   private final WorkerBackend backend;
   private final Executor controlThread;
+  private final Executor storeThread;
+  private final int coordinatorCount;
+  private final Map<Connection, CompletableFuture<StoreCheck>> pendingChecks = new HashMap<>();
   private final MetadataCache metadata = new MetadataCache();
   private final Set<StageId> heldStageIds = new LinkedHashSet<>();
   private final CompletableFuture<Void> registration = new CompletableFuture<>();
@@ -83,12 +92,21 @@ public final class WorkerSession implements ConnectionListener {
   private @Nullable TaskCommandHandler taskCommands;
   private long highestEpoch;
   private int workerId;
-  private String clusterId = "";
-  private @Nullable StoreToken verifiedToken;
+  private @Nullable StoreCheck passedCheck;
   private boolean isDraining;
   private long millisWithoutLeader;
 
+  /** Confined to {@link #storeThread}. */
+  private String clusterId = "";
+
+  /** Creates a session whose {@code backend} never blocks. */
   public WorkerSession(WorkerProperties properties, WorkerBackend backend, Executor controlThread) {
+    this(properties, backend, controlThread, Runnable::run, 1);
+  }
+
+  WorkerSession(WorkerProperties properties, WorkerBackend backend, Executor controlThread, Executor storeThread, int coordinatorCount) {
+    this.storeThread = storeThread;
+    this.coordinatorCount = coordinatorCount;
     this.properties = properties;
     this.backend = backend;
     this.controlThread = controlThread;
@@ -160,9 +178,8 @@ public final class WorkerSession implements ConnectionListener {
     if (current != null && current.connection.equals(connection)) {
       handleMessage(current, message);
       current.receivedDigest.addFrame(frame);
-    } else if (message.hasLeaderAnnouncement()
-        && message.getLeaderAnnouncement().getEpoch() >= highestEpoch) {
-      registerWithLeader(connection, message.getLeaderAnnouncement());
+    } else if (message.hasLeaderAnnouncement()) {
+      checkAnnouncement(connection, message.getLeaderAnnouncement());
     } else {
       connection.close();
     }
@@ -170,6 +187,7 @@ public final class WorkerSession implements ConnectionListener {
 
   @Override
   public void onClosed(Connection connection) {
+    Optional.ofNullable(pendingChecks.remove(connection)).ifPresent(check -> check.cancel(false));
     if (leader != null && leader.connection.equals(connection)) {
       LOGGER.info(
           "Worker {} lost the connection to the leader of epoch {}", workerId, highestEpoch);
@@ -177,24 +195,64 @@ public final class WorkerSession implements ConnectionListener {
     }
   }
 
-  private void registerWithLeader(Connection connection, LeaderAnnouncement announcement) {
+  /** Reads the store on another thread, because heartbeats must continue while it stalls. */
+  private void checkAnnouncement(Connection connection, LeaderAnnouncement announcement) {
+    StoreToken token = announcement.getStoreToken();
+    CompletableFuture<StoreCheck> check =
+        passedCheck != null && passedCheck.token().equals(token)
+            ? CompletableFuture.completedFuture(passedCheck)
+            : CompletableFuture.supplyAsync(() -> readStore(token), storeThread);
+    pendingChecks.put(connection, check);
+    var _ =
+        check.whenCompleteAsync(
+            (result, failure) -> {
+              if (!pendingChecks.remove(connection, check)) {
+                return;
+              }
+              if (failure == null) {
+                handleAnnouncement(connection, announcement.getEpoch(), result);
+              } else {
+                LOGGER.warn(
+                    "Reading the store token of epoch {} failed: {}",
+                    announcement.getEpoch(),
+                    WaybillException.from(failure).getMessage());
+                connection.close();
+              }
+            },
+            check.isDone() ? Runnable::run : controlThread);
+  }
+
+  private StoreCheck readStore(StoreToken token) {
+    boolean hasToken = backend.hasStoreToken(token);
     if (clusterId.isEmpty()) {
       clusterId = backend.readClusterId();
     }
-    StoreToken token = announcement.getStoreToken();
-    boolean hasStoreToken = token.equals(verifiedToken) || backend.hasStoreToken(token);
-    if (hasStoreToken) {
-      verifiedToken = token;
-    } else if (taskCommands != null) {
+    return new StoreCheck(token, hasToken, clusterId, backend.readStoreOrigin());
+  }
+
+  private void handleAnnouncement(Connection connection, long epoch, StoreCheck check) {
+    if (check.hasToken()) {
+      if (epoch < highestEpoch) {
+        connection.close();
+        return;
+      }
+      passedCheck = check;
+      highestEpoch = epoch;
+    } else if (leader != null
+        || (coordinatorCount > 1 && millisWithoutLeader < MAX_FAILOVER_MILLIS)) {
       LOGGER.warn("Ignoring a coordinator that leads on another store");
+      // The registration tells that coordinator of this store. Its refusal is not read.
+      connection.send(createRegistration(check).build().toByteArray());
       connection.close();
       return;
     }
     disconnectLeader();
-    highestEpoch = announcement.getEpoch();
     leader = new LeaderConnection(connection);
-    leader.send(
-        WorkerMessage.newBuilder()
+    leader.send(createRegistration(check));
+  }
+
+  private WorkerMessage.Builder createRegistration(StoreCheck check) {
+    return         WorkerMessage.newBuilder()
             .setRegistration(
                 Registration.newBuilder()
                     .setWorker(
@@ -206,15 +264,15 @@ public final class WorkerSession implements ConnectionListener {
                     .setWorkerId(workerId)
                     .setBuildId(properties.buildId())
                     .setEnvironment(EnvironmentFingerprint.getCurrent().getDescription())
-                    .setClusterId(clusterId)
+                    .setClusterId(check.clusterId()).setStoreOrigin(check.origin())
                     .setCrashReportId(backend.getCrashReportId())
-                    .setLacksStoreToken(!hasStoreToken)
+                    .setLacksStoreToken(!check.hasToken())
                     .setMemoryBytes(properties.memoryBytes())
                     .setCacheId(properties.cacheId())
                     .setCacheBytes(properties.cacheBytes())
                     .setProcessId(properties.processId())
                     .setDataDirectory(properties.dataDirectory())
-                    .addAllHeldStageIds(heldStageIds.stream().map(StageId::value).toList())));
+                    .addAllHeldStageIds(heldStageIds.stream().map(StageId::value).toList()));
   }
 
   private void disconnectLeader() {

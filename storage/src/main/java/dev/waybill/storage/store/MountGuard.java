@@ -1,5 +1,7 @@
 package dev.waybill.storage.store;
 
+import java.util.Optional;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waybill.common.error.ErrorCode;
@@ -36,6 +38,13 @@ public final class MountGuard implements AutoCloseable {
     var guard = new MountGuard(store, idKey, id);
     OPEN_GUARDS.add(guard);
     return guard;
+  }
+
+  /** Returns when the object {@code idKey} was written. Empty if absent or in a remote store. */
+  public static Optional<Instant> findCreationTime(ObjectStore store, String idKey) {
+    return ObjectStores.isRemote(store.getUri())
+        ? Optional.empty()
+        : store.findObject(idKey).map(id -> FileVersions.parseModificationTime(id.version()));
   }
 
   /** Returns whether a guard covers {@code path}, and throws if its store is not mounted. */

@@ -23,7 +23,6 @@ public final class FileCatalog {
   private final Optional<ExternalCatalogs> externalCatalogs;
   private final CoalescingExecutor<TableLocation, TableSnapshot> resolver;
   private final CoalescingExecutor<TableLocation, TableSnapshot> confinedResolver;
-  private final RewriteDetector rewriteDetector = new RewriteDetector();
   private final CoalescingExecutor<TableSnapshot, TableSnapshot> verifier =
       new CoalescingExecutor<>("table-verifier-", this::verifyFiles);
 
@@ -111,7 +110,7 @@ public final class FileCatalog {
     Path root = Path.of(snapshot.uri());
     snapshot
         .files()
-        .forEach(file -> rewriteDetector.verifyFile(root.resolve(file.path()), file.toObject()));
+        .forEach(file -> RewriteDetector.verifyFile(root.resolve(file.path()), file.toObject()));
     return snapshot;
   }
 

@@ -1,5 +1,20 @@
 package dev.waybill.testing.fault;
 
+import dev.waybill.protocol.transport.ControlConnector;
+import dev.waybill.protocol.transport.ConnectionListener;
+import dev.waybill.protocol.transport.Connection;
+import dev.waybill.protocol.message.WorkerMessage;
+import dev.waybill.protocol.message.Registration;
+import dev.waybill.protocol.MetadataMessages;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.UUID;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -137,6 +152,73 @@ class StoreIdentityTest {
 
     assertThat(service.awaitQuery(submitQuery("SELECT 3"), TIMEOUT).error())
         .hasFieldOrPropertyWithValue("code", ErrorCode.IO_ERROR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesClientsIfAWorkerHasTheStoreOfAnOlderCluster(boolean hasOwnWorker) throws IOException {
+    if (hasOwnWorker) {
+      startWorker("store");
+    }
+
+    registerForeignWorker(service.getStore().getUri(), Instant.EPOCH);
+
+    Polling.waitUntil("the coordinator refuses clients", () -> !service.getClusterStatus().isLeader());
+    assertThatThrownBy(() -> submitQuery("CREATE VIEW v AS SELECT 1 AS x"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_LEADER)
+        .hasMessageContaining("not mounted");
+  }
+
+  @Test
+  void servesBesideWorkersOfANewerClusterOrAnotherUri() throws IOException {
+    registerForeignWorker("/other", Instant.EPOCH);
+    startWorker("store");
+    registerForeignWorker(service.getStore().getUri(), Instant.now().plusSeconds(60));
+
+    assertThat(readRows(submitQuery("SELECT 'c'"))).containsExactly(List.of("c"));
+  }
+
+  @Test
+  void requestsARestartWhenAnOlderStoreIsMounted() throws IOException {
+    Path idFile = Files.createDirectory(directory.resolve("older")).resolve(StoreKeys.CLUSTER_ID);
+    Files.setLastModifiedTime(Files.writeString(idFile, "older"), FileTime.from(Instant.EPOCH));
+
+    mountDirectory("coordinator-mount", "older");
+
+    assertThat(coordinator.getStoreReplacement().join()).hasMessageContaining("older cluster");
+  }
+
+  /** Sends what a worker sends on a host where {@code storeUri} holds another cluster. */
+  private void registerForeignWorker(String storeUri, Instant creationTime) {
+    var registration =
+        Registration.newBuilder()
+            .setWorker(MetadataMessages.describeWorker(new UUID(1, 1), "other-host", 1, 1))
+            .setClusterId("other")
+            .setLacksStoreToken(true)
+            .setStoreOrigin(MetadataMessages.describeStore(storeUri, creationTime));
+    var refusal = new CompletableFuture<Connection>();
+    var listener =
+        new ConnectionListener() {
+          @Override
+          public void onConnected(Connection connection) {
+            connection.send(WorkerMessage.newBuilder().setRegistration(registration).build().toByteArray());
+            connection.flush();
+          }
+
+          @Override
+          public void onFrame(Connection connection, byte[] frame) {}
+
+          @Override
+          public void onClosed(Connection connection) {
+            refusal.complete(connection);
+          }
+        };
+    var eventLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    try (var _ = new ControlConnector(eventLoops.next(), coordinator.getControlAddress(), SECURITY, listener)) {
+      refusal.join();
+    } finally {
+      eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
   }
 
   private void copyIdentity(String targetName) {

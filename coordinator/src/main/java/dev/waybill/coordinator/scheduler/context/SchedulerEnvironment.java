@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler.context;
 
+import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.coordinator.planning.Planner;
 import dev.waybill.coordinator.state.QueryArchive;
 import dev.waybill.protocol.message.StoreToken;
@@ -25,6 +26,7 @@ public record SchedulerEnvironment(
     String buildId,
     String clusterId,
     StoreToken storeToken,
+    StoreOrigin storeOrigin,
     long maxMetadataBytes,
     InstantSource clock,
     RecordLog log,

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
+import dev.waybill.coordinator.planning.TaskLayout;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.cluster.Metric;
@@ -84,6 +85,13 @@ final class BucketDispatcher {
         ? pool.findCacheOwner(
             context.state.getBuckets().getOwners(stage.layout.getTaskCount()).get(taskIndex))
         : null;
+  }
+
+  /** The log retains the owners of only a few bucket counts. */
+  boolean hasOwner(StageExecution stage, int taskIndex) {
+    return stage.plan.readsBuckets()
+        && context.state.getBuckets().getOwners(stage.layout.getTaskCount()).get(taskIndex)
+            != TaskLayout.NO_CACHE_ID;
   }
 
   void onAttemptSucceeded(Attempt attempt) {

@@ -116,7 +116,7 @@ public final class TaskDispatcher {
    */
   private @Nullable WorkerState findRetryWorker(Attempt failedAttempt) {
     StageExecution stage = failedAttempt.stage();
-    return stage.plan.readsBuckets()
+    return buckets.hasOwner(stage, failedAttempt.getTaskIndex())
             && stage.tasks.getAttemptCount(failedAttempt.getTaskIndex()) < MAX_OWNER_ATTEMPT_COUNT
         ? buckets.findOwner(stage, failedAttempt.getTaskIndex())
         : pool.findLeastLoaded(failedAttempt.worker());

@@ -1,5 +1,7 @@
 package dev.waybill.coordinator.scheduler.health;
 
+import java.util.List;
+import java.util.HashMap;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
@@ -25,6 +27,9 @@ public final class FailingWorkers {
   /** A failure this long after a readmission starts again with the initial exclusion. */
   private static final long PROBATION_MILLIS = 60_000;
 
+  /** Store errors that span this time are persistent. */
+  private static final long PERSISTENT_STORE_FAILURE_MILLIS = 5000;
+
   private record Failure(long timeMillis, long exclusionMillis, boolean isDiskFull) {
     long getEndMillis() {
       return timeMillis + exclusionMillis;
@@ -34,6 +39,9 @@ public final class FailingWorkers {
   private final SchedulerContext context;
   private final WorkerRegistry workers;
   private final Map<WorkerState, Failure> failures = new LinkedHashMap<>();
+
+  /** The time of the first store error of each worker in {@link #failures}. */
+  private final Map<WorkerState, Long> firstStoreFailureMillis = new HashMap<>();
 
   public FailingWorkers(SchedulerContext context, WorkerRegistry workers) {
     this.context = context;
@@ -50,6 +58,11 @@ public final class FailingWorkers {
     }
     failures.put(worker, new Failure(nowMillis, exclusionMillis, code == ErrorCode.DISK_FULL));
     workers.excludeWorker(worker, Exclusion.FAILING, exclusionMillis);
+    if (code == ErrorCode.STORE_UNAVAILABLE
+        && nowMillis - firstStoreFailureMillis.computeIfAbsent(worker, _ -> nowMillis)
+            >= PERSISTENT_STORE_FAILURE_MILLIS) {
+      worker.storeFailureMillis = nowMillis;
+    }
   }
 
   public void onTick() {
@@ -60,6 +73,12 @@ public final class FailingWorkers {
             entry.getKey().getMembership() == Membership.REMOVED
                 || (nowMillis >= entry.getValue().getEndMillis() + PROBATION_MILLIS
                     && !isDiskStillFull(entry.getKey(), entry.getValue())));
+    for (WorkerState worker : List.copyOf(firstStoreFailureMillis.keySet())) {
+      if (!failures.containsKey(worker)) {
+        firstStoreFailureMillis.remove(worker);
+        worker.storeFailureMillis = 0;
+      }
+    }
     boolean isCauseShared = 2 * failures.size() > workers.getWorkers().size();
     if (isCauseShared) {
       failures.replaceAll((_, failure) ->

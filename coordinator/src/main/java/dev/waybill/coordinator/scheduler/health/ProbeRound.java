@@ -88,13 +88,15 @@ final class ProbeRound {
   /**
    * Returns respondents between which no link failed, to which no further one can be added. Workers
    * that are in use come first, so that the selection is stable, then those with few failed links.
-   * Draining workers take no tasks, so they come last.
+   * Workers that cannot reach the store follow all others, the most recently failed one last.
+   * Draining workers take no tasks, so they come after those.
    */
   Set<WorkerState> selectConnectedWorkers(long nowMillis) {
     int[] failedLinkCounts = Arrays.stream(failedPeers).mapToInt(BitSet::cardinality).toArray();
     Comparator<Integer> preference =
-        Comparator.comparing((Integer index) -> !members.get(index).isAvailable(nowMillis))
-            .thenComparing(index -> members.get(index).getHeartbeat().getIsDraining())
+        Comparator.comparing((Integer index) -> members.get(index).getHeartbeat().getIsDraining())
+            .thenComparingLong(index -> members.get(index).storeFailureMillis)
+            .thenComparing(index -> !members.get(index).isAvailable(nowMillis))
             .thenComparingInt(index -> failedLinkCounts[index]);
     var selected = new BitSet();
     for (int index : streamRespondents(nowMillis).boxed().sorted(preference).toList()) {

@@ -55,6 +55,7 @@ public final class WorkerRegistry {
   private final SchedulerContext context;
   private final Listener listener;
   private final ResignationPolicy resignation;
+  private final StoreConflicts storeConflicts;
   private final Map<Integer, WorkerState> workersById = new LinkedHashMap<>();
 
   /** Also holds removed workers until their removal is durable. */
@@ -72,6 +73,7 @@ public final class WorkerRegistry {
     this.context = context;
     this.listener = listener;
     resignation = new ResignationPolicy(context);
+    storeConflicts = new StoreConflicts(context.environment.clusterId(), context.environment.storeOrigin());
     WorkerDirectory directory = context.state.getDirectory();
     durableDirectory =
         new WorkerDirectory(
@@ -103,6 +105,11 @@ public final class WorkerRegistry {
     return workersById.values().stream()
         .anyMatch(worker ->
             worker.isResponsive(context.getTickMillis()) && !worker.getHeartbeat().getIsDraining());
+  }
+
+  /** See {@link StoreConflicts}. */
+  public Optional<String> findConflictingHost() {
+    return storeConflicts.findConflictingHost(context.state.getDirectory().getLastWorkerId() > 0);
   }
 
   public boolean isAnyDiskLow() {
@@ -150,6 +157,7 @@ public final class WorkerRegistry {
     WorkerState known =
         workersByIncarnation.get(MetadataMessages.decodeIncarnation(registration.getWorker()));
     resignation.onRegistration(registration.getWorker());
+    storeConflicts.onRegistration(registration);
     String reason = findRefusalReason(registration);
     if (reason != null) {
       LOGGER.warn("Refused the worker on {}: {}", registration.getWorker().getHost(), reason);

@@ -51,6 +51,9 @@ public final class WorkerState {
   public final WorkerEntry entry;
   public boolean isQueueAdvancing;
 
+  /** When its tasks last failed for lack of the store, if they do so persistently, or else 0. */
+  public long storeFailureMillis;
+
   /** Distinguishes the workers of one host, counting from 0. */
   final int indexOnHost;
 
