@@ -9,5 +9,5 @@
   after eviction. A table loads at most 32 text columns at once.
 - **Failed attempts.** None. Correcting the weight alone would not have bounded a run over many tables.
 - **Cost.** An evicted sample is read or computed again.
-- **Result.** Over 20,000 statements on 2,000 tables and views, the heap after a collection was 73 MiB after 1,000, 106 MiB after 10,000 and 116 MiB after 20,000, of 704 MiB. The remaining growth, 0.8 KiB per statement, is the file metadata of dropped tables in caches that had not reached their limits.
+- **Result.** Over 20,000 statements on 2,000 tables and views, the heap after a collection was 73 MiB after 1,000, 106 MiB after 10,000 and 116 MiB after 20,000, of 704 MiB. The remaining growth, 0.8 KiB per statement, was the [file metadata of dropped tables](bug-dropped-tables-stay-in-caches.md).
 - **Test.** `CoordinatorSurvivalTest.boundsTheSamplesOfReplacedTables`.

@@ -1,8 +1,5 @@
 package dev.waybill.coordinator;
 
-import java.util.concurrent.CompletableFuture;
-import dev.waybill.protocol.MetadataMessages;
-import dev.waybill.protocol.message.StoreOrigin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waybill.common.error.ErrorCode;
@@ -11,7 +8,9 @@ import dev.waybill.common.id.Principal;
 import dev.waybill.coordinator.access.Rights;
 import dev.waybill.coordinator.log.FencedLog;
 import dev.waybill.coordinator.planning.SqlPlanner;
+import dev.waybill.protocol.MetadataMessages;
 import dev.waybill.protocol.StoreKeys;
+import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.protocol.transport.ControlServer;
 import dev.waybill.sql.frontend.parser.PlanningMemory;
 import dev.waybill.storage.iceberg.IcebergCatalogs;
@@ -24,6 +23,7 @@ import dev.waybill.storage.table.FileIndex;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -79,7 +79,9 @@ public final class CoordinatorServer implements AutoCloseable {
             config,
             store,
             clusterId,
-MountGuard.findCreationTime(store, StoreKeys.CLUSTER_ID).map(time -> MetadataMessages.describeStore(store.getUri(), time)).orElse(StoreOrigin.getDefaultInstance()),
+            MountGuard.findCreationTime(store, StoreKeys.CLUSTER_ID)
+                .map(time -> MetadataMessages.describeStore(store.getUri(), time))
+                .orElse(StoreOrigin.getDefaultInstance()),
             planner,
             task -> plannerPool.execute(() -> planningMemory.runTask(task)),
             storePool,
@@ -105,7 +107,9 @@ MountGuard.findCreationTime(store, StoreKeys.CLUSTER_ID).map(time -> MetadataMes
     return queryService;
   }
 
-  /** Completes with an error if the cluster's store is mounted over this one. The process must exit. */
+  /**
+   * Completes with an error if the cluster's store is mounted over this one. The process must exit.
+   */
   public CompletableFuture<WaybillException> getStoreReplacement() {
     return leadership.getStoreReplacement();
   }

@@ -1,6 +1,5 @@
 package dev.waybill.coordinator;
 
-import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.thread.ThreadPools;
@@ -13,6 +12,7 @@ import dev.waybill.coordinator.scheduler.context.SchedulerEnvironment;
 import dev.waybill.coordinator.state.AccessPolicy;
 import dev.waybill.coordinator.state.DurableState;
 import dev.waybill.coordinator.state.QueryArchive;
+import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.protocol.transport.Connection;
 import dev.waybill.protocol.transport.ConnectionListener;
 import dev.waybill.storage.store.BackgroundReads;
@@ -245,7 +245,7 @@ final class LeaderTerm implements ConnectionListener {
                 resources.config().buildId(),
                 resources.clusterId(),
                 fencedLog.getStoreToken(),
-resources.storeOrigin(),
+                resources.storeOrigin(),
                 Runtime.getRuntime().maxMemory() / 2,
                 InstantSource.system(),
                 log,

@@ -1,17 +1,17 @@
 package dev.waybill.coordinator;
 
-import java.util.concurrent.CompletableFuture;
-import dev.waybill.storage.store.ObjectStore;
-import dev.waybill.storage.store.MountGuard;
-import dev.waybill.protocol.StoreKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.cache.CacheBuilder;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.log.HedgedStore;
 import dev.waybill.coordinator.log.LeaderLease;
+import dev.waybill.protocol.StoreKeys;
 import dev.waybill.protocol.transport.Connection;
 import dev.waybill.protocol.transport.ConnectionListener;
+import dev.waybill.storage.store.MountGuard;
+import dev.waybill.storage.store.ObjectStore;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -114,7 +115,10 @@ final class Leadership implements ConnectionListener, AutoCloseable {
     return current;
   }
 
-  /** Throws NOT_LEADER, so that clients move on, on a standby, while the lease has expired, and on the wrong store. */
+  /**
+   * Throws NOT_LEADER, so that clients move on, on a standby, while the lease has expired, and on
+   * the wrong store.
+   */
   LeaderTerm getServingTerm() {
     LeaderTerm current = getCurrentTerm();
     if (System.nanoTime() - servingDeadlineNanos > 0) {

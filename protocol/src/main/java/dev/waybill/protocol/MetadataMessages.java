@@ -1,15 +1,15 @@
 package dev.waybill.protocol;
 
-import java.time.Instant;
-import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.metadata.LocationDelta;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.protocol.message.DirectoryEntry;
+import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.protocol.message.TableDelta;
 import dev.waybill.protocol.message.TableSnapshot;
 import dev.waybill.protocol.message.WorkerDescription;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -20,7 +20,10 @@ public final class MetadataMessages {
   private MetadataMessages() {}
 
   public static StoreOrigin describeStore(String uri, Instant creationTime) {
-    return StoreOrigin.newBuilder().setUri(uri).setCreationMillis(creationTime.toEpochMilli()).build();
+    return StoreOrigin.newBuilder()
+        .setUri(uri)
+        .setCreationMillis(creationTime.toEpochMilli())
+        .build();
   }
 
   public static WorkerDescription describeWorker(

@@ -1,7 +1,5 @@
 package dev.waybill.worker;
 
-import dev.waybill.protocol.MetadataMessages;
-import dev.waybill.protocol.message.StoreOrigin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -13,7 +11,9 @@ import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.MetadataMessages;
 import dev.waybill.protocol.StoreKeys;
+import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.protocol.message.StoreToken;
 import dev.waybill.protocol.worker.PartitionTotals;
 import dev.waybill.protocol.worker.ResourceUsage;

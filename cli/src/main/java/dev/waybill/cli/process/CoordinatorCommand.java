@@ -45,7 +45,10 @@ import picocli.CommandLine.Option;
     name = "coordinator",
     description = "Runs a coordinator in the foreground. It is a standby while another one leads.")
 public final class CoordinatorCommand implements Callable<Integer> {
-  /** Running workers connect within this time, and so reveal an unmounted store before any client uses it. */
+  /**
+   * Running workers connect within this time, and so reveal an unmounted store before any client
+   * uses it.
+   */
   private static final Duration WORKER_CONNECTION_DELAY = Duration.ofMillis(1500);
 
   @Mixin ServerOptions options = new ServerOptions();

@@ -59,6 +59,9 @@ public interface Planner {
   /** Starts deleting the file index of the tables that no longer exist. */
   default void startIndexSweep() {}
 
+  /** Releases the cached metadata of the deleted table at {@code tableUri}. */
+  default void evictTable(String tableUri) {}
+
   /** Returns the number of temporary and uncommitted files in the latest listing of a table. */
   default int getSkippedFileCount(String tableUri) {
     return 0;

@@ -188,6 +188,11 @@ public final class SqlPlanner implements Planner {
   }
 
   @Override
+  public void evictTable(String tableUri) {
+    files.getIndex().evictTable(tableUri);
+  }
+
+  @Override
   public void startIndexSweep() {
     files.getIndex().startSweep();
   }

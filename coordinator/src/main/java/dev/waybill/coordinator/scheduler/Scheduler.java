@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.scheduler;
 
-import java.util.Optional;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.waybill.coordinator.cluster.ClusterEvent;
 import dev.waybill.coordinator.cluster.ClusterStatus;
@@ -48,6 +47,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 

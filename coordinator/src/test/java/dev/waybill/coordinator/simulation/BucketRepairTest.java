@@ -1,16 +1,16 @@
 package dev.waybill.coordinator.simulation;
 
-import java.util.stream.IntStream;
-import dev.waybill.protocol.worker.TaskOutcome;
-import dev.waybill.common.error.WaybillException;
-import dev.waybill.common.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.simulation.SyntheticQuery.Volume;
 import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.protocol.worker.TaskOutcome;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -145,11 +145,13 @@ class BucketRepairTest {
 
     List<SimulatedClient> readers =
         IntStream.rangeClosed(2, 9)
-            .mapToObj(count -> cluster.submitQuery(SyntheticQuery.createBucketReader(1, count, Volume.TINY)))
+            .mapToObj(count ->
+                cluster.submitQuery(SyntheticQuery.createBucketReader(1, count, Volume.TINY)))
             .toList();
 
     readers.forEach(reader ->
-        assertThat(cluster.awaitOutcome(reader).error().code()).isEqualTo(ErrorCode.INTERNAL_ERROR));
+        assertThat(cluster.awaitOutcome(reader).error().code())
+            .isEqualTo(ErrorCode.INTERNAL_ERROR));
   }
 
   private List<SimulatedClient> runHalfOfPass() {

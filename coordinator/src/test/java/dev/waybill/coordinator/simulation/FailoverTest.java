@@ -228,6 +228,24 @@ class FailoverTest {
   }
 
   @Test
+  void keepsWorkersThatAllReachARestartedLeaderLate() {
+    SimulatedClient client = submitAndReachLastStage();
+    SimulatedCoordinator leader = cluster.findLeader();
+    int leaderIndex = cluster.coordinators.indexOf(leader);
+    cluster
+        .getWorkers()
+        .forEach(worker -> cluster.network.blockLink(worker.process.host, leader.process.host));
+    cluster.coordinators.forEach(coordinator -> coordinator.process.crash());
+    cluster.restartCoordinator(leaderIndex);
+    cluster.events.runFor(15_000);
+
+    cluster.network.healLinks();
+
+    cluster.awaitSuccess(client);
+    assertThat(cluster.getMetric(Metric.WORKERS_REMOVED)).isZero();
+  }
+
+  @Test
   void ignoresWallClockStepInQueryTimeout() {
     SimulatedClient client = submitAndReachLastStage();
 

@@ -165,8 +165,10 @@ class LinkFailureTest {
     cluster.network.blockLink("worker-2", "worker-1");
     cluster.awaitSuccess(submitAndSealFirstStage(cluster, 6));
     assertThat(listExcludedHosts(cluster)).containsExactly("worker-2");
-    var failure = new TaskOutcome.Failed(new WaybillException(ErrorCode.STORE_UNAVAILABLE, "timeout"));
-    cluster.taskInterceptor = task -> task.worker().process.host.equals("worker-2") ? null : failure;
+    var failure =
+        new TaskOutcome.Failed(new WaybillException(ErrorCode.STORE_UNAVAILABLE, "timeout"));
+    cluster.taskInterceptor =
+        task -> task.worker().process.host.equals("worker-2") ? null : failure;
 
     cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createChain(2, 4, Volume.LARGE)));
 

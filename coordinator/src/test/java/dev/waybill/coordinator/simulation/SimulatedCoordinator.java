@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.simulation;
 
-import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.log.FencedLog;
 import dev.waybill.coordinator.log.LeaderLease;
@@ -11,6 +10,7 @@ import dev.waybill.coordinator.scheduler.SchedulerInvariants;
 import dev.waybill.coordinator.scheduler.context.SchedulerEnvironment;
 import dev.waybill.coordinator.state.DurableState;
 import dev.waybill.coordinator.state.QueryArchive;
+import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.protocol.message.StoreToken;
 import dev.waybill.protocol.transport.Connection;
 import dev.waybill.protocol.transport.ConnectionListener;
@@ -161,7 +161,7 @@ final class SimulatedCoordinator implements ConnectionListener {
                 buildId,
                 SimulatedCluster.CLUSTER_ID,
                 StoreToken.getDefaultInstance(),
-StoreOrigin.getDefaultInstance(),
+                StoreOrigin.getDefaultInstance(),
                 SimulatedCluster.MAX_METADATA_BYTES,
                 () -> Instant.ofEpochMilli(events.getNowMillis() + clockSkewMillis),
                 log,

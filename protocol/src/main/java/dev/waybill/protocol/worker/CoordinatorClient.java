@@ -1,7 +1,5 @@
 package dev.waybill.protocol.worker;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 import dev.waybill.common.thread.ThreadPools;
 import dev.waybill.protocol.transport.ControlConnector;
 import dev.waybill.protocol.transport.TransportSecurity;
@@ -11,6 +9,8 @@ import io.netty.channel.nio.NioIoHandler;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** Runs a {@link WorkerSession} on its own thread, over connections to all coordinators. */
@@ -36,7 +36,8 @@ public final class CoordinatorClient implements AutoCloseable {
       TransportSecurity security,
       WorkerProperties properties,
       WorkerBackend backend) {
-    session = new WorkerSession(properties, backend, eventLoop, storeThread, coordinatorAddresses.size());
+    session =
+        new WorkerSession(properties, backend, eventLoop, storeThread, coordinatorAddresses.size());
     connectors =
         coordinatorAddresses.stream()
             .map(address -> new ControlConnector(eventLoop, address, security, session))

@@ -1,6 +1,5 @@
 package dev.waybill.protocol.worker;
 
-import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.metadata.FetchActivity;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
@@ -8,6 +7,7 @@ import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.protocol.AttemptId;
 import dev.waybill.protocol.StoreKeys;
+import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.protocol.message.StoreToken;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,5 @@
 package dev.waybill.protocol.worker;
 
-import java.util.Optional;
-import java.util.HashMap;
-import dev.waybill.protocol.message.StoreOrigin;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.waybill.common.environment.EnvironmentFingerprint;
 import dev.waybill.common.error.ErrorCode;
@@ -18,15 +15,18 @@ import dev.waybill.protocol.message.HeartbeatReply;
 import dev.waybill.protocol.message.LeaderAnnouncement;
 import dev.waybill.protocol.message.Registration;
 import dev.waybill.protocol.message.RegistrationReply;
+import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.protocol.message.StoreToken;
 import dev.waybill.protocol.message.WorkerMessage;
 import dev.waybill.protocol.transport.Connection;
 import dev.waybill.protocol.transport.ConnectionListener;
 import dev.waybill.protocol.transport.StreamDigest;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -75,7 +75,8 @@ public final class WorkerSession implements ConnectionListener {
   }
 
   /** What this worker's store held when a leader announced {@code token}. */
-  private record StoreCheck(StoreToken token, boolean hasToken, String clusterId, StoreOrigin origin) {}
+  private record StoreCheck(
+      StoreToken token, boolean hasToken, String clusterId, StoreOrigin origin) {}
 
   private final WorkerProperties properties;
   private final WorkerBackend backend;
@@ -104,7 +105,12 @@ public final class WorkerSession implements ConnectionListener {
     this(properties, backend, controlThread, Runnable::run, 1);
   }
 
-  WorkerSession(WorkerProperties properties, WorkerBackend backend, Executor controlThread, Executor storeThread, int coordinatorCount) {
+  WorkerSession(
+      WorkerProperties properties,
+      WorkerBackend backend,
+      Executor controlThread,
+      Executor storeThread,
+      int coordinatorCount) {
     this.storeThread = storeThread;
     this.coordinatorCount = coordinatorCount;
     this.properties = properties;
@@ -252,27 +258,28 @@ public final class WorkerSession implements ConnectionListener {
   }
 
   private WorkerMessage.Builder createRegistration(StoreCheck check) {
-    return         WorkerMessage.newBuilder()
-            .setRegistration(
-                Registration.newBuilder()
-                    .setWorker(
-                        MetadataMessages.describeWorker(
-                            backend.getIncarnation(),
-                            properties.host(),
-                            properties.shufflePort(),
-                            properties.slotCount()))
-                    .setWorkerId(workerId)
-                    .setBuildId(properties.buildId())
-                    .setEnvironment(EnvironmentFingerprint.getCurrent().getDescription())
-                    .setClusterId(check.clusterId()).setStoreOrigin(check.origin())
-                    .setCrashReportId(backend.getCrashReportId())
-                    .setLacksStoreToken(!check.hasToken())
-                    .setMemoryBytes(properties.memoryBytes())
-                    .setCacheId(properties.cacheId())
-                    .setCacheBytes(properties.cacheBytes())
-                    .setProcessId(properties.processId())
-                    .setDataDirectory(properties.dataDirectory())
-                    .addAllHeldStageIds(heldStageIds.stream().map(StageId::value).toList()));
+    return WorkerMessage.newBuilder()
+        .setRegistration(
+            Registration.newBuilder()
+                .setWorker(
+                    MetadataMessages.describeWorker(
+                        backend.getIncarnation(),
+                        properties.host(),
+                        properties.shufflePort(),
+                        properties.slotCount()))
+                .setWorkerId(workerId)
+                .setBuildId(properties.buildId())
+                .setEnvironment(EnvironmentFingerprint.getCurrent().getDescription())
+                .setClusterId(check.clusterId())
+                .setStoreOrigin(check.origin())
+                .setCrashReportId(backend.getCrashReportId())
+                .setLacksStoreToken(!check.hasToken())
+                .setMemoryBytes(properties.memoryBytes())
+                .setCacheId(properties.cacheId())
+                .setCacheBytes(properties.cacheBytes())
+                .setProcessId(properties.processId())
+                .setDataDirectory(properties.dataDirectory())
+                .addAllHeldStageIds(heldStageIds.stream().map(StageId::value).toList()));
   }
 
   private void disconnectLeader() {

@@ -121,7 +121,9 @@ class WorkerSessionTest {
                   case "readStoreOrigin" -> StoreOrigin.getDefaultInstance();
                   case "getIncarnation" -> new UUID(1, 1);
                   case "pollFetchActivity" -> FetchActivity.NONE;
-                  case "getResourceUsage" -> new ResourceUsage(0, 0, /* isDiskLow= */ false, /* isDiskShared= */ false, Map.of());
+                  case "getResourceUsage" ->
+                      new ResourceUsage(
+                          0, 0, /* isDiskLow= */ false, /* isDiskShared= */ false, Map.of());
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
   }

@@ -54,6 +54,10 @@ final class DataFileConverter {
     fileColumns = boundedColumns.stream().map(column -> FileColumn.of(column.toField())).toList();
   }
 
+  int getBoundedColumnCount() {
+    return boundedColumns.size();
+  }
+
   /** Returns the partition key under which segments store the values of a bucket transform. */
   static Optional<String> findBucketKey(PartitionField field) {
     String transform = field.transform().toString();

@@ -80,6 +80,11 @@ public final class IcebergFormat extends LakeFormat {
     return files;
   }
 
+  @Override
+  public void evictTable(String tableUri) {
+    ManifestSegments.evictTable(tableUri);
+  }
+
   private static boolean isMetadataFile(ObjectStore location) {
     return METADATA_SUFFIXES.stream().anyMatch(location.getUri()::endsWith);
   }

@@ -69,8 +69,10 @@ final class ManifestSegments {
   private static final Executor DECODING_POOL =
       BackgroundThreads.createPool("manifest-decoder-", 3);
 
+  private record SegmentsKey(String root, String manifestId) {}
+
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-  private static final Cache<String, List<FileSegment>> SEGMENTS =
+  private static final Cache<SegmentsKey, List<FileSegment>> SEGMENTS =
       MetadataCaches.createCache(
           HEAP_BYTES / 8,
           (_, segments) -> segments.stream().mapToLong(FileSegment::getRetainedBytes).sum());
@@ -128,6 +130,10 @@ final class ManifestSegments {
             deleteSummaries.put(manifest, getConverter(manifest).summarizeManifest(manifest)));
   }
 
+  static void evictTable(String root) {
+    SEGMENTS.asMap().keySet().removeIf(key -> key.root().equals(root));
+  }
+
   Set<Integer> getSpecIds() {
     return dataManifests.stream().map(ManifestFile::partitionSpecId).collect(Collectors.toSet());
   }
@@ -151,10 +157,13 @@ final class ManifestSegments {
       int fileCount = getFileCount(manifest);
       for (int start = 0; start < fileCount; start += FILES_PER_SEGMENT) {
         int index = start / FILES_PER_SEGMENT;
+        int segmentFileCount = Math.min(FILES_PER_SEGMENT, fileCount - start);
         segments.add(
             new DeferredSegment(
                 key + "/" + index,
-                Math.min(FILES_PER_SEGMENT, fileCount - start),
+                segmentFileCount,
+                FileSegment.estimateRetainedBytes(
+                    segmentFileCount, getConverter(manifest).getBoundedColumnCount(), isLargeTable),
                 summary,
                 () -> loader.get().get(index)));
       }
@@ -312,7 +321,7 @@ final class ManifestSegments {
       if (segments == null) {
         segments =
             SEGMENTS.get(
-                key + isLargeTable + state.allowedLocations(),
+                new SegmentsKey(state.root(), key + isLargeTable + state.allowedLocations()),
                 _ ->
                     IcebergErrors.runRead(
                         "the Iceberg manifest " + manifest.path(),

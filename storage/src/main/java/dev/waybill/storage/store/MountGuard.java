@@ -1,7 +1,5 @@
 package dev.waybill.storage.store;
 
-import java.util.Optional;
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waybill.common.error.ErrorCode;
@@ -9,8 +7,10 @@ import dev.waybill.common.error.WaybillException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**

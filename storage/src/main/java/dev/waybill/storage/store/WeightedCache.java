@@ -3,6 +3,7 @@ package dev.waybill.storage.store;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,16 @@ public final class WeightedCache<K, V> {
   public synchronized void clear() {
     entries.clear();
     weight = 0;
+  }
+
+  public synchronized void removeKeys(Predicate<K> filter) {
+    for (var iterator = entries.entrySet().iterator(); iterator.hasNext(); ) {
+      Map.Entry<K, V> entry = iterator.next();
+      if (filter.test(entry.getKey())) {
+        weight -= weigher.applyAsLong(entry.getValue());
+        iterator.remove();
+      }
+    }
   }
 
   public synchronized void put(K key, V value) {

@@ -6,10 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A segment that is read when a filter first fails to exclude it by its summary. Thread-safe. */
 public final class DeferredSegment implements SegmentSource {
-  private static final long ESTIMATED_BYTES_PER_FILE = 150;
-
   private final String listingId;
   private final int fileCount;
+  private final long estimatedBytes;
   private final Map<String, ColumnBounds> boundsByColumn;
   private final Supplier<FileSegment> loader;
   private @Nullable FileSegment segment;
@@ -17,10 +16,12 @@ public final class DeferredSegment implements SegmentSource {
   public DeferredSegment(
       String listingId,
       int fileCount,
+      long estimatedBytes,
       Map<String, ColumnBounds> boundsByColumn,
       Supplier<FileSegment> loader) {
     this.listingId = listingId;
     this.fileCount = fileCount;
+    this.estimatedBytes = estimatedBytes;
     this.boundsByColumn = boundsByColumn;
     this.loader = loader;
   }
@@ -37,7 +38,7 @@ public final class DeferredSegment implements SegmentSource {
 
   @Override
   public long getRetainedBytes() {
-    return fileCount * ESTIMATED_BYTES_PER_FILE;
+    return estimatedBytes;
   }
 
   @Override

@@ -218,6 +218,12 @@ public final class FileIndex {
     }
   }
 
+  /** Releases the cached metadata of the deleted table at {@code tableUri}. */
+  public void evictTable(String tableUri) {
+    latestSnapshots.removeKeys(location -> location.uri().equals(tableUri));
+    TableFormats.evictTable(tableUri);
+  }
+
   /** Starts deleting the bounds and samples of the tables that no longer exist. */
   public void startSweep() {
     services.startWrite(store -> {

@@ -132,7 +132,7 @@ public final class FileList implements Iterable<DataFile> {
   }
 
   /** Returns all segments, which loads the deferred ones. */
-  List<FileSegment> getSegments() {
+  public List<FileSegment> getSegments() {
     return segments.stream().map(SegmentSource::loadSegment).toList();
   }
 

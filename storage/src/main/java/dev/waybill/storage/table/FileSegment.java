@@ -52,6 +52,17 @@ public final class FileSegment implements SegmentSource {
   /** An allowance for a column's description or a partition text. */
   private static final int BYTES_PER_ENTRY = 80;
 
+  /** An allowance for the objects of a segment without files or columns. */
+  private static final int BYTES_PER_SEGMENT = 600;
+
+  /** An allowance for the objects that hold the summary bounds of a column. */
+  private static final int BYTES_PER_SUMMARY = 200;
+
+  /** Estimates for a segment that is not read yet. */
+  private static final int ESTIMATED_BYTES_PER_FILE = 150;
+
+  private static final int ESTIMATED_BYTES_PER_BOUNDS = 36;
+
   private final String listingId;
   private final ObjectList objects;
   private final long[] rowCounts;
@@ -224,12 +235,28 @@ public final class FileSegment implements SegmentSource {
     long entryCount =
         columns.size()
             + partitionColumns.stream().mapToLong(column -> column.getDictionary().size()).sum();
-    return objects.getRetainedBytes()
+    return BYTES_PER_SEGMENT
+        + (long) BYTES_PER_SUMMARY * boundsColumns.size()
+        + objects.getRetainedBytes()
         + fileSchemas.length
         + attributes.getRetainedBytes()
         + entryCount * BYTES_PER_ENTRY
         + (long) getFileCount() * (Long.BYTES + Character.BYTES * partitionColumns.size())
         + boundsColumns.stream().mapToLong(BoundsColumn::getRetainedBytes).sum();
+  }
+
+  /**
+   * Predicts {@link #getRetainedBytes} for files with the bounds of {@code columnCount} columns.
+   */
+  public static long estimateRetainedBytes(long fileCount, long columnCount, boolean isLarge) {
+    return BYTES_PER_SEGMENT
+        + columnCount * (BYTES_PER_ENTRY + BYTES_PER_SUMMARY)
+        + fileCount * ESTIMATED_BYTES_PER_FILE
+        + (isLarge
+            ? 0
+            : Math.min(
+                fileCount * columnCount * ESTIMATED_BYTES_PER_BOUNDS,
+                MAX_BOUNDS_BYTES_PER_FILE * MAX_FILE_COUNT));
   }
 
   DataFile getFile(int fileIndex) {

@@ -53,6 +53,9 @@ public interface TableFormat {
     throw new UnsupportedOperationException("The format " + getName() + " has no versions");
   }
 
+  /** Removes the metadata of the deleted table at {@code tableUri} from this format's caches. */
+  default void evictTable(String tableUri) {}
+
   /**
    * Opens a reader of the live rows of {@code splits}.
    *

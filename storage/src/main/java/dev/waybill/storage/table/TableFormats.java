@@ -34,6 +34,10 @@ public final class TableFormats {
         .orElseThrow(() -> new IllegalArgumentException("Unknown table format: " + name));
   }
 
+  static void evictTable(String tableUri) {
+    FORMATS.forEach(format -> format.evictTable(tableUri));
+  }
+
   static Optional<String> findTableName(String fileName) {
     return FORMATS.stream().flatMap(format -> format.findTableName(fileName).stream()).findFirst();
   }

@@ -9,11 +9,16 @@ import dev.waybill.cli.cluster.LocalClusterStatus;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.log.SalvagedLog;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.coordinator.record.LogRecord;
+import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.Polling;
 import dev.waybill.testing.ProcessCluster;
 import dev.waybill.testing.TestData;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +43,7 @@ class LeaderFailoverTest {
 
   @ParameterizedTest
   @CsvSource({"KILL,true", "STOP,true", "KILL,false", "STOP,false"})
-  void standbyResumesFromSealedStages(String signal, boolean flushesLog) {
+  void standbyResumesFromSealedStages(String signal, boolean awaitsSeals) {
     try (var cluster =
         new ProcessCluster(
             directory.resolve("cluster"),
@@ -56,9 +61,14 @@ class LeaderFailoverTest {
                   .anyMatch(
                       stage -> stage.taskCount() == 20_000 && stage.completedTaskCount() > 0));
 
-      if (flushesLog) {
-        // Sealed stages are logged asynchronously, but before any later acknowledged record.
-        client.getAccess().putUser("barrier", List.of());
+      if (awaitsSeals) {
+        // Sealed stages are logged asynchronously, and no request of this test flushes them.
+        long scanCount =
+            client.getQuery(queryId).stages().stream()
+                .filter(stage -> !stage.tables().isEmpty())
+                .count();
+        Polling.waitUntil(
+            "the store has the seals of the scans", () -> countLoggedStages(cluster) >= scanCount);
       }
       ProcessCluster.sendSignal(signal, leaderPid);
       QueryInfo outcome = client.runQuery(request, _ -> {});
@@ -71,7 +81,7 @@ class LeaderFailoverTest {
       assertThat(outcome.error()).isNull();
       assertThat(client.getQuery(queryId)).isEqualTo(outcome);
       assertThat(client.getMetrics()).containsEntry(Metric.QUERIES_SUCCEEDED, 1L);
-      if (flushesLog) {
+      if (awaitsSeals) {
         assertThat(client.getMetrics()).containsEntry(Metric.SCAN_LAUNCH_BYTES, 0L);
       }
       Path resultFile = directory.resolve("result.parquet");
@@ -80,6 +90,20 @@ class LeaderFailoverTest {
         reference.assertResult(SQL, List.of(resultFile));
       }
     }
+  }
+
+  private static long countLoggedStages(ProcessCluster cluster) {
+    var log =
+        new SalvagedLog(ObjectStores.open(cluster.getDirectory().resolve("store").toString()));
+    long count = 0;
+    for (byte[] record : log.getRecordsBeforeLoss()) {
+      try {
+        count += LogRecord.parseFrom(record).hasStageSealed() ? 1 : 0;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return count;
   }
 
   private static List<Long> getLeaderPids(ProcessCluster cluster) {

@@ -1,20 +1,5 @@
 package dev.waybill.testing.fault;
 
-import dev.waybill.protocol.transport.ControlConnector;
-import dev.waybill.protocol.transport.ConnectionListener;
-import dev.waybill.protocol.transport.Connection;
-import dev.waybill.protocol.message.WorkerMessage;
-import dev.waybill.protocol.message.Registration;
-import dev.waybill.protocol.MetadataMessages;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.util.UUID;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,7 +12,13 @@ import dev.waybill.coordinator.QueryService;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
+import dev.waybill.protocol.MetadataMessages;
 import dev.waybill.protocol.StoreKeys;
+import dev.waybill.protocol.message.Registration;
+import dev.waybill.protocol.message.WorkerMessage;
+import dev.waybill.protocol.transport.Connection;
+import dev.waybill.protocol.transport.ConnectionListener;
+import dev.waybill.protocol.transport.ControlConnector;
 import dev.waybill.protocol.transport.TransportSecurity;
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
@@ -36,16 +27,23 @@ import dev.waybill.testing.Polling;
 import dev.waybill.testing.ResultFiles;
 import dev.waybill.worker.WorkerConfig;
 import dev.waybill.worker.WorkerServer;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -53,6 +51,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each process reaches the store through a symbolic link, which stands for its host's mount. */
 @Timeout(300)
@@ -163,7 +163,8 @@ class StoreIdentityTest {
 
     registerForeignWorker(service.getStore().getUri(), Instant.EPOCH);
 
-    Polling.waitUntil("the coordinator refuses clients", () -> !service.getClusterStatus().isLeader());
+    Polling.waitUntil(
+        "the coordinator refuses clients", () -> !service.getClusterStatus().isLeader());
     assertThatThrownBy(() -> submitQuery("CREATE VIEW v AS SELECT 1 AS x"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_LEADER)
         .hasMessageContaining("not mounted");
@@ -201,7 +202,8 @@ class StoreIdentityTest {
         new ConnectionListener() {
           @Override
           public void onConnected(Connection connection) {
-            connection.send(WorkerMessage.newBuilder().setRegistration(registration).build().toByteArray());
+            connection.send(
+                WorkerMessage.newBuilder().setRegistration(registration).build().toByteArray());
             connection.flush();
           }
 
@@ -214,7 +216,9 @@ class StoreIdentityTest {
           }
         };
     var eventLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-    try (var _ = new ControlConnector(eventLoops.next(), coordinator.getControlAddress(), SECURITY, listener)) {
+    try (var _ =
+        new ControlConnector(
+            eventLoops.next(), coordinator.getControlAddress(), SECURITY, listener)) {
       refusal.join();
     } finally {
       eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();

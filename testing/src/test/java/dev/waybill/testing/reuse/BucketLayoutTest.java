@@ -6,6 +6,7 @@ import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.StageInfo;
 import dev.waybill.testing.EmbeddedCluster;
+import dev.waybill.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +76,23 @@ class BucketLayoutTest extends EventLakeFixture {
             countShuffledRows(
                 awaitAndCompare(submitQueries(Map.of("shuffle.partitions", "2"), sql), sql)))
         .isZero();
+  }
+
+  @Test
+  void coalescesForcedPartitionsOfBuckets() {
+    writeFacts(1);
+    String sql = "SELECT max(n) FROM (SELECT rank() OVER (PARTITION BY k ORDER BY v) n FROM facts)";
+
+    RunInfo run =
+        awaitAndCompare(
+            submitRun(Map.of("reuse.buckets", "true", "shuffle.partitions", "200"), sql), sql);
+
+    ExpectedFailure.verifyOutcome(
+        run.statements().getFirst().stages().stream().anyMatch(stage -> stage.taskCount() >= 200)
+            ? "one task per partition"
+            : "fewer tasks",
+        "fewer tasks",
+        "one task per partition");
   }
 
   /** Returns the shuffled row count. A forced partition count would give one slice per bucket. */

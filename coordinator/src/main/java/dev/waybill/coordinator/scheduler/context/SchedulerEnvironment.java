@@ -1,8 +1,8 @@
 package dev.waybill.coordinator.scheduler.context;
 
-import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.coordinator.planning.Planner;
 import dev.waybill.coordinator.state.QueryArchive;
+import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.protocol.message.StoreToken;
 import dev.waybill.storage.store.ObjectStore;
 import java.time.InstantSource;

@@ -1,9 +1,9 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
-import dev.waybill.coordinator.planning.TaskLayout;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.planning.TaskLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.execution.QueryExecution;
 import dev.waybill.coordinator.scheduler.stage.Attempt;

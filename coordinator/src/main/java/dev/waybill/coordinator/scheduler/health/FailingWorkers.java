@@ -1,14 +1,14 @@
 package dev.waybill.coordinator.scheduler.health;
 
-import java.util.List;
-import java.util.HashMap;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.coordinator.scheduler.worker.WorkerState.Exclusion;
 import dev.waybill.coordinator.scheduler.worker.WorkerState.Membership;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**

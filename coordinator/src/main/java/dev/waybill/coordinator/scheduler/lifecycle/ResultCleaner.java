@@ -10,6 +10,7 @@ import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryArchive;
 import dev.waybill.coordinator.state.QueryRecords;
+import dev.waybill.protocol.StoreKeys;
 import dev.waybill.storage.store.BackgroundThreads;
 import java.time.Duration;
 import java.util.Comparator;
@@ -226,6 +227,14 @@ public final class ResultCleaner {
         () -> {
           if (!isOwned) {
             context.environment.archive().deleteTableFiles(queryId, result);
+            context
+                .environment
+                .planner()
+                .evictTable(
+                    context
+                        .environment
+                        .store()
+                        .resolveUri(StoreKeys.getResultDirectory(queryId.value())));
           }
           return queryId;
         },

@@ -40,6 +40,12 @@ import org.slf4j.LoggerFactory;
 public final class WorkerRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerRegistry.class);
 
+  /** After a reboot of this host, the workers' connections are half-open for up to 30 s. */
+  private static final long FIRST_ATTACHMENT_TIMEOUT_MILLIS = 32_000;
+
+  /** The other workers notice the reboot within this time after the first. */
+  private static final long ATTACHMENT_SPREAD_MILLIS = 2000;
+
   /** Receives the changes that affect tasks and outputs. */
   public interface Listener {
     /** Returns the elements of {@code heldStageIds} that the worker must keep. */
@@ -69,11 +75,15 @@ public final class WorkerRegistry {
 
   private boolean hasStatusChanged;
 
+  /** Until then, a worker of an earlier leader that has not attached is not removed as expired. */
+  private long attachmentDeadlineMillis = FIRST_ATTACHMENT_TIMEOUT_MILLIS;
+
   public WorkerRegistry(SchedulerContext context, Listener listener) {
     this.context = context;
     this.listener = listener;
     resignation = new ResignationPolicy(context);
-    storeConflicts = new StoreConflicts(context.environment.clusterId(), context.environment.storeOrigin());
+    storeConflicts =
+        new StoreConflicts(context.environment.clusterId(), context.environment.storeOrigin());
     WorkerDirectory directory = context.state.getDirectory();
     durableDirectory =
         new WorkerDirectory(
@@ -225,7 +235,11 @@ public final class WorkerRegistry {
     onStatusChanged();
     long nowMillis = context.getTickMillis();
     List<WorkerState> expiredWorkers =
-        workersById.values().stream().filter(worker -> worker.hasExpired(nowMillis)).toList();
+        workersById.values().stream()
+            .filter(worker -> worker.hasExpired(nowMillis))
+            .filter(worker ->
+                worker.getRegistration().hasWorker() || nowMillis >= attachmentDeadlineMillis)
+            .toList();
     if (resignation.tryResign(workersById.values())) {
       return;
     }
@@ -361,6 +375,8 @@ public final class WorkerRegistry {
   private void bindChannel(WorkerState worker, WorkerChannel channel, Registration registration) {
     Optional.ofNullable(worker.findChannel()).ifPresent(this::closeChannel);
     channel.bindWorker(worker);
+    attachmentDeadlineMillis =
+        Math.min(attachmentDeadlineMillis, context.getTickMillis() + ATTACHMENT_SPREAD_MILLIS);
     worker.onRegistration(channel, registration, context.getTickMillis());
     acceptRegistration(worker);
   }
