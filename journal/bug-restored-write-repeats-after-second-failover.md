@@ -12,5 +12,4 @@
 - **Failed attempts.** None. A list of the unverified runs was rejected, because each commit could log 10,000 ids.
 - **Cost.** A field of log format 4. After an ordinary failover, a write is also refused if another engine created its empty
   table after the run's submission.
-- **Limit.** A dropped table leaves no evidence in a REST catalog, so a restored `CREATE` creates it again.
 - **Test.** `StoreCopyTest.refusesARestoredWriteAfter*` and `refusesARestoredWriteToANewerTableWithoutASnapshot`.

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +47,12 @@ final class CommittedWrites {
       trimmed.getSubmissionBuilder().clearSql().clearParameters();
     }
     return trimmed.build();
+  }
+
+  /** Returns whether the writers of {@code name} have their {@link ActiveStatement#lastCommit}. */
+  boolean isLoaded(String name) {
+    CompletableFuture<Void> lookup = lookupsByName.get(name);
+    return lookup != null && lookup.state() == Future.State.SUCCESS;
   }
 
   /** Loads the commits of the statements that change what {@code statement} reads or writes. */

@@ -103,7 +103,11 @@ public final class RunManager {
     return submission.hasRejection()
         ? CompletableFuture.failedFuture(
             QueryRecords.decodeFailure(submission.getRejection()).toException())
-        : statement.run.planner.takePlan(statement);
+        : getUnloggedCommits(submission).verifyReads(statement.run.planner.takePlan(statement));
+  }
+
+  public UnloggedCommits getUnloggedCommits(Submission submission) {
+    return new UnloggedCommits(context, queries, getStatement(submission));
   }
 
   public boolean hasDependents(Submission submission) {

@@ -145,6 +145,7 @@ final class StatementResolver {
               statement,
               WrittenVersions.createReusedOutcome(
                       statement, summary, catalog, InputVersions.findPreviousVersion(statement))
+                  .setInheritedRunMillis(summary.getInheritedRunMillis())
                   .addAllChangedInputs(changedInputs));
     }
   }

@@ -78,9 +78,10 @@ public final class LogRepair {
   /** Reads the log of {@code store} without changing it. */
   public LogRepair(ObjectStore store) {
     log = new SalvagedLog(store);
-    archive = new QueryArchive(store);
     tables = new SalvagedTables(store);
     findings = new ArrayList<>(log.getLosses());
+    archive =
+        new QueryArchive(store, error -> findings.add(error.getMessage() + ", and is ignored"));
     StateSnapshot intact =
         DurableState.replayLog(log.getSnapshot(), log.getRecordsBeforeLoss()).createSnapshot();
     state =

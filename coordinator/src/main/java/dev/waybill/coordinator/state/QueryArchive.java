@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
@@ -45,9 +46,20 @@ public final class QueryArchive {
   private static final String SUMMARY_PREFIX = "queries/";
 
   private final ObjectStore store;
+  private final Consumer<WaybillException> corruptionHandler;
 
   public QueryArchive(ObjectStore store) {
+    this(
+        store,
+        error -> {
+          throw error;
+        });
+  }
+
+  /** A corrupt object counts as absent unless {@code corruptionHandler} throws. */
+  QueryArchive(ObjectStore store, Consumer<WaybillException> corruptionHandler) {
     this.store = store;
+    this.corruptionHandler = corruptionHandler;
   }
 
   public Optional<QuerySummary> readSummary(QueryId queryId) {
@@ -209,10 +221,12 @@ public final class QueryArchive {
   }
 
   private <T> Optional<T> readObject(String key, Parser<T> parser) {
-    return store.readObject(key).map(bytes -> decodeObject(store.resolveUri(key), bytes, parser));
+    return store
+        .readObject(key)
+        .flatMap(bytes -> decodeObject(store.resolveUri(key), bytes, parser));
   }
 
-  private static <T> T decodeObject(String uri, byte[] content, Parser<T> parser) {
+  private <T> Optional<T> decodeObject(String uri, byte[] content, Parser<T> parser) {
     try {
       ArchivedQuery archived = ArchivedQuery.parseFrom(content);
       if (archived.getFormatVersion() > FORMAT_VERSION) {
@@ -223,12 +237,16 @@ public final class QueryArchive {
       }
       if (archived.getContent().isEmpty()
           || archived.getChecksum() != computeChecksum(archived.getContent())) {
-        throw new WaybillException(ErrorCode.CORRUPT_FILE, uri + " has a wrong checksum");
+        corruptionHandler.accept(
+            new WaybillException(ErrorCode.CORRUPT_FILE, uri + " has a wrong checksum"));
+        return Optional.empty();
       }
-      return parser.parseFrom(archived.getContent());
+      return Optional.of(parser.parseFrom(archived.getContent()));
     } catch (InvalidProtocolBufferException e) {
-      throw new WaybillException(
-          ErrorCode.CORRUPT_FILE, uri + " is malformed: " + e.getMessage(), e);
+      corruptionHandler.accept(
+          new WaybillException(
+              ErrorCode.CORRUPT_FILE, uri + " is malformed: " + e.getMessage(), e));
+      return Optional.empty();
     }
   }
 

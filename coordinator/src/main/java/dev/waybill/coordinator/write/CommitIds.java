@@ -23,7 +23,7 @@ import org.apache.iceberg.util.SnapshotUtil;
 /** Marks each snapshot with its statement, so that no later execution commits it again. */
 final class CommitIds {
   private static final String QUERY_ID_PROPERTY = "waybill.query-id";
-  private static final String COMMIT_ID_PROPERTY = "waybill.commit-id";
+  static final String COMMIT_ID_PROPERTY = "waybill.commit-id";
   private static final String ROW_COUNT_PROPERTY = "waybill.row-count";
 
   private CommitIds() {}
@@ -64,8 +64,7 @@ final class CommitIds {
     CommitRequest.InheritedRun run = Objects.requireNonNull(request.inheritedRun());
     CatalogChange change = request.plan().getCatalogChange();
     // Before log format 4, the commit id depends on the time at which the statement starts.
-    Submission accepted =
-        request.submission().toBuilder().setTimeMillis(run.record().getTimeMillis()).build();
+    Submission accepted = request.submission().toBuilder().setTimeMillis(run.timeMillis()).build();
     if (!hasHistorySinceRun(table, run, change.getIsDrop())
         || streamSummarizedSnapshots(table)
             .anyMatch(snapshot -> isUnmarkedCommit(snapshot, accepted))) {
@@ -79,7 +78,7 @@ final class CommitIds {
   /** A DROP leaves no snapshot, so any evidence that the table precedes it suffices. */
   private static boolean hasHistorySinceRun(
       TableMetadata table, CommitRequest.InheritedRun run, boolean isDrop) {
-    long runMillis = run.record().getTimeMillis();
+    long runMillis = run.timeMillis();
     if (table.currentSnapshot() == null && table.lastUpdatedMillis() <= runMillis) {
       return true;
     }

@@ -2,7 +2,6 @@ package dev.waybill.coordinator.write;
 
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.PlanRecord;
-import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.plan.PlanCodec;
@@ -16,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param taskResult the result of the plan's last stage
  * @param entry the table's current entry in the built-in catalog
- * @param inheritedRun null unless an earlier leader logged the run
+ * @param inheritedRun null unless an earlier leader logged the run, or a submission that it
+ *     continues
  * @param pinnedSnapshotIds supplies the snapshots that unfinished statements need; it may block
  * @param creationResult supplies, for an expiry, the saved result of the CREATE of a built-in
  *     table; it may block
@@ -28,6 +28,7 @@ public record CommitRequest(
     @Nullable CatalogEntry entry,
     long timeMillis,
     @Nullable InheritedRun inheritedRun,
+    PendingWrites laterWrites,
     Supplier<Set<Long>> pinnedSnapshotIds,
     Supplier<SavedResult> creationResult) {
   /** The pinned id that keeps every snapshot. */
@@ -38,7 +39,7 @@ public record CommitRequest(
    *
    * @param loggedSnapshotId a snapshot of the table up to which the log has every commit of the run
    */
-  public record InheritedRun(RunRecord record, @Nullable Long loggedSnapshotId) {}
+  public record InheritedRun(long timeMillis, @Nullable Long loggedSnapshotId) {}
 
   /** Returns whether the statement may have committed without a record, and must not repeat. */
   public boolean requiresHistory() {

@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.NotFoundException;
@@ -87,6 +88,16 @@ public final class IcebergCommitter implements TableCommitter {
       @Nullable CatalogEntry entry,
       boolean followsRewrite) {
     LaterWrites.verifyPlan(tables.addCatalogs(submission), submission, plan, entry, followsRewrite);
+  }
+
+  @Override
+  public void verifyRead(
+      Submission submission, String tableName, long snapshotId, PendingWrites laterWrites) {
+    tables
+        .addCatalogs(submission)
+        .loadTable(tableName, null)
+        .ifPresent(table ->
+            laterWrites.verifyRead(new StagedTable(table, "").getTable(), tableName, snapshotId));
   }
 
   @Override
@@ -150,7 +161,9 @@ public final class IcebergCommitter implements TableCommitter {
       Optional<Snapshot> committed =
           CommitIds.findSnapshot(current.metadata(), request.submission());
       if (committed.isPresent()) {
-        return new Complete(describeEarlierCommit(request, current, committed.get()));
+        return new Complete(
+            describeEarlierCommit(
+                request, current, committed.get(), CommitIds.getRowCount(committed.get())));
       } else if (!WritePlanner.listDirectoryUris(current, change, write.getWriteId())
           .equals(write.getDirectoryUrisList())) {
         return Conflict.INVALID_FILES;
@@ -161,8 +174,17 @@ public final class IcebergCommitter implements TableCommitter {
         // Shifted timestamps could date a later snapshot before the run.
         CommitIds.verifyHistory(loaded.metadata(), request);
       }
-      LaterWrites.verifyFirstWrite(
-          new StagedTable(Objects.requireNonNull(current), "").getTable(), request.submission());
+      Table table = new StagedTable(Objects.requireNonNull(current), "").getTable();
+      LaterWrites.verifyFirstWrite(table, request.submission());
+      if (change instanceof TableChange.Expire) {
+        // A VACUUM has no snapshot of its own, and its dependents must not read later writes.
+        Optional<Snapshot> preceding = request.laterWrites().findPrecedingSnapshot(table);
+        if (preceding.isPresent()) {
+          return new Complete(describeEarlierCommit(request, current, preceding.get(), 0));
+        }
+      } else if (!(change instanceof TableChange.Compact)) {
+        request.laterWrites().verifyWrite(table, catalogChange.getName());
+      }
     }
     TargetTable base = current;
     if (change instanceof TableChange.Create creation) {
@@ -265,7 +287,7 @@ public final class IcebergCommitter implements TableCommitter {
 
   /** Returns the outcome of a statement that a delayed request or a copy of the store committed. */
   private QuerySummary describeEarlierCommit(
-      CommitRequest request, TargetTable table, Snapshot snapshot) {
+      CommitRequest request, TargetTable table, Snapshot snapshot, long rowCount) {
     PlanRecord plan = request.plan();
     var staged = new StagedTable(table, plan.getWrite().getWriteId());
     TableState.Builder written =
@@ -283,7 +305,7 @@ public final class IcebergCommitter implements TableCommitter {
             writeReport(
                 tables.getRootUri(request.submission().getQueryId()),
                 staged,
-                CommitIds.getRowCount(snapshot),
+                rowCount,
                 written.build()))
         .setWriteDirectories(describeDirectories(plan, new TableChange.Append(), staged, List.of()))
         .build();

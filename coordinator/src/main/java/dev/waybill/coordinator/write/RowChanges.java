@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.write;
 
+import com.google.common.base.Verify;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.vector.LongVector;
@@ -15,11 +16,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -57,6 +56,7 @@ final class RowChanges {
   private final Map<String, FileScanTask> vectorTargets = new HashMap<>();
 
   private final Set<String> changedPaths = new HashSet<>();
+  private final Set<String> removedPaths = new HashSet<>();
   private final DVFileWriter vectorWriter;
   private long deletedRowCount;
 
@@ -89,11 +89,18 @@ final class RowChanges {
             .collect(Collectors.groupingBy(WrittenFile::deletedFromPath));
     try (vectorWriter;
         CloseableIterable<FileScanTask> tasks = staged.getTable().newScan().planFiles()) {
-      for (Iterator<FileScanTask> iterator = tasks.iterator(); !deletesByPath.isEmpty(); ) {
-        FileScanTask task = iterator.next();
-        Optional.ofNullable(deletesByPath.remove(task.file().location()))
-            .ifPresent(deletes -> deleteRows(task, deletes));
+      for (FileScanTask task : deletesByPath.isEmpty() ? List.<FileScanTask>of() : tasks) {
+        String path = task.file().location();
+        List<WrittenFile> deletes = deletesByPath.remove(path);
+        if (deletes != null) {
+          deleteRows(task, deletes);
+        } else if (removedPaths.contains(path)) {
+          // Another engine has added the file to a second manifest.
+          delta.removeRows(task.file());
+        }
       }
+      Verify.verify(
+          deletesByPath.isEmpty(), "The table lacks the files %s", deletesByPath.keySet());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -108,7 +115,7 @@ final class RowChanges {
   }
 
   long getDeletedRowCount() {
-    return deletedRowCount;
+    return change.hasSource() ? deletedRowCount : files.getDeletionCount();
   }
 
   /** Returns the paths of the data files from which the update deletes rows. */
@@ -128,6 +135,7 @@ final class RowChanges {
     deletedRowCount += rowCount;
     if (rowCount == target.recordCount()) {
       delta.removeRows(target);
+      removedPaths.add(target.location());
       task.deletes().stream().filter(ContentFileUtil::isFileScoped).forEach(delta::removeDeletes);
       paths.forEach(obsoleteFileListener);
     } else if (staged.current().formatVersion() >= FIRST_DELETION_VECTOR_VERSION) {

@@ -188,7 +188,7 @@ final class SharedLocations {
       CatalogTable table, boolean skipsUnavailable) {
     try {
       return table
-          .loadMetadata()
+          .loadMetadataWithoutSnapshots()
           .map(TargetTable::of)
           .map(target ->
               new TableLocation(

@@ -57,6 +57,10 @@ public interface TableCommitter {
    */
   void deleteUnusedFiles(QuerySummary summary, Catalog catalog);
 
+  /** Throws if {@code snapshotId} of the external table includes one of {@code laterWrites}. */
+  void verifyRead(
+      Submission submission, String tableName, long snapshotId, PendingWrites laterWrites);
+
   /** Makes every copy of the request of the DROP {@code attempt} fail, unless one is applied. */
   void fenceDrop(Submission submission, CommitAttempt attempt);
 

@@ -4,9 +4,13 @@ import java.io.IOException;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpResponse;
 import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.io.entity.HttpEntityWrapper;
 import org.apache.hc.core5.http.io.entity.StringEntity;
 import org.apache.hc.core5.http.protocol.HttpContext;
@@ -22,6 +26,9 @@ import org.apache.iceberg.rest.RESTClient;
 final class CatalogHttpClient extends CloseableHttpClient {
   /** Replaces the body of the changing requests that are sent in its scope. */
   static final ScopedValue<String> REQUEST_BODY = ScopedValue.newInstance();
+
+  /** If bound, the snapshots are removed from the table metadata of responses. */
+  static final ScopedValue<Boolean> OMITS_SNAPSHOTS = ScopedValue.newInstance();
 
   private final CloseableHttpClient delegate;
 
@@ -59,7 +66,18 @@ final class CatalogHttpClient extends CloseableHttpClient {
             }
           });
     }
-    return CloseableHttpResponse.adapt(delegate.executeOpen(target, request, context));
+    ClassicHttpResponse response = delegate.executeOpen(target, request, context);
+    if (OMITS_SNAPSHOTS.isBound() && response.getCode() == HttpStatus.SC_OK) {
+      try (HttpEntity body = response.getEntity()) {
+        response.setEntity(
+            new ByteArrayEntity(
+                SnapshotMemberFilter.removeSnapshots(body.getContent()),
+                ContentType.APPLICATION_JSON));
+      }
+      // The library caches a table that has an ETag.
+      response.removeHeaders(HttpHeaders.ETAG);
+    }
+    return CloseableHttpResponse.adapt(response);
   }
 
   @Override

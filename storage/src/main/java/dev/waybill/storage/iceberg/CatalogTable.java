@@ -30,6 +30,11 @@ public record CatalogTable(RESTCatalog catalog, TableIdentifier identifier) {
         });
   }
 
+  /** Like {@link #loadMetadata}, but its heap use does not depend on the table's history. */
+  public Optional<TableMetadata> loadMetadataWithoutSnapshots() {
+    return ScopedValue.where(CatalogHttpClient.OMITS_SNAPSHOTS, true).call(this::loadMetadata);
+  }
+
   /** Returns the other visible tables of the catalog. It blocks. */
   public List<CatalogTable> listOtherTables() {
     return IcebergErrors.runRead(

@@ -88,6 +88,30 @@ class LogRepairTest extends RunFixture {
     assertThat(countHistoryRows()).isEqualTo(3L);
   }
 
+  @Test
+  void repairsALogBesideTruncatedArchiveObjects() throws IOException {
+    RunInfo monday = runForDay("monday", 1, APPEND);
+    runForDay("tuesday", 1, APPEND);
+    stopAndLoseCommits(monday.statements());
+    ObjectStore store = ObjectStores.open(directory.resolve("store").toString());
+    List.of(
+            "runs/" + monday.submissionId(),
+            "queries/" + monday.statements().getFirst().queryId(),
+            "audit/0")
+        .forEach(key -> store.putObject(key, new byte[0]));
+
+    var repair = new LogRepair(store);
+    repair.applyRepair();
+    startCoordinator();
+    addWorker();
+
+    assertThat(repair.getFindings())
+        .anyMatch(finding -> finding.contains(monday.submissionId() + " has a wrong checksum"));
+    assertThat(TestRuns.describeOutcomes(runKeepingWrites("monday", APPEND)))
+        .containsExactly("append reused");
+    assertThat(countHistoryRows()).isEqualTo(3L);
+  }
+
   /** Each later version of an Iceberg table refers to the files of the earlier ones. */
   @ParameterizedTest
   @CsvSource(

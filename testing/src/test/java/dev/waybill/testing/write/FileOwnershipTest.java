@@ -11,6 +11,8 @@ import dev.waybill.coordinator.UserService;
 import dev.waybill.coordinator.access.Grant;
 import dev.waybill.coordinator.access.Privilege;
 import dev.waybill.coordinator.query.QueryRequest;
+import dev.waybill.storage.iceberg.CatalogTable;
+import dev.waybill.storage.iceberg.IcebergCatalogs;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.Polling;
 import java.io.IOException;
@@ -19,10 +21,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotChanges;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
@@ -337,6 +341,35 @@ class FileOwnershipTest extends CommitFixture {
     awaitRows(cluster.getService().submitQuery(request).queryId());
 
     assertThat(runSql(SELECT)).isEqualTo("[[1], [1], [3], [3]]");
+  }
+
+  @Test
+  void deletesAllRowsOfAFileThatWasAddedTwice() throws IOException {
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    Table table = loadTable("t");
+    DataFile file = SnapshotChanges.builderFor(table).build().addedDataFiles().iterator().next();
+    table.newFastAppend().appendFile(file).commit();
+
+    assertThat(runSql("DELETE FROM lake.db.t WHERE v < 9")).startsWith("[[2,");
+    assertThat(runSql(SELECT)).isEqualTo("[]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void loadsTheLocationsOfATableWithoutItsSnapshots(int formatVersion) {
+    runSql(
+        "CREATE TABLE lake.db.t WITH ('format-version' = %d, 'snapshots' = 'kept') AS SELECT 1 AS v"
+            .formatted(formatVersion));
+    CatalogTable table =
+        new IcebergCatalogs(Map.of("lake", server.getUrl())).findTable("lake.db.t").orElseThrow();
+
+    TableMetadata reduced = table.loadMetadataWithoutSnapshots().orElseThrow();
+
+    TableMetadata complete = table.loadMetadata().orElseThrow();
+    assertThat(reduced.snapshots()).isEmpty();
+    assertThat(complete.snapshots()).hasSize(1);
+    assertThat(reduced.location()).isEqualTo(complete.location());
+    assertThat(reduced.properties()).isEqualTo(complete.properties());
   }
 
   private void assertDenied(String... statements) {

@@ -7,9 +7,11 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.type.PartitionField;
 import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.EmbeddedCluster;
+import dev.waybill.testing.ExpectedFailure;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
@@ -32,6 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Unfinished writes in stores that are copied, moved or restored. */
 class StoreCopyTest extends CommitFixture {
+  private static final String MOVE_SCRIPT = "INSERT INTO moved FROM $t; DELETE FROM $t";
+
   @ParameterizedTest
   @ValueSource(strings = {"t", "lake.db.t"})
   void keepsTheFilesThatTheOriginalCommittedWhenACopyCancelsTheWrite(String name)
@@ -236,6 +241,94 @@ class StoreCopyTest extends CommitFixture {
     assertThat(runSql("FROM lake.db.t")).isEqualTo("[]");
   }
 
+  @Test
+  void refusesTheDropOfARunThatTheBackupLacks() throws IOException {
+    String script = "DROP TABLE IF EXISTS $t; CREATE TABLE $t AS SELECT 1 AS v";
+    cluster.close();
+    Path backup = backUpStore();
+    startCluster();
+    assertThat(awaitErrorCodes(submitScript(script, false))).isEmpty();
+    runSql("INSERT INTO lake.db.t VALUES (2)");
+
+    restoreStore(backup);
+
+    assertThat(awaitErrorCodes(submitScript(script, false)))
+        .startsWith(ErrorCode.COMMIT_STATE_UNKNOWN);
+    awaitErrorCodes(submitScript(script, true));
+    assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[1], [2]]");
+  }
+
+  @Test
+  void readsTheVersionBeforeARestoredRunsLaterWriteAfterItsVacuum() throws IOException {
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v", "CREATE TABLE moved (v INTEGER)");
+    RunInfo run = stopBeforeRun("VACUUM $t; " + MOVE_SCRIPT);
+    Path backup = backUpStore();
+    startCluster();
+    awaitErrorCodes(run);
+
+    restoreStore(backup);
+
+    assertThat(awaitErrorCodes(run)).isEmpty();
+    assertThat(runSql("FROM moved")).isEqualTo("[[1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAReaderOfItsRunsLaterWriteAfterARestore(boolean isInBackup) throws IOException {
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v", "CREATE TABLE moved (v INTEGER)");
+    Supplier<RunInfo> run = () -> submitScript(MOVE_SCRIPT, false);
+    if (isInBackup) {
+      RunInfo inherited = stopBeforeRun(MOVE_SCRIPT);
+      run = () -> inherited;
+    } else {
+      cluster.close();
+    }
+    Path backup = backUpStore();
+    startCluster();
+    assertThat(awaitErrorCodes(run.get())).isEmpty();
+    runSql("VACUUM lake.db.t RETAIN 0 DAYS");
+
+    restoreStore(backup);
+
+    assertThat(awaitErrorCodes(run.get())).startsWith(ErrorCode.TABLE_NOT_FOUND);
+  }
+
+  @Test
+  void refusesEachRestoredWriteThatMayHaveCommitted() throws IOException {
+    String script = "INSERT INTO $t VALUES (2); INSERT INTO $t VALUES (3)";
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    RunInfo run = stopBeforeRun(script);
+    Path backup = backUpStore();
+    startCluster();
+    awaitErrorCodes(run);
+    runSql("INSERT INTO lake.db.t VALUES (4)", "VACUUM lake.db.t RETAIN 0 DAYS");
+
+    restoreStore(backup);
+
+    assertThat(awaitErrorCodes(run)).startsWith(ErrorCode.COMMIT_STATE_UNKNOWN);
+    assertThat(awaitErrorCodes(submitScript(script, true)))
+        .containsExactly(ErrorCode.COMMIT_STATE_UNKNOWN);
+    assertThat(awaitErrorCodes(submitScript(script, true))).isEmpty();
+    assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[1], [2], [3], [4]]");
+  }
+
+  @Test
+  void keepsATableDroppedWhoseCreationIsInTheBackup() throws IOException {
+    RunInfo run = stopBeforeRun("CREATE TABLE $t AS SELECT 1 AS v");
+    Path backup = backUpStore();
+    startCluster();
+    awaitErrorCodes(run);
+    runSql("DROP TABLE lake.db.t");
+
+    restoreStore(backup);
+
+    awaitErrorCodes(run);
+    ExpectedFailure.verifyOutcome(
+        server.catalog.tableExists(TableIdentifier.of("db", "t")) ? "created" : "absent",
+        "absent",
+        "created");
+  }
+
   /** The table is absent, or another engine created it without a snapshot. */
   @ParameterizedTest
   @CsvSource(
@@ -353,15 +446,19 @@ class StoreCopyTest extends CommitFixture {
   private RunInfo stopBeforeRun(String script) {
     cluster.close();
     cluster = new EmbeddedCluster(directory, directory.resolve("data"), 0, 0, 0);
-    RunInfo run =
-        cluster
-            .getService()
-            .submitRun(
-                addExtraTables(
-                    TestRuns.createRequest(
-                        "night-1", Map.of(), "load: " + script.replace("$t", "lake.db.t"))));
+    RunInfo run = submitScript(script, false);
     cluster.close();
     return run;
+  }
+
+  private RunInfo submitScript(String script, boolean keepsWrites) {
+    RunRequest request =
+        addExtraTables(
+            TestRuns.createRequest(
+                "night-1", Map.of(), "load: " + script.replace("$t", "lake.db.t")));
+    return cluster
+        .getService()
+        .submitRun(request.withRepetition(new RunRequest.Repetition(keepsWrites, List.of())));
   }
 
   private List<ErrorCode> awaitErrorCodes(RunInfo run) {

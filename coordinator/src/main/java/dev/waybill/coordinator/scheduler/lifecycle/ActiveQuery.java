@@ -59,6 +59,9 @@ final class ActiveQuery {
   /** Whether a catalog can still apply a request that the query no longer sends. */
   boolean hasOutdatedAttempt;
 
+  /** The time since which a copy of the store may have continued the run, or 0. */
+  long inheritedRunMillis;
+
   int conflictCount;
 
   /** The state that clients see. */
@@ -136,7 +139,7 @@ final class ActiveQuery {
   QuerySummary createFailure(WaybillException error) {
     var outcome = QuerySummary.newBuilder().setFailure(QueryRecords.encodeFailure(error));
     if (commit != null && error.getCode() == ErrorCode.COMMIT_STATE_UNKNOWN) {
-      return outcome.setIsCommitUnknown(true).build();
+      return outcome.setIsCommitUnknown(true).setInheritedRunMillis(inheritedRunMillis).build();
     } else if (hasOutdatedAttempt) {
       return outcome
           .setFailure(

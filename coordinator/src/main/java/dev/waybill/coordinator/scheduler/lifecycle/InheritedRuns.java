@@ -43,7 +43,7 @@ final class InheritedRuns {
       return null;
     }
     return new CommitRequest.InheritedRun(
-        run,
+        run.getTimeMillis(),
         findExternalState(entry)
             .filter(logged -> !containsRun(logged.getUnverifiedRuns(), run))
             .map(TableState::getSnapshotId)

@@ -11,6 +11,7 @@ import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.record.WritePlan;
+import dev.waybill.coordinator.run.UnloggedCommits;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.stage.FailureKind;
 import dev.waybill.coordinator.state.Catalog;
@@ -160,6 +161,15 @@ final class TableCommit {
   private void prepareCommit() {
     state = State.PREPARING;
     InheritedRuns inheritedRuns = queries.commits.inheritedRuns;
+    UnloggedCommits unlogged = queries.runs.getUnloggedCommits(query.submission);
+    CommitRequest.InheritedRun inheritedRun =
+        unlogged
+            .findInheritedRunMillis()
+            .map(runMillis -> new CommitRequest.InheritedRun(runMillis, null))
+            .orElse(inheritedRuns.findRun(query.submission, findEntry()));
+    if (inheritedRun != null) {
+      query.inheritedRunMillis = inheritedRun.timeMillis();
+    }
     var request =
         new CommitRequest(
             query.submission,
@@ -167,7 +177,8 @@ final class TableCommit {
             taskResult,
             findEntry(),
             context.getWallClockMillis(),
-            inheritedRuns.findRun(query.submission, findEntry()),
+            inheritedRun,
+            unlogged.findPendingWrites(tableName),
             findPinnedSnapshots(),
             findCreationResult()::join);
     runStep(

@@ -50,6 +50,7 @@ final class TableCommits {
         .map(CommitAttempt::getOutcome)
         .ifPresent(outcome -> {
           queries.admitQuery(query, QueryState.RUNNING);
+          query.inheritedRunMillis = query.submission.getTimeMillis();
           query.externalTableName = outcome.getCatalogChange().getName();
           query.plannedInputs.complete(outcome.getContentIdsByInputMap());
           startCommit(
