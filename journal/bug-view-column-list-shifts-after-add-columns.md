@@ -4,11 +4,13 @@
 - **Script:** `bugs/spark/view_column_list_shifts_after_add_columns.py`.
 - **Symptom:** `CREATE VIEW v (order_id, sales_region) AS SELECT * FROM t` returned the added column as `sales_region`.
 - **Cause:** Each reader expanded `*` again, and the column list applied by index.
-- **Fix:** A view with a column list over `*` stores the columns that each of its tables and views has at its creation,
+- **Fix:** A view with a column list over `*` stores the columns that each table and view behind it has at its creation,
   and sees no others. It selects the columns of its query by name if those are unique.
 - **Failed attempts:** Selecting by name alone missed repeated names, and an added column could take the name of another
   table's. A view of an earlier release cannot be fixed: its text has only the new names, possibly of fewer columns than
-  its query, so neither the former columns nor a shift can be derived. It stays open.
+  its query, so neither the former columns nor a shift can be derived. For example, `v (a, b)` over files
+  that change from `(id, region)` to `(id, note, region)` leaves the same catalog entry and files as a view created after
+  that change, yet `b` must differ. It stays open.
 - **Cost:** Such a view gains no added columns, and its stored text has a header line per source.
 - **Test:** `ViewScopeTest.columnListSurvivesAnAddedColumn` and `columnListOverAJoinSurvivesAddedColumns`.
   `KnownSqlBugsTest` has the text of an earlier release, as an expected failure.

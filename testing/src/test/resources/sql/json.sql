@@ -146,3 +146,7 @@ SELECT json_group_array(id) FROM documents;
 
 SELECT '{"a": -0}' ->> 'a', '[0.000001, 1e22, 12]'::JSON::VARCHAR[]::VARCHAR;
 -- expected: 0 | [1e-06, 1e+22, 12]
+
+SELECT count(DISTINCT json_index('{"dock": ' || i % 2 * 10 || '}')) FROM range(6000) t(i);
+-- expected: 2
+-- DuckDB: lacks the function

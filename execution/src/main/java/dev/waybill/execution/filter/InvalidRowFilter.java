@@ -8,9 +8,7 @@ import dev.waybill.execution.ColumnIndexes;
 import dev.waybill.execution.filter.SelectedColumns.InvalidColumn;
 import dev.waybill.function.ExpressionCompiler;
 import dev.waybill.function.FunctionRegistry;
-import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.expression.ComparisonOperator;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
@@ -126,10 +124,8 @@ final class InvalidRowFilter {
 
   private static boolean isOnlyCompared(Column column, Expression expression) {
     boolean isComparison =
-        (expression instanceof Call call && call.function() instanceof ComparisonOperator)
-            || Expressions.isForm(expression, SpecialForm.Form.IN)
-            || Expressions.isCall(expression, CoreFunction.IS_NULL)
-            || Expressions.isCall(expression, CoreFunction.IS_NOT_DISTINCT_FROM);
+        Expressions.isComparison(expression)
+            || Expressions.isCall(expression, CoreFunction.IS_NULL);
     return expression.arguments().stream()
         .allMatch(
             argument -> argument.equals(column) ? isComparison : isOnlyCompared(column, argument));

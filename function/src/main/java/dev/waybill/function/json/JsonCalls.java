@@ -1,7 +1,12 @@
 package dev.waybill.function.json;
 
+import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
+import dev.waybill.common.vector.StringVector;
+import dev.waybill.function.kernel.Kernel;
+import dev.waybill.function.kernel.Row;
+import dev.waybill.function.kernel.RowKernel;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
@@ -25,12 +30,26 @@ public final class JsonCalls {
   }
 
   /**
+   * Returns the index for a statement that calls {@code json_index} itself. The bytes of a shared
+   * index also depend on the preceding rows.
+   */
+  public static Expression createStandaloneIndex(Expression text) {
+    return new Call(CoreFunction.JSON_INDEX, List.of(text, Literal.TRUE), Type.VARBINARY);
+  }
+
+  public static Kernel createIndexKernel(Call call) {
+    return isSharedIndex(call)
+        ? new JsonIndexKernel()
+        : new RowKernel(call, true, JsonCalls::writeStandaloneIndex);
+  }
+
+  /**
    * Rewrites {@code text::JSON -> 'a' ->> 'b'} to one call on {@code text}. Returns any other call
    * unchanged.
    */
   public static Call mergeCalls(Call call) {
     List<Expression> arguments = call.arguments();
-    if (arguments.size() < 2 || !Expressions.isCall(arguments.get(1), CoreFunction.JSON_INDEX)) {
+    if (arguments.size() < 2 || !isSharedIndex(arguments.get(1))) {
       return call;
     }
     Expression text = arguments.getFirst();
@@ -50,6 +69,19 @@ public final class JsonCalls {
           .orElse(call);
     }
     return call;
+  }
+
+  private static boolean isSharedIndex(Expression value) {
+    return Expressions.isCall(value, CoreFunction.JSON_INDEX) && value.arguments().size() == 1;
+  }
+
+  /** The index of a malformed text is empty. */
+  private static void writeStandaloneIndex(Row row) {
+    var texts = (StringVector) row.getVector(0);
+    var index = new ByteOutput();
+    JsonIndexer.writeIndex(
+        texts.data(), texts.getStart(row.getRowIndex()), texts.getEnd(row.getRowIndex()), index);
+    row.setBytes(index);
   }
 
   /** Replaces the text of {@code call} with the first argument of that text. */

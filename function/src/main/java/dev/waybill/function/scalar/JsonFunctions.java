@@ -19,7 +19,6 @@ import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.cast.JsonCasts;
 import dev.waybill.function.json.JsonCalls;
 import dev.waybill.function.json.JsonDocument;
-import dev.waybill.function.json.JsonIndexKernel;
 import dev.waybill.function.json.JsonPath;
 import dev.waybill.function.json.JsonPathKernel;
 import dev.waybill.function.json.JsonProperty;
@@ -43,7 +42,10 @@ final class JsonFunctions {
             CoreFunction.JSON_INDEX,
             "json_index",
             "The positions of the values in a JSON text, as plans show its shared parse. The format is internal.")
-        .addKernel(Signature.of(VARCHAR), Type.VARBINARY, _ -> new JsonIndexKernel());
+        .addMacro(
+            Signature.of(VARCHAR),
+            arguments -> JsonCalls.createStandaloneIndex(arguments.getFirst()))
+        .setSharedKernel(JsonCalls::createIndexKernel);
     definePath(
         functions.define(
             CoreFunction.JSON_EXTRACT,

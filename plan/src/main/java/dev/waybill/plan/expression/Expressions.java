@@ -45,6 +45,13 @@ public final class Expressions {
         : splitOperands(condition, Form.AND);
   }
 
+  /** Returns whether {@code expression} is a comparison operator, IN or IS NOT DISTINCT FROM. */
+  public static boolean isComparison(Expression expression) {
+    return (expression instanceof Call call && call.function() instanceof ComparisonOperator)
+        || isForm(expression, Form.IN)
+        || isCall(expression, CoreFunction.IS_NOT_DISTINCT_FROM);
+  }
+
   /** Like {@link #splitConjuncts}, but replaces each {@link Form#PREFILTER} with its argument. */
   public static List<Expression> splitUnwrappedConjuncts(@Nullable Expression condition) {
     return splitConjuncts(condition).stream()

@@ -159,7 +159,8 @@ public final class RootQueryBinder {
             state.getScannedTables(),
             state.getColumnFactory(),
             state.getParameters()::isParameterValue);
-    PlanNode resolvedRoot = resolver.resolvePlan(state.completePlan(root));
+    PlanNode resolvedRoot =
+        state.getQueryRules().padColumns(resolver.resolvePlan(state.completePlan(root)), state);
     List<PaddedColumn> paddedColumns = new ArrayList<>();
     for (int index = 0; index < fields.size(); index++) {
       resolver
