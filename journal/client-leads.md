@@ -17,4 +17,8 @@ The testers (models) listed these leads without a script.
 | A result replaces a user's file; a manifest's version is ignored | Fixed: [rules](bug-output-directory-rules.md), [copies](bug-output-replaces-users-copy.md) |
 | `_SUCCESS` after a refused table copy in a partial repetition | [Fixed](bug-success-marker-beside-refused-output.md) |
 | A raw 404 in `dbt retry` | [Fixed](bug-dbt-retry-reports-raw-404.md) |
+| The `on-run-start` statement of a killed dbt command is not awaited | [Fixed](bug-dbt-does-not-await-run-hooks.md) |
+| `dbt retry --full-refresh` does not rebuild a model | Not the adapter's: dbt 1.11 discards that option, and lets a retry override only `--vars` and `--threads` |
+| A `Total` line above a footer line is a row | Unchanged since `908b1eba`, and as the manual says: only the last line is checked. A footer with too few fields is refused |
+| A gzip header with a malformed extra field is refused | [Fixed](bug-text-readers-refuse-valid-files.md) |
 | A run deletes its own store | [Fixed](bug-run-deletes-its-own-store.md) |

@@ -33,6 +33,7 @@ class NodeAdapter(SQLAdapter):
         super().__init__(config, mp_context)
         self.staging_suffix = f"__dbt_tmp_{int(time.time())}_{secrets.token_hex(4)}"
         self.node_state = NodeState()
+        self.has_awaited_run_hooks = False
         self.retried_invocation_id = inherit_first_invocation_id(config.project_root, config.target_path)
         if threading.current_thread() is threading.main_thread() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
             # dbt cancels its queries on SystemExit, as on SIGINT.
@@ -61,7 +62,18 @@ class NodeAdapter(SQLAdapter):
                 self.wait_for_other_commands(relation)
                 if materialization in ("incremental", "snapshot"):
                     self.refresh_cached_relation(relation)
+            elif name == "master" and self.config.args.which in BUILD_COMMANDS:
+                self.prepare_run_hooks()
             yield
+
+    def prepare_run_hooks(self) -> None:
+        """Before the first node, waits for the `on-run-start` and `on-run-end` statements of other commands."""
+        client = self.get_client()
+        client.query_name = f"dbt hooks of {self.config.project_name}"
+        if not self.has_awaited_run_hooks:
+            self.has_awaited_run_hooks = True
+            with self.connections.exception_handler(""):
+                client.wait_for_earlier_queries()
 
     def wait_for_other_commands(self, relation: BaseRelation) -> None:
         """Waits for their statements on `relation`, which could later overwrite this node's rows."""
@@ -93,7 +105,7 @@ class NodeAdapter(SQLAdapter):
             self.node_state.main_request = attempts.create_request(0)
         else:
             with self.connections.exception_handler(""):
-                self.node_state.main_request = attempts.find_next_request(self.get_client())
+                self.node_state.main_request = attempts.find_next_request(self.get_client(), is_full_refresh)
         return self.node_state.main_request is None
 
     @available

@@ -310,8 +310,7 @@ class AdapterTest(unittest.TestCase):
         self.assertNotEqual(process.wait(), 0)
         self.assertEqual(list_unfinished_query_ids(), [])
 
-    def test_waits_for_the_statement_of_a_killed_build(self):
-        self.start_endless_refresh().kill()
+    def verify_build_awaits_unfinished_query(self):
         [orphan_id] = list_unfinished_query_ids()
 
         def cancel_when_awaited(method, url, **options):
@@ -319,14 +318,26 @@ class AdapterTest(unittest.TestCase):
                 cancel_queries()
             return send_request(method, url, **options)
 
-        self.write_files({"models/loads.sql": create_model(NIGHT)})
         with mock.patch("requests.request", cancel_when_awaited):
             self.assertEqual(self.run_dbt(night=2), {})
         self.assertEqual(list_unfinished_query_ids(), [])
 
+    def test_waits_for_the_statement_of_a_killed_build(self):
+        self.start_endless_refresh().kill()
+        self.write_files({"models/loads.sql": create_model(NIGHT)})
+        self.verify_build_awaits_unfinished_query()
+
+    def test_waits_for_the_run_hook_of_a_failed_command(self):
+        project = (self.directory / "dbt_project.yml").read_text()
+        self.write_files({"dbt_project.yml": f"{project}on-run-start: {ENDLESS}\n", "models/loads.sql": create_model(NIGHT)})
+        with intercept_statement(ENDLESS, lambda send: lose_request(send())):
+            self.assertEqual(len(self.run_dbt("run")), 1)
+        self.write_files({"dbt_project.yml": project})
+        self.verify_build_awaits_unfinished_query()
+
     def test_compiles_a_model_after_the_first_build_of_another_command(self):
         def create_table_when_awaited(method, url, **options):
-            if "query_name=" in url:
+            if "query_name=" in url and url.endswith(".loads"):
                 read_rows(f"create table {self.schema}.loads as select 1 as night")
             return send_request(method, url, **options)
 

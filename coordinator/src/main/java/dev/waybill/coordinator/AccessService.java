@@ -258,7 +258,7 @@ public final class AccessService {
     var _ =
         leader.awaitCall(scheduler -> {
           AuditRecorder recorder = scheduler.getAuditRecorder();
-          if (recorder.hasRecordedChange(requestId)) {
+          if (recorder.hasRecordedChange(requestId) && !action.equals(UserService.CREATE_TOKEN)) {
             return recorder.awaitEarlierRecords();
           }
           if (requiredVersion != null && !requiredVersion.equals(recorder.getPolicyVersion())) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of an {@link AccessService} that manages users, their grants and their tokens. */
 public final class UserService {
+  /** The only action whose repeated request has an effect. */
+  static final String CREATE_TOKEN = "CREATE_TOKEN";
+
   /** Distinguishes a token from the client secret, and lets secret scanners find it. */
   public static final String TOKEN_PREFIX = "waybill_";
 
@@ -119,21 +122,26 @@ public final class UserService {
             .setExpirationTimeMillis(lifetime == null ? 0 : nowMillis + lifetime.toMillis())
             .setRequestId(access.getRequestId())
             .build();
-    new UserService(access.withRequestId(null))
-        .changeUser(
-            "CREATE_TOKEN",
-            name,
-            getTokenId(token),
-            Rights::checkAdministrator,
-            user -> {
-              int index =
-                  Lists.map(user.getTokensList(), UserRecord.Token::getRequestId)
-                      .indexOf(token.getRequestId());
-              if (index >= 0 && !token.getRequestId().isEmpty()) {
-                user.removeTokens(index);
-              }
-              user.addTokens(token);
-            });
+    boolean isRepeated = access.getPolicy().getRequestIds().contains(token.getRequestId());
+    changeUser(
+        CREATE_TOKEN,
+        name,
+        getTokenId(token),
+        Rights::checkAdministrator,
+        user -> {
+          int index =
+              Lists.map(user.getTokensList(), UserRecord.Token::getRequestId)
+                  .indexOf(token.getRequestId());
+          if (index >= 0 && !token.getRequestId().isEmpty()) {
+            user.removeTokens(index);
+          } else if (isRepeated) {
+            throw new WaybillException(
+                ErrorCode.INVALID_ARGUMENT,
+                "The token that this request_id created for user %s has since been revoked"
+                    .formatted(name));
+          }
+          user.addTokens(token);
+        });
     return describeToken(token, secret);
   }
 

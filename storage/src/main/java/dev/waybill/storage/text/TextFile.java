@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** One version of a CSV or JSON Lines file. Offsets count uncompressed bytes. */
 record TextFile(String uri, long size, String version) {
@@ -27,7 +26,6 @@ record TextFile(String uri, long size, String version) {
   private static final Pattern SUFFIX =
       Pattern.compile("\\.(csv|tsv|jsonl|ndjson|json)(\\.gz)?$", Pattern.CASE_INSENSITIVE);
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
-  private static final int BUFFER_BYTES = 64 << 10;
 
   /** Returns the suffix of a text file's name, without {@code .gz} and in lower case. */
   static Optional<String> findKind(String name) {
@@ -59,41 +57,15 @@ record TextFile(String uri, long size, String version) {
     if (!isCompressed()) {
       return new RangeInputStream(reader, startOffset, endOffset);
     }
-    var compressed = new BufferedInputStream(new RangeInputStream(reader, 0, size), BUFFER_BYTES);
+    var compressed = new GzipMembers(new RangeInputStream(reader, 0, size));
     try {
-      // The JDK's decoder takes a truncated header of a later member for the end of the file.
-      var input =
-          GzipCompressorInputStream.builder()
-              .setInputStream(compressed)
-              .setDecompressConcatenated(true)
-              .setOnMemberEnd(_ -> skipPadding(compressed))
-              .get();
+      InputStream input = compressed.openContent();
       input.skipNBytes(startOffset);
       return input;
     } catch (IOException | RuntimeException e) {
       compressed.close();
       throw e;
     }
-  }
-
-  /** Skips zeros and line breaks up to the end of the file. Elsewhere they may replace a member. */
-  private static void skipPadding(BufferedInputStream compressed) throws IOException {
-    compressed.mark(1);
-    int nextByte = compressed.read();
-    if (!isPadding(nextByte)) {
-      compressed.reset();
-      return;
-    }
-    while (isPadding(nextByte)) {
-      nextByte = compressed.read();
-    }
-    if (nextByte >= 0) {
-      throw new IOException("Data follows the padding after a gzip member");
-    }
-  }
-
-  private static boolean isPadding(int value) {
-    return value == 0 || value == '\n' || value == '\r';
   }
 
   TextSyntax readSyntax() {
