@@ -126,7 +126,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Option(
       names = "--result-retention",
       paramLabel = "DURATION",
-      converter = Converters.TimeSpan.class,
+      converter = Converters.RetentionPeriod.class,
       description = "Deletes finished queries after this long (default: never)")
   @Nullable Duration resultRetention;
 

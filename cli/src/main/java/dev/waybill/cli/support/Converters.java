@@ -38,6 +38,18 @@ public final class Converters {
     }
   }
 
+  /** A {@link TimeSpan} after which data is deleted, so that {@code 3M} must not mean minutes. */
+  public static final class RetentionPeriod implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      if (text.strip().endsWith("M")) {
+        throw new TypeConversionException(
+            "the unit of '%s' is ambiguous; use m for minutes, or d for days".formatted(text));
+      }
+      return new TimeSpan().convert(text);
+    }
+  }
+
   /** A path or store URI, made absolute. */
   public static final class Location implements ITypeConverter<String> {
     @Override

@@ -414,6 +414,11 @@ public final class LogRepair {
     } else if (supersededQueryIds.contains(submission.getQueryId())) {
       failWithUnknownCommit(
           submission, name + ", which later writes have changed", query.hasSucceeded());
+    } else if (submission.getWrite().getKind() == TableWrite.Kind.MODIFY
+        && !state.getCatalog().entries().containsKey(name)
+        && tables.findLatestState(submission.getQueryId(), this::hasFailed).isPresent()) {
+      // It must not repeat once its recovered table has the original name again.
+      failWithUnknownCommit(submission, "a recovered table " + name, query.hasSucceeded());
     } else if (query.hasStarted()) {
       findings.add(
           "%s has no readable outcome, and fails. If it had succeeded, its %s is lost"
@@ -564,18 +569,22 @@ public final class LogRepair {
       String id = queryId.value();
       String uri = tables.store().resolveUri(StoreKeys.getResultDirectory(id));
       Optional<QuerySummary> summary = findSummary(id);
-      if (summary.isEmpty() && unresolvedQueries.containsKey(id)) {
+      UnresolvedQueries.Query unresolved = unresolvedQueries.get(id);
+      boolean mayOwnTable =
+          !tableIds.contains(id)
+              && (unresolved != null
+                  || summary
+                      .map(QuerySummary::getCatalogChange)
+                      .map(change -> change.hasState() && !change.getIsInPlace())
+                      .orElse(true));
+      Optional<TableState> table =
+          mayOwnTable
+              ? tables.findLatestState(id, writeId -> (unresolved == null || !unresolvedQueries.containsKey(writeId)) && hasFailed(writeId))
+              : Optional.empty();
+      if (summary.isEmpty() && unresolved != null && table.isEmpty()) {
         findings.add("Query %s lost all its records. Its files remain in %s".formatted(id, uri));
         continue;
       }
-      boolean mayOwnTable =
-          !tableIds.contains(id)
-              && summary
-                  .map(QuerySummary::getCatalogChange)
-                  .map(change -> change.hasState() && !change.getIsInPlace())
-                  .orElse(true);
-      Optional<TableState> table =
-          mayOwnTable ? tables.findLatestState(id, this::hasFailed) : Optional.empty();
       if (summary.isEmpty()) {
         String finding =
             "Query %s lost all its records. Its files remain in %s. If it was a write of a run, a repetition fails with COMMIT_STATE_UNKNOWN"
@@ -589,9 +598,10 @@ public final class LogRepair {
       }
       table.ifPresent(latest -> {
         String name =
-            summary
-                .map(creation -> creation.getCatalogChange().getName())
-                .filter(original -> !TemporaryNames.isTemporary(original))
+            Optional.ofNullable(unresolved)
+                .map(query -> query.submission().getWrite().getName())
+                .or(() -> summary.map(creation -> creation.getCatalogChange().getName()))
+                .filter(original -> !original.isEmpty() && !TemporaryNames.isTemporary(original))
                 .orElse("table");
         findings.add(
             "The table in %s is missing from the catalog, so it is kept as %s. Rename or drop it"

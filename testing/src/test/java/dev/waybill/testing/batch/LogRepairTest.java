@@ -333,6 +333,24 @@ class LogRepairTest extends RunFixture {
         .containsExactly("[[0], [1]]");
   }
 
+  @Test
+  void recoversTheTableOfALostCreationWhoseSourceIsDeleted() throws IOException {
+    QueryId sourceId = cluster.runQuery("CREATE TABLE t AS SELECT 7 AS v", Map.of()).queryId();
+    RunInfo run = runForDay("monday", 1, "load: CREATE TABLE fresh AS FROM t");
+    cluster.runQuery("DROP TABLE t", Map.of());
+    Polling.waitUntil(
+        "the source is deleted",
+        () -> Files.notExists(directory.resolve("store/results/" + sourceId + "/metadata")));
+    stopAndLoseCommits(run.statements());
+
+    repairAndRestart();
+
+    assertThat(service.listTables())
+        .filteredOn(table -> table.name().startsWith("fresh_recovered_"))
+        .map(table -> cluster.queryRows("FROM " + table.name(), Map.of()).toString())
+        .containsExactly("[[7]]");
+  }
+
   /** Adds what a write leaves if it fails after staging: a later snapshot without its files. */
   private void writeUncommittedMetadata(QueryId tableId, QueryId writeId) {
     ObjectStore table = ObjectStores.open(directory.resolve("store/results/" + tableId).toString());

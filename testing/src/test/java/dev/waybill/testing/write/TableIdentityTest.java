@@ -73,6 +73,20 @@ class TableIdentityTest extends CommitFixture {
   }
 
   @Test
+  void filtersABranchAfterAReplacementWithAnotherDecimalScale() {
+    runSql("CREATE TABLE lake.db.t AS SELECT 1.50::DECIMAL(9, 2) AS d");
+    long snapshotId = loadTable("t").currentSnapshot().snapshotId();
+    loadTable("t").manageSnapshots().createBranch("earlier").commit();
+    runSql("CREATE OR REPLACE TABLE lake.db.t AS SELECT 2.5::DECIMAL(9, 4) AS d");
+
+    for (Object version : List.of(snapshotId, "'earlier'")) {
+      String source = "FROM lake.db.t AT (VERSION => %s)".formatted(version);
+      assertThat(runSql("SELECT count(*) %s WHERE d = 1.5".formatted(source)))
+          .isEqualTo(runSql("SELECT count(d + 1) " + source));
+    }
+  }
+
+  @Test
   void keepsTheRetentionOfTheMainBranchInAReplacement() {
     runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
     loadTable("t").manageSnapshots().setMinSnapshotsToKeep("main", 5).commit();
