@@ -11,7 +11,10 @@ class CoordinatorCommandTest {
   @Test
   void refusesARetentionThatMayMeanMonths() throws Exception {
     ITypeConverter<?> converter =
-        new CommandLine(CoordinatorCommand.class).getCommandSpec().findOption("--result-retention").converters()[0];
+        new CommandLine(CoordinatorCommand.class)
+            .getCommandSpec()
+            .findOption("--result-retention")
+            .converters()[0];
 
     assertThat(converter.convert("3m")).hasToString("PT3M");
     assertThatThrownBy(() -> converter.convert("3M")).hasMessageContaining("'3M' is ambiguous");

@@ -579,7 +579,11 @@ public final class LogRepair {
                       .orElse(true));
       Optional<TableState> table =
           mayOwnTable
-              ? tables.findLatestState(id, writeId -> (unresolved == null || !unresolvedQueries.containsKey(writeId)) && hasFailed(writeId))
+              ? tables.findLatestState(
+                  id,
+                  writeId ->
+                      (unresolved == null || !unresolvedQueries.containsKey(writeId))
+                          && hasFailed(writeId))
               : Optional.empty();
       if (summary.isEmpty() && unresolved != null && table.isEmpty()) {
         findings.add("Query %s lost all its records. Its files remain in %s".formatted(id, uri));
