@@ -68,3 +68,12 @@ INSERT OR REPLACE INTO t VALUES (1);
 
 MERGE INTO t USING s USING (id) WHEN NOT MATCHED THEN INSERT BY NAME;
 -- error: UNSUPPORTED_FEATURE INSERT BY NAME in MERGE
+
+(SELECT -id AS id FROM range(5) a(id)) ORDER BY -id LIMIT 1;
+-- expected: -4
+
+((WITH a AS (FROM range(5) r(id)) SELECT -id AS id FROM a)) ORDER BY id + 1 LIMIT 1;
+-- expected: 0
+
+(SELECT id * 2 AS n FROM range(5) a(id)) ORDER BY a.id DESC LIMIT 1;
+-- expected: 8

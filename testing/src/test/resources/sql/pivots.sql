@@ -48,3 +48,12 @@ PIVOT cities ON k USING sum(p);
 
 UNPIVOT cities ON y, k;
 -- error: INVALID_QUERY Cannot combine
+
+FROM (SELECT 1 g, 'a' k, NULL q, NULL r) PIVOT (count(q) FOR k IN ('a', 'b'));
+-- expected: 1 | NULL | 0 | 0
+
+FROM (SELECT 1 g, NULL k, 2 q) PIVOT (count(q) FOR k IN ('a'));
+-- expected: 1 | 0
+
+FROM (VALUES (1, 'a', 'x'), (1, 'a', 'y')) t(g, k, q) PIVOT (count(typeof(q)) FOR k IN ('a'));
+-- expected: 1 | 2

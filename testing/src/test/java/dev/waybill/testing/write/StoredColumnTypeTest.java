@@ -103,6 +103,15 @@ class StoredColumnTypeTest extends WriteFixture {
   }
 
   @Test
+  void convertsParenthesizedValuesIndividually() {
+    runSql("CREATE TABLE codes (code VARCHAR)");
+
+    runSql("INSERT INTO codes ((VALUES (3), (4.50)))");
+
+    assertThat(runSql("FROM codes ORDER BY code")).isEqualTo("[[3], [4.50]]");
+  }
+
+  @Test
   void refusesPartitionNumberOfUnknownWidth() {
     runSql("CREATE TABLE t PARTITIONED BY (month) AS FROM events UNION ALL SELECT 7, '007'");
 

@@ -23,6 +23,7 @@ import dev.waybill.plan.stage.TableChange.PartitionValue;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.InsertContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NestedQueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.PartitionValueContext;
 import dev.waybill.sql.frontend.parser.SqlParser.PartitionValuesContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
@@ -194,10 +195,8 @@ final class InsertBinder {
   /** The values of a plain VALUES list convert to the columns one by one. */
   private Relation bindSource(InsertContext syntax) {
     QueryContext query = syntax.query();
-    if (query.getChildCount() > 1
-        || query.intersection(0).getChildCount() > 1
-        || syntax.NAME() != null
-        || !(query.intersection(0).queryTerm(0) instanceof ValuesQueryContext values)) {
+    ValuesQueryContext values = findPlainValues(query);
+    if (values == null || syntax.NAME() != null) {
       return retainExplicitOrder(queries.bindQuery(query, Scope.createEmpty(null)), query);
     }
     for (ExpressionsContext row : values.expressions()) {
@@ -213,6 +212,17 @@ final class InsertBinder {
     Scope scope = Scope.createEmpty(null);
     return new ConstantTableBinder(queries, scope)
         .bindValues(values, rows -> convertRows(syntax, rows));
+  }
+
+  private static @Nullable ValuesQueryContext findPlainValues(QueryContext query) {
+    if (query.getChildCount() > 1 || query.intersection(0).getChildCount() > 1) {
+      return null;
+    }
+    return switch (query.intersection(0).queryTerm(0)) {
+      case ValuesQueryContext values -> values;
+      case NestedQueryContext nested -> findPlainValues(nested.query());
+      default -> null;
+    };
   }
 
   private List<List<Expression>> convertRows(InsertContext syntax, List<List<Expression>> rows) {

@@ -48,6 +48,7 @@ final class PivotBinder {
   private final ParserRuleContext position;
   private final ExpressionBinder binder;
   private final Set<Column> usedColumns = new HashSet<>();
+  private final List<ColumnReferenceContext> references = new ArrayList<>();
 
   /** How a cell differs from the aggregate of its rows. */
   enum CellMode {
@@ -98,6 +99,10 @@ final class PivotBinder {
               concatenate(call.arguments(), Expressions.splitConjuncts(call.filter()))));
       call.orderBy().forEach(key -> usedColumns.addAll(Expressions.findColumns(key.value())));
     }
+    usedColumns.addAll(Expressions.findColumns(scope.getResolvedValues()));
+    if (aggregates != null) {
+      addReferences(aggregates);
+    }
     List<NamedColumn> keys =
         groups != null
             ? Lists.map(
@@ -106,10 +111,7 @@ final class PivotBinder {
                     NamedColumn.of(Syntax.getNameParts(name).getLast(), binder.bindColumn(name)))
             : Lists.filter(
                 scope.getInput().columns(),
-                column ->
-                    !column.requiresQualifier()
-                        && Collections.disjoint(
-                            Expressions.findColumns(column.getValue()), usedColumns));
+                column -> !column.requiresQualifier() && !isUsed(column));
     List<NamedColumn> columns = new ArrayList<>(keys);
     CellMode mode =
         state
@@ -148,6 +150,19 @@ final class PivotBinder {
         .withNames("", List.of());
   }
 
+  private void addReferences(ParserRuleContext syntax) {
+    references.addAll(Syntax.findNodes(syntax, ColumnReferenceContext.class));
+  }
+
+  /** An untyped NULL is a constant, which only its name identifies. */
+  private boolean isUsed(NamedColumn column) {
+    Set<Column> inputs = Expressions.findColumns(column.getValue());
+    return inputs.isEmpty()
+        ? references.stream()
+            .anyMatch(reference -> column.matchesName(Syntax.getNameParts(reference.name())))
+        : !Collections.disjoint(inputs, usedColumns);
+  }
+
   private List<Cell> multiplyCells(List<Cell> cells, PivotColumnContext syntax) {
     if (syntax.aliasedExpressions() == null) {
       throw createUnlistedValuesError(syntax);
@@ -156,6 +171,7 @@ final class PivotBinder {
         Lists.map(Syntax.getRowFields(syntax.value()), binder.withUngroupedInput()::bindExpression);
     SetOperationBinder.checkComparable(operands, "PIVOT", state.getQueryRules());
     usedColumns.addAll(Expressions.findColumns(operands));
+    addReferences(syntax.value());
     List<Cell> factors =
         Lists.map(
             syntax.aliasedExpressions().aliasedExpression(), item -> bindCell(operands, item));

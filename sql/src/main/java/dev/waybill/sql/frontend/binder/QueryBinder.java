@@ -13,6 +13,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CommonTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionItemContext;
 import dev.waybill.sql.frontend.parser.SqlParser.InlineQueryContext;
+import dev.waybill.sql.frontend.parser.SqlParser.IntersectionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NestedQueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.OrderByContext;
@@ -70,7 +71,9 @@ final class QueryBinder {
               return applyNameRules(
                   new LimitBinder(this)
                       .applyLimit(
-                          bindOrderedBody(query, outerScope), query.limit(), query.offset()));
+                          bindOrderedBody(query, query.orderBy(), outerScope),
+                          query.limit(),
+                          query.offset()));
             }));
   }
 
@@ -137,22 +140,31 @@ final class QueryBinder {
     }
   }
 
-  private Relation bindOrderedBody(QueryContext query, Scope outerScope) {
+  private Relation bindOrderedBody(
+      QueryContext query, @Nullable OrderByContext orderBy, Scope outerScope) {
     List<QueryTermContext> terms =
         query.intersection().stream()
             .flatMap(intersection -> intersection.queryTerm().stream())
             .toList();
     if (terms.size() == 1 && terms.getFirst() instanceof SelectContext select) {
-      return bindSelect(select, query.orderBy(), outerScope);
+      return bindSelect(select, orderBy, outerScope);
+    }
+    // Parentheses alone do not hide the input columns from ORDER BY.
+    if (orderBy != null
+        && terms.size() == 1
+        && terms.getFirst() instanceof NestedQueryContext nested
+        && nested.query().children.getLast() instanceof IntersectionContext) {
+      declareCommonTables(nested.query().with(), outerScope);
+      return bindNested(() -> bindOrderedBody(nested.query(), orderBy, outerScope));
     }
     Relation body =
         new SetOperationBinder(state, term -> bindTerm(term, outerScope)).bindOperations(query);
-    if (query.orderBy() == null) {
+    if (orderBy == null) {
       return body;
     }
     var scope = new Scope(outerScope, body);
     terms.reversed().forEach(term -> addItemAliases(term, scope));
-    return new SelectBinder(this, SELECT_ALL, scope).bindSelect(query.orderBy());
+    return new SelectBinder(this, SELECT_ALL, scope).bindSelect(orderBy);
   }
 
   /** Lets the ORDER BY of a set operation repeat the text of a select item, such as {@code t.a}. */
