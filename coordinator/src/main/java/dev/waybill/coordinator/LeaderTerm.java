@@ -1,5 +1,6 @@
 package dev.waybill.coordinator;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.thread.ThreadPools;
@@ -59,6 +60,7 @@ final class LeaderTerm implements ConnectionListener {
 
   private static final int MAX_PACING_QUERY_COUNT = 120;
   private static final Duration RESTORATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(5);
 
   /** The directories in which only a leader writes, and repeats a write that fails. */
   private static final List<String> ARCHIVE_DIRECTORIES =
@@ -88,22 +90,26 @@ final class LeaderTerm implements ConnectionListener {
   private final Semaphore framePermits = new Semaphore(MAX_QUEUED_FRAMES);
   private final Set<Runnable> endListeners = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isEnded = new AtomicBoolean();
+  private final Thread schedulerThread;
   private volatile @Nullable FencedLog servingLog;
   private volatile @Nullable AccessPolicy accessPolicy;
   private volatile Exit unrecordedExit = Exit.NORMAL;
   private volatile boolean isStoreFull;
   private volatile @Nullable String conflictingHost;
 
-  private LeaderTerm() {}
+  private LeaderTerm(Resources resources, BooleanSupplier hasStandby) {
+    schedulerThread =
+        Thread.ofPlatform()
+            .name("scheduler")
+            .stackSize(ThreadPools.PLAN_STACK_BYTES)
+            .daemon()
+            .unstarted(() -> runTerm(resources, hasStandby));
+  }
 
   static LeaderTerm start(Resources resources, BooleanSupplier hasStandby, Exit previousExit) {
-    var term = new LeaderTerm();
+    var term = new LeaderTerm(resources, hasStandby);
     term.unrecordedExit = previousExit;
-    Thread.ofPlatform()
-        .name("scheduler")
-        .stackSize(ThreadPools.PLAN_STACK_BYTES)
-        .daemon()
-        .start(() -> term.runTerm(resources, hasStandby));
+    term.schedulerThread.start();
     return term;
   }
 
@@ -155,6 +161,11 @@ final class LeaderTerm implements ConnectionListener {
       framePermits.release(MAX_QUEUED_FRAMES);
       endListeners.forEach(Runnable::run);
     }
+  }
+
+  /** Waits briefly until the scheduler of this ended term has stopped and closed its log. */
+  void awaitTermination() {
+    Uninterruptibles.joinUninterruptibly(schedulerThread, TERMINATION_TIMEOUT);
   }
 
   /** Runs {@code request} on the scheduler's thread. The caller may cancel the result. */

@@ -185,6 +185,7 @@ final class Leadership implements ConnectionListener, AutoCloseable {
       } catch (WaybillException e) {
         LOGGER.warn("The lease was not released and will expire: {}", e.getMessage());
       }
+      current.awaitTermination();
     }
   }
 

@@ -23,10 +23,14 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,8 +46,13 @@ class CoordinatorServerTest {
 
   @BeforeEach
   void startServer() {
-    server =
-        CoordinatorServer.start(
+    server = createServer(TakeoverCheck.NONE);
+    service = server.getQueryService();
+    assertThat(service.listTables()).isEmpty();
+  }
+
+  private CoordinatorServer createServer(TakeoverCheck takeoverCheck) {
+    return CoordinatorServer.start(
             new CoordinatorConfig(
                 storeDirectory.toString(),
                 List.of(),
@@ -53,9 +62,7 @@ class CoordinatorServerTest {
                 "test",
                 TransportSecurity.createPlaintext("secret"),
                 "build",
-                SchedulerOptions.DEFAULTS));
-    service = server.getQueryService();
-    assertThat(service.listTables()).isEmpty();
+                SchedulerOptions.DEFAULTS), takeoverCheck);
   }
 
   @AfterEach
@@ -71,6 +78,31 @@ class CoordinatorServerTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_LEADER);
     assertThatThrownBy(() -> service.getQuery(new QueryId("0".repeat(24))))
         .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_LEADER);
+  }
+
+  @Test
+  void closesAfterItsSchedulerThreadHasEnded() {
+    server.close();
+    Thread closingThread = Thread.currentThread();
+    var schedulerThread = new CompletableFuture<Thread>();
+    var isVerified = new AtomicBoolean();
+    server =
+        createServer(_ -> {
+          schedulerThread.complete(Thread.currentThread());
+          while (!isVerified.get()
+              && !Arrays.toString(closingThread.getStackTrace()).contains(".LeaderTerm.await")) {
+            LockSupport.parkNanos(1_000_000);
+          }
+          return false;
+        });
+    Thread thread = schedulerThread.join();
+
+    try {
+      server.close();
+      assertThat(thread.isAlive()).isFalse();
+    } finally {
+      isVerified.set(true);
+    }
   }
 
   @Test

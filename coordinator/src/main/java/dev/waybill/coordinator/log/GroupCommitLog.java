@@ -113,12 +113,15 @@ public final class GroupCommitLog implements AutoCloseable {
     }
   }
 
-  /** Also waits briefly for a compaction in progress, so that the store stops changing. */
+  /** Also waits briefly for an append or a compaction in progress, so that the store stops changing. */
   @Override
   public void close() {
     stopWriter(new WaybillException(ErrorCode.NOT_LEADER, "The coordinator log is closed"));
-    Thread thread = snapshotThread;
     try {
+      if (!writerThread.join(CLOSE_TIMEOUT)) {
+        LOGGER.warn("A log append continues after the log was closed");
+      }
+      Thread thread = snapshotThread;
       if (thread != null && !thread.join(CLOSE_TIMEOUT)) {
         LOGGER.warn("A log compaction continues after the log was closed");
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -77,6 +78,31 @@ class GroupCommitLogTest {
     FencedLog.recoverLog(store);
     try (var log = new GroupCommitLog(fencedLog, Duration.ofDays(1))) {
       assertThatThrownBy(appendText(log, "a")::join).hasCauseInstanceOf(LogFencedException.class);
+    }
+  }
+
+  @Test
+  void closesAfterTheAppendInProgress() {
+    Thread closingThread = Thread.currentThread();
+    var writeStarted = new CompletableFuture<Void>();
+    var isVerified = new AtomicBoolean();
+    store.runAtStep(
+        0,
+        () -> {
+          writeStarted.complete(null);
+          while (!isVerified.get() && closingThread.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+          }
+        });
+    var log = new GroupCommitLog(fencedLog, Duration.ZERO);
+    CompletableFuture<Void> append = appendText(log, "a");
+    writeStarted.join();
+
+    try {
+      log.close();
+      assertThat(append).isDone();
+    } finally {
+      isVerified.set(true);
     }
   }
 

@@ -351,9 +351,10 @@ public final class WorkerSession implements ConnectionListener {
       }
       case REFUSED, UNRECOGNIZED -> {
         disconnectLeader();
+        // A thread that sees the end of the registration must also see the refusal.
+        refusal.complete(reply.getRefusalReason());
         registration.completeExceptionally(
             new WaybillException(ErrorCode.INVALID_ARGUMENT, reply.getRefusalReason()));
-        refusal.complete(reply.getRefusalReason());
       }
     }
   }

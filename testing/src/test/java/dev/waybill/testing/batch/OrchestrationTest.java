@@ -13,6 +13,7 @@ import dev.waybill.testing.TestData;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -86,13 +87,10 @@ class OrchestrationTest extends RunCommandFixture {
   void cancelsAbandonedWorkBeforeItStartsAWorker(@TempDir Path store) {
     writeQuery("a_first", "SELECT 1");
     writeQuery("endless", TestData.ENDLESS_QUERY);
-    List<Long> processIds;
     try (CommandProcess run = startTemporaryRun("--store=" + store)) {
       Polling.waitUntil("the run is logged", () -> Files.exists(output.resolve("a_first.parquet")));
-      processIds = run.getHandle().descendants().map(ProcessHandle::pid).toList();
+      killClientAndAwaitCluster(run);
     }
-    Polling.waitUntil(
-        "the cluster ends", () -> processIds.stream().noneMatch(ProcessCluster::isRunning));
 
     try (CommandProcess next =
         CommandProcess.start(
@@ -116,15 +114,27 @@ class OrchestrationTest extends RunCommandFixture {
                           .results())
                   .map(match -> Path.of(match.group(1)))
                   .findAny();
-      Polling.waitUntil("a worker starts", () -> directoryFinder.get().isPresent());
+      // A second lookup could miss the worker, whose command line is empty during an exec.
+      List<Path> directories = new ArrayList<>();
+      Polling.waitUntil(
+          "a worker starts", () -> directoryFinder.get().map(directories::add).isPresent());
 
       assertThat(
-              LocalCluster.open(directoryFinder.get().orElseThrow())
+              LocalCluster.open(directories.getFirst())
                   .createClient(Duration.ZERO)
                   .listRuns())
           .map(RunInfo::state)
           .containsExactly(QueryState.CANCELED);
+      killClientAndAwaitCluster(next);
     }
+  }
+
+  /** A temporary cluster writes to its store until it notices the end of {@code client}. */
+  private static void killClientAndAwaitCluster(CommandProcess client) {
+    List<Long> processIds = client.getHandle().descendants().map(ProcessHandle::pid).toList();
+    client.close();
+    Polling.waitUntil(
+        "the cluster ends", () -> processIds.stream().noneMatch(ProcessCluster::isRunning));
   }
 
   private void runTemporarily(String... options) {

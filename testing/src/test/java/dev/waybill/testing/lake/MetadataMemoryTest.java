@@ -2,6 +2,7 @@ package dev.waybill.testing.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.table.FileList;
 import dev.waybill.storage.table.FileSegment;
 import dev.waybill.testing.EmbeddedCluster;
@@ -84,12 +85,16 @@ class MetadataMemoryTest {
   }
 
   /** All snapshots in this process share the segments of a manifest. */
-  private WeakReference<FileSegment> findCachedSegment() throws IOException {
-    try (var paths = Files.walk(directory.resolve("store/results"))) {
-      Path metadataFile =
-          paths.filter(path -> path.toString().endsWith(".metadata.json")).findAny().orElseThrow();
-      return new WeakReference<>(
-          IcebergFixture.loadSnapshot(metadataFile).files().getSegments().getFirst());
-    }
+  private WeakReference<FileSegment> findCachedSegment() {
+    // Unlike Files.walk, a listing tolerates the concurrent cleanup of the CREATE.
+    Path resultDirectory = directory.resolve("store/results");
+    Path metadataFile =
+        ObjectStores.open(resultDirectory.toString()).listObjects("").stream()
+            .filter(object -> object.key().endsWith(".metadata.json"))
+            .map(object -> resultDirectory.resolve(object.key()))
+            .findAny()
+            .orElseThrow();
+    return new WeakReference<>(
+        IcebergFixture.loadSnapshot(metadataFile).files().getSegments().getFirst());
   }
 }
