@@ -53,16 +53,17 @@ class CoordinatorServerTest {
 
   private CoordinatorServer createServer(TakeoverCheck takeoverCheck) {
     return CoordinatorServer.start(
-            new CoordinatorConfig(
-                storeDirectory.toString(),
-                List.of(),
-                Map.of(),
-                /* allowsExternalFiles= */ false,
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                "test",
-                TransportSecurity.createPlaintext("secret"),
-                "build",
-                SchedulerOptions.DEFAULTS), takeoverCheck);
+        new CoordinatorConfig(
+            storeDirectory.toString(),
+            List.of(),
+            Map.of(),
+            /* allowsExternalFiles= */ false,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            "test",
+            TransportSecurity.createPlaintext("secret"),
+            "build",
+            SchedulerOptions.DEFAULTS),
+        takeoverCheck);
   }
 
   @AfterEach

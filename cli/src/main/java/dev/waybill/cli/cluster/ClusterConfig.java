@@ -5,7 +5,9 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -156,7 +158,7 @@ public record ClusterConfig(
   public static int allocatePort(Set<Integer> usedPorts) {
     return ThreadLocalRandom.current()
         .ints(MAX_PORT, MIN_PORT, MAX_PORT)
-        .filter(port -> usedPorts.add(port) && isPortFree(port))
+        .filter(port -> usedPorts.add(port) && tryReservePort(port))
         .findFirst()
         .orElseThrow(() ->
             new WaybillException(
@@ -164,8 +166,21 @@ public record ClusterConfig(
                 "No loopback port from %d to %d is free".formatted(MIN_PORT, MAX_PORT)));
   }
 
-  private static boolean isPortFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+  /**
+   * Leaves a free {@code port} in the TCP state TIME_WAIT. For about a minute, this method then
+   * skips it in every process, whereas a server binds it with SO_REUSEADDR.
+   */
+  private static boolean tryReservePort(int port) {
+    InetAddress host = InetAddress.getLoopbackAddress();
+    try {
+      try (var probe = new ServerSocket()) {
+        probe.setReuseAddress(false);
+        probe.bind(new InetSocketAddress(host, port));
+      }
+      try (var listener = new ServerSocket(port, 0, host);
+          var _ = new Socket(host, port)) {
+        listener.accept().close();
+      }
       return true;
     } catch (IOException _) {
       return false;

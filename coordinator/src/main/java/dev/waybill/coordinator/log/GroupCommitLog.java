@@ -113,7 +113,9 @@ public final class GroupCommitLog implements AutoCloseable {
     }
   }
 
-  /** Also waits briefly for an append or a compaction in progress, so that the store stops changing. */
+  /**
+   * Also waits briefly for an append or a compaction in progress, so that the store stops changing.
+   */
   @Override
   public void close() {
     stopWriter(new WaybillException(ErrorCode.NOT_LEADER, "The coordinator log is closed"));

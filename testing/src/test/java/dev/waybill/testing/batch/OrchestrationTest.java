@@ -119,10 +119,7 @@ class OrchestrationTest extends RunCommandFixture {
       Polling.waitUntil(
           "a worker starts", () -> directoryFinder.get().map(directories::add).isPresent());
 
-      assertThat(
-              LocalCluster.open(directories.getFirst())
-                  .createClient(Duration.ZERO)
-                  .listRuns())
+      assertThat(LocalCluster.open(directories.getFirst()).createClient(Duration.ZERO).listRuns())
           .map(RunInfo::state)
           .containsExactly(QueryState.CANCELED);
       killClientAndAwaitCluster(next);
