@@ -11,5 +11,6 @@
 - **Test:** `sql/subqueries.sql`.
 
 A tester of the fix (a model) found that -0.0 in a field of an outer struct still became 0.0. `StructKeySplitter` grouped
-by the fields, and so bypassed the representative that a nested key has. It now leaves a struct with a floating-point
-field whole. Grouping by such a struct encodes it for each row; the cost was not measured.
+by the fields, and so bypassed the representative that a nested key has. The domain now has the signs of the
+fields, and the subquery rebuilds the struct. Not splitting such a struct also worked, but copied wide structs several
+times per row, as did the key with their text.

@@ -5,7 +5,9 @@
   differed only in a column that was added later. `908b1eba` counted them.
 - **Cause:** The [fix for shifted columns](bug-view-column-list-shifts-after-add-columns.md) restricted every table of a
   view that had a column list and a `*` anywhere.
-- **Fix:** `StarSources` restricts only the references whose columns reach the view's output through `*`.
-- **Failed attempts:** None.
-- **Cost:** None.
+- **Fix:** `AddedColumns` gives an added column a reserved name, which no reference or column list selects. Only the query
+  terms that supply the view's output drop it.
+- **Failed attempts:** Hiding the columns at the table references behind the output's `*`. A tester of that fix (a model)
+  broke it with `o.*`, a semi join, and a common table expression that a subquery also reads.
+- **Cost:** Column names that start with `$added$` are reserved.
 - **Test:** `ViewScopeTest.columnListHidesAddedColumnsOnlyFromItsOwnStar`.

@@ -12,6 +12,7 @@ import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.expression.SpecialForm;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -122,9 +123,19 @@ final class InvalidRowFilter {
     return rows;
   }
 
+  /** A constant beyond the range of TIMESTAMP_NS is clamped to the encoding of infinity. */
+  private static boolean isFiniteLiteral(Expression operand) {
+    long infinity = operand.type().equals(Type.DATE) ? Integer.MAX_VALUE : Long.MAX_VALUE;
+    return operand instanceof Literal literal
+        && -infinity < literal.low()
+        && literal.low() < infinity;
+  }
+
   private static boolean isOnlyCompared(Column column, Expression expression) {
     boolean isComparison =
-        Expressions.isComparison(expression)
+        (Expressions.isComparison(expression)
+                && expression.arguments().stream()
+                    .allMatch(operand -> operand.equals(column) || isFiniteLiteral(operand)))
             || Expressions.isCall(expression, CoreFunction.IS_NULL);
     return expression.arguments().stream()
         .allMatch(

@@ -140,8 +140,9 @@ final class ComparisonCalls {
     call.checkArguments(
         !type.containsType(child -> child instanceof MapType || child.equals(INTERVAL)));
     boolean comparesNanoseconds =
-        isLocalDateTime(type)
-            && call.arguments().stream().anyMatch(NanosecondRange::hasNanoseconds);
+        type.equals(Type.TIMESTAMP_NS)
+            || (type.equals(Type.TIMESTAMP)
+                && call.arguments().stream().anyMatch(NanosecondRange::dropsNanoseconds));
     return call.convertParameters().arguments().stream()
         .map(operand ->
             (SparkTypes.isExact(type)

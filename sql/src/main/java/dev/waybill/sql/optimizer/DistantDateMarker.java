@@ -33,6 +33,7 @@ final class DistantDateMarker {
 
   private DistantDateMarker() {}
 
+  /** A repeated call also drops the marks that prevent the simplification of a calculation. */
   static PlanNode markCalculations(PlanNode root, Map<String, TableSnapshot> snapshots) {
     boolean hasDistantDate =
         root.findNodes(Scan.class).stream()
@@ -40,7 +41,13 @@ final class DistantDateMarker {
                 hasDistantBound(scan, Objects.requireNonNull(snapshots.get(scan.tableName()))));
     return hasDistantDate
         ? PlanNodes.rewriteBottomUp(
-            root, node -> PlanNodes.mapExpressions(node, DistantDateMarker::markExpression))
+            root,
+            node ->
+                PlanNodes.mapExpressions(
+                    node,
+                    expression ->
+                        markExpression(
+                            ExpressionSimplifier.simplifyExpression(removeMarks(expression)))))
         : root;
   }
 
@@ -70,6 +77,14 @@ final class DistantDateMarker {
   private static boolean canBeDistant(Expression value) {
     return value instanceof Column
         && List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(value.type());
+  }
+
+  private static Expression removeMarks(Expression expression) {
+    return expression.arguments().stream()
+        .limit(1)
+        .filter(date -> canBeDistant(date) && markFallible(date).equals(expression))
+        .findFirst()
+        .orElseGet(() -> Expressions.mapArguments(expression, DistantDateMarker::removeMarks));
   }
 
   private static Expression markExpression(Expression expression) {

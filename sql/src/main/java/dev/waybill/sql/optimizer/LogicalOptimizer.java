@@ -89,6 +89,7 @@ public final class LogicalOptimizer {
     plan = OverflowAnalyzer.markSafeArithmetic(plan, snapshots);
     plan = DistantDateMarker.markCalculations(plan, snapshots);
     pushFilters();
+    plan = DistantDateMarker.markCalculations(plan, snapshots);
     // Predicates that the first pass moved out of join conditions can now cross other joins.
     if (!plan.findNodes(Join.class).isEmpty()) {
       plan = FallibleKeyExtractor.extractKeys(plan, allocator);

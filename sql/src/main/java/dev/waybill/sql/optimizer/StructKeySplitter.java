@@ -22,8 +22,7 @@ import java.util.Map;
 
 /**
  * Groups by the fields of a small struct, and assembles the struct once per group. Fields from a
- * scan then keep their dictionaries and are never encoded. A struct with a floating-point field is
- * not split, because grouping would replace its -0.0 with 0.0.
+ * scan then keep their dictionaries and are never encoded.
  */
 final class StructKeySplitter {
   private static final int MAX_FIELD_COUNT = 8;
@@ -42,9 +41,7 @@ final class StructKeySplitter {
     Map<Column, Expression> parts = new LinkedHashMap<>();
     Map<Column, Expression> structs = new HashMap<>();
     for (Column key : aggregate.keys()) {
-      if (!(key.type() instanceof StructType type)
-          || type.fields().size() > MAX_FIELD_COUNT
-          || type.getChildTypes().stream().anyMatch(Type::isFloatingPoint)) {
+      if (!(key.type() instanceof StructType type) || type.fields().size() > MAX_FIELD_COUNT) {
         keys.add(key);
         continue;
       }

@@ -82,12 +82,17 @@ class ViewScopeTest extends RunFixture {
     cluster.runQuery(
         "CREATE VIEW spark_view (order_id, `sales region`) AS SELECT * FROM orders", SPARK);
     cluster.runQuery("CREATE VIEW default_view (order_id, sales_region) AS FROM orders", Map.of());
+    cluster.runQuery(
+        "CREATE VIEW documents (body) AS SELECT to_json(struct(*)) FROM (SELECT * FROM orders)",
+        SPARK);
     cluster.runQuery("ALTER TABLE orders ADD COLUMNS (note STRING)", SPARK);
     cluster.runQuery("INSERT INTO orders VALUES (2, 'fragile', 'south')", SPARK);
     assertThat(
             cluster.queryRows(
                 "SELECT `sales region`, sales_region FROM spark_view, default_view", SPARK))
         .hasToString("[[south, south]]");
+    assertThat(cluster.queryRows("SELECT get_json_object(body, '$.note') FROM documents", SPARK))
+        .hasToString("[[fragile]]");
   }
 
   @Test
@@ -100,11 +105,21 @@ class ViewScopeTest extends RunFixture {
             CREATE VIEW mixed (scan, n) AS WITH a AS (FROM scans)
             SELECT *, (SELECT count(*) FROM (TABLE scans UNION TABLE scans)) AS id FROM a\
             """,
+            "CREATE VIEW qualified (scan) AS SELECT s.* FROM (SELECT 1) s, (SELECT DISTINCT * FROM scans) d",
+            "CREATE VIEW correlated (scan) AS FROM scans s WHERE EXISTS (TABLE scans EXCEPT SELECT s.*)",
+            "CREATE VIEW shared (scan) AS WITH a AS (FROM scans) FROM a WHERE (SELECT count(*) FROM (SELECT DISTINCT * FROM a)) = 2",
+            "CREATE VIEW listed (scan) AS SELECT b FROM (FROM scans, (SELECT 1)) q(a, b)",
+            "CREATE VIEW deduplicated (scan) AS FROM (SELECT DISTINCT * FROM scans UNION ALL SELECT 1)",
+            "CREATE VIEW unpivoted (k) AS SELECT min(k) FROM (FROM scans) UNPIVOT (v FOR k IN (COLUMNS(*)))",
             "ALTER TABLE scans ADD COLUMN dock INTEGER",
             "INSERT INTO scans VALUES (1, 7)")
         .forEach(sql -> cluster.runQuery(sql, Map.of()));
 
     assertThat(cluster.queryRows("FROM counted, wrapped", Map.of())).hasToString("[[2, 2]]");
+    for (String view : List.of("qualified", "correlated", "shared", "listed", "deduplicated")) {
+      assertThat(cluster.queryRows("FROM " + view, Map.of())).as(view).hasToString("[[1], [1]]");
+    }
+    assertThat(cluster.queryRows("FROM unpivoted", Map.of())).hasToString("[[dock]]");
     assertThat(cluster.queryRows("FROM mixed", Map.of())).hasToString("[[1, 2], [1, 2]]");
   }
 

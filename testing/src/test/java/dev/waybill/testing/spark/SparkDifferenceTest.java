@@ -69,9 +69,9 @@ class SparkDifferenceTest {
           SELECT count(DISTINCT v) FROM periods UNPIVOT (v FOR k IN (started, ends)) | [[4]]
           SELECT count(*) FROM (SELECT started FROM periods UNION SELECT ends FROM periods) | [[4]]
           SELECT count(*) FROM periods WHERE started > ends | [[1]]
-          SELECT count(*) FROM periods WHERE started > TIMESTAMP_NTZ '1970-01-01 00:00:00' | [[2]]
+          SELECT count(*) FROM periods WHERE started = coalesce(started, TIMESTAMP_NTZ '1970-01-01 00:00:00') | [[2]]
           SELECT count(*) FROM periods WHERE started < DATE '9999-12-31' | [[2]]
-          SELECT count(*) FROM periods WHERE started IN (TIMESTAMP_NTZ '1970-01-01', TIMESTAMP_NTZ '9999-12-31') | [[0]]
+          SELECT count(*) FROM periods WHERE started <= TIMESTAMP_NTZ '1970-01-01 00:00:00.000000003' | [[2]]
           """)
   void preservesNanoseconds(String sql, String expected) {
     assertThat(cluster.queryRows(sql, Map.of("sql.dialect", "spark"))).hasToString(expected);

@@ -24,7 +24,7 @@ class InvalidValueTest {
       """
       SELECT i AS id, i % 7 AS remainder,
         CASE i WHEN 5000 THEN DATE 'infinity' WHEN 5001 THEN DATE '-infinity' ELSE DATE '2026-01-01' + (i // 2048)::INT END AS day,
-        day::TIMESTAMP_MS AS moment,
+        day::TIMESTAMP_MS AS moment, if(i = 5000, 'infinity', '2026-01-01')::TIMESTAMP_NS AS precise,
         CASE WHEN i = 4096 THEN 'm-invalid' WHEN i < 10 THEN 'a' WHEN i % 2 = 0 THEN 'z' END AS text,
         [{day: day, texts: ['é', text]}] AS nested,
         if(i = 5002, DATE '5881580-07-01', DATE '2026-01-01') AS distant,
@@ -99,6 +99,8 @@ class InvalidValueTest {
           SELECT nested FROM $TABLE WHERE id = 5001 | UNSUPPORTED_FEATURE
           SELECT count(*) FROM $TABLE WHERE number > 2 | SCHEMA_CONFLICT
           SELECT count(*) FROM $TABLE JOIN selection USING (id) WHERE dayofmonth(distant + 1000000) > 0 | [[10]]
+          SELECT count(*) FROM $TABLE WHERE precise > DATE '9999-12-31' | UNSUPPORTED_FEATURE
+          SELECT count(*) FROM (SELECT date_trunc('month', distant) AS m FROM $TABLE) WHERE m = DATE '2026-01-01' | [[5999]]
           SELECT max(distant::TIMESTAMP) FROM $TABLE JOIN selection USING (id) | [[2026-01-01T00:00]]
           """)
   void hasOneOutcome(String sql, String expected) {

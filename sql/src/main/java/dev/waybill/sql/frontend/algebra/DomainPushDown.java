@@ -4,10 +4,13 @@ import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.createNullSafeEqualities;
 
+import com.google.common.collect.Streams;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.SpecialForms;
+import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.ComparisonOperator;
 import dev.waybill.plan.expression.CoreFunction;
@@ -29,6 +32,7 @@ import dev.waybill.plan.node.SortKey;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.node.Window;
+import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
@@ -74,12 +78,7 @@ final class DomainPushDown {
     this.columnFactory = columnFactory;
     List<Column> columns = correlation.getOuterColumns();
     this.ambiguousColumns =
-        Lists.filter(
-            columns,
-            column ->
-                column
-                    .type()
-                    .containsType(type -> type.equals(Type.INTERVAL) || type.isFloatingPoint()));
+        Lists.filter(columns, column -> !ExpressionProperties.hasExactEquality(column));
     List<Expression> variants = Lists.map(ambiguousColumns, DomainPushDown::describeVariant);
     List<Column> variantColumns = columnFactory.createColumns(variants);
     PlanNode source = findDomainSource(outer, columns);
@@ -92,8 +91,17 @@ final class DomainPushDown {
             concatenate(columns, variantColumns));
   }
 
-  /** Returns whether a floating-point number is -0.0, or else the text of the value. */
-  private static Expression describeVariant(Column column) {
+  /**
+   * Returns whether a floating-point number is -0.0, the variants of a struct's fields, or else the
+   * text of the value.
+   */
+  private static Expression describeVariant(Expression column) {
+    if (ExpressionProperties.hasExactEquality(column)) {
+      return Literal.FALSE;
+    } else if (column.type() instanceof StructType) {
+      return resolveCall(
+          CoreFunction.ROW, Lists.map(listFields(column), DomainPushDown::describeVariant));
+    }
     Literal zero = Literal.of(Type.DOUBLE, 0.0);
     return column.type().isFloatingPoint()
         ? Expressions.createAnd(
@@ -104,6 +112,39 @@ final class DomainPushDown {
                     resolveCall(CoreFunction.DIVIDE, Literal.of(Type.DOUBLE, 1.0), column),
                     zero)))
         : SpecialForms.createCast(column, Type.VARCHAR);
+  }
+
+  /**
+   * Undoes the replacement of -0.0 with 0.0, which grouping applies to numbers and to the fields of
+   * structs.
+   */
+  private static Expression restoreSigns(Expression key, Expression variant) {
+    Type type = key.type();
+    if (type.isFloatingPoint()) {
+      return SpecialForms.createCase(List.of(variant, Literal.of(type, -0.0), key));
+    } else if (!(type instanceof StructType) || !type.containsType(Type::isFloatingPoint)) {
+      return key;
+    }
+    List<Expression> fields =
+        Streams.zip(
+                listFields(key).stream(),
+                listFields(variant).stream(),
+                DomainPushDown::restoreSigns)
+            .toList();
+    return new SpecialForm(
+        SpecialForm.Form.CASE,
+        List.of(
+            Expressions.createIsNull(key),
+            Literal.of(type, null),
+            new Call(CoreFunction.ROW, fields, type)),
+        type);
+  }
+
+  private static List<Expression> listFields(Expression struct) {
+    return IntStream.range(0, struct.type().getChildTypes().size())
+        .mapToObj(index ->
+            resolveCall(CoreFunction.STRUCT_FIELD, struct, Literal.of(Type.INTEGER, index)))
+        .toList();
   }
 
   JoinInput.Grouped rewriteSubquery(PlanNode subquery) {
@@ -290,15 +331,12 @@ final class DomainPushDown {
         expression,
         column -> {
           int index = correlation.getOuterColumns().indexOf(column);
-          if (index < 0 || !column.type().isFloatingPoint()) {
+          if (!ambiguousColumns.contains(column)) {
             return index < 0 ? column : keys.get(index);
           }
-
-          // Grouping replaces -0.0 with 0.0.
-          Column isNegativeZero =
-              keys.get(correlation.getOuterColumns().size() + ambiguousColumns.indexOf(column));
-          return SpecialForms.createCase(
-              List.of(isNegativeZero, Literal.of(column.type(), -0.0), keys.get(index)));
+          return restoreSigns(
+              keys.get(index),
+              keys.get(correlation.getOuterColumns().size() + ambiguousColumns.indexOf(column)));
         });
   }
 

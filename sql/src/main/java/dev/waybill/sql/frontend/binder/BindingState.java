@@ -11,9 +11,7 @@ import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.parser.SqlLimits;
-import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
-import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.sql.frontend.parser.ViewDefinition;
 import dev.waybill.storage.table.TableCatalog;
@@ -29,7 +27,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +39,7 @@ final class BindingState {
   private final SeriesPlanner seriesPlanner = new SeriesPlanner(columnFactory);
   private final Map<String, TableSnapshot> scannedTables = new LinkedHashMap<>();
   private final Map<String, Optional<TableSnapshot>> tablesByName = new HashMap<>();
-  private final Map<NameContext, List<String>> sourceColumns = new HashMap<>();
+  private final Map<String, List<String>> sourceColumns = new HashMap<>();
   private final StatementParameters parameters;
   private final ExpansionLimiter expansionLimiter = new ExpansionLimiter();
   private final IdentityHashMap<PlanNode, Integer> depthByNode = new IdentityHashMap<>();
@@ -136,30 +133,19 @@ final class BindingState {
                 _ -> listObjectNames().stream().anyMatch(qualifiedName::equalsIgnoreCase)));
   }
 
-  /** Returns the columns of the table or view {@code reference} that the current query can see. */
-  Relation selectSourceColumns(NameContext reference, Relation source) {
+  /** Returns the columns of the table or view {@code name} that the current query can see. */
+  Relation selectSourceColumns(String name, Relation source) {
     if (currentView == null) {
-      sourceColumns.put(reference, source.getNames());
+      sourceColumns.put(name, source.getNames());
       return source;
     }
-    List<String> names = currentView.sourceColumns().get(Syntax.getObjectName(reference));
-    return names == null || !StarSources.isStarSource(reference)
-        ? source
-        : source.selectColumns(names);
+    List<String> names = currentView.sourceColumns().get(name);
+    return names == null ? source : AddedColumns.markColumns(source, names);
   }
 
-  /**
-   * Returns the columns of the tables and views that the statement itself outputs through {@code
-   * *}.
-   */
+  /** Returns the columns of the tables and views that the statement itself names. */
   Map<String, List<String>> getSourceColumns() {
-    return sourceColumns.entrySet().stream()
-        .filter(source -> StarSources.isStarSource(source.getKey()))
-        .collect(
-            Collectors.toMap(
-                source -> Syntax.getObjectName(source.getKey()),
-                Map.Entry::getValue,
-                (first, _) -> first));
+    return Map.copyOf(sourceColumns);
   }
 
   DialectOptions getOptions() {

@@ -19,6 +19,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.NestedTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.PivotTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TableAliasContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TableContext;
+import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.UnpivotTableContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
@@ -62,18 +63,24 @@ final class FromBinder {
   /** Resolves a common table expression, a view or a table, in that order. */
   Relation bindTableName(NameContext reference) {
     String name = Syntax.getObjectName(reference);
-    return TableReferences.findCommonTable(reference)
-        .map(definition -> queries.bindCommonTable(definition, reference))
-        .or(() ->
-            findCatalogObject(state.resolveName(name), reference)
-                .map(source ->
-                    state.selectSourceColumns(reference, source.withNames(name, List.of()))))
-        .orElseThrow(() ->
-            new SqlException(
-                ErrorCode.TABLE_NOT_FOUND,
-                reference.getStart(),
-                Suggestions.describeUnknownName("Table", name, state.listObjectNames().stream())))
-        .withNames(name, List.of());
+    Relation table =
+        TableReferences.findCommonTable(reference)
+            .map(definition -> queries.bindCommonTable(definition, reference))
+            .or(() ->
+                findCatalogObject(state.resolveName(name), reference)
+                    .map(source ->
+                        state.selectSourceColumns(name, source.withNames(name, List.of()))))
+            .orElseThrow(() ->
+                new SqlException(
+                    ErrorCode.TABLE_NOT_FOUND,
+                    reference.getStart(),
+                    Suggestions.describeUnknownName(
+                        "Table", name, state.listObjectNames().stream())))
+            .withNames(name, List.of());
+    return reference.getParent() instanceof TableQueryContext term
+        ? new Relation(
+            table.plan(), AddedColumns.selectOutputs(term, table.columns()), table.ordering())
+        : table;
   }
 
   private Relation bindTableVersion(NamedTableContext syntax) {

@@ -73,7 +73,9 @@ final class NestedValueBinder {
         CoreFunction.ROW,
         Lists.map(fields, NamedColumn::getValue),
         TypeNames.createStructType(
-            Lists.map(fields, field -> new Field(field.name(), field.getValue().type()))));
+            Lists.map(
+                fields,
+                field -> new Field(AddedColumns.getDeclaredName(field), field.getValue().type()))));
   }
 
   Expression bindValue(ParserRuleContext node) {

@@ -15,6 +15,7 @@ import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +95,12 @@ record Relation(PlanNode plan, List<NamedColumn> columns, List<SortKey> ordering
   /** Renames the table and its first columns. A repeated name receives a numeric suffix. */
   Relation withNames(String qualifier, List<String> columnAliases) {
     List<NamedColumn> visibleColumns =
-        columns.stream().filter(column -> !column.requiresQualifier()).toList();
+        columns.stream()
+            .filter(column -> !column.requiresQualifier())
+            .sorted(
+                Comparator.comparing(
+                    column -> !columnAliases.isEmpty() && AddedColumns.isAdded(column)))
+            .toList();
     if (columnAliases.size() > visibleColumns.size()) {
       throw new WaybillException(
           ErrorCode.INVALID_QUERY,

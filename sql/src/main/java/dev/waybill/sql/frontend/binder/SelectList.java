@@ -47,12 +47,12 @@ final class SelectList {
     this.binder = binder;
     this.scope = binder.getScope();
     if (syntax == null) {
-      items.addAll(scope.listInputColumns(List.of()));
+      items.addAll(AddedColumns.selectOutputs(select, scope.listInputColumns(List.of())));
       return;
     }
     for (SelectItemContext item : syntax.selectItem()) {
       if (item instanceof StarItemContext star) {
-        items.addAll(expandStar(star));
+        items.addAll(AddedColumns.selectOutputs(select, expandStar(star)));
         hasStar = true;
       } else {
         items.addAll(bindColumns((ExpressionItemContext) item));

@@ -140,7 +140,9 @@ final class UnpivotBinder {
               columns.removeAll(
                   SelectList.findMatches(inputColumns, Syntax.getNameParts(name), name)));
     }
-    return Lists.map(columns, column -> new Entry(column.name(), List.of(column.getValue())));
+    return Lists.map(
+        columns,
+        column -> new Entry(AddedColumns.getDeclaredName(column), List.of(column.getValue())));
   }
 
   private Entry bindEntry(AliasedExpressionContext item) {

@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param temporaryNames for a temporary view, the names in its query that were temporary at its
  *     creation, which a further header line stores. Otherwise null
  * @param sourceColumns for a view with a column list over {@code *}, the columns that each table or
- *     view behind that {@code *} had at its creation, each in a further header line. Otherwise
- *     empty
+ *     view in its query had at its creation, each in a further header line. Otherwise empty
  */
 public record ViewDefinition(
     String queryText,
