@@ -105,7 +105,7 @@ class NodeAdapter(SQLAdapter):
             self.node_state.main_request = attempts.create_request(0)
         else:
             with self.connections.exception_handler(""):
-                self.node_state.main_request = attempts.find_next_request(self.get_client(), is_full_refresh)
+                self.node_state.main_request = attempts.find_next_request(self.get_client())
         return self.node_state.main_request is None
 
     @available
