@@ -332,11 +332,7 @@ class TextFormatTest {
   @CsvSource({"0, 1", "0, 512", "0, 200000", "10, 1"})
   void ignoresPaddingOnlyAfterTheLastGzipMember(byte paddingByte, int paddingLength)
       throws IOException {
-    var output = new ByteArrayOutputStream();
-    try (var compressor = new GZIPOutputStream(output)) {
-      compressor.write("{\"v\": 1}\n".getBytes(UTF_8));
-    }
-    byte[] member = output.toByteArray();
+    byte[] member = createGzipMember();
     byte[] padding = new byte[paddingLength];
     Arrays.fill(padding, paddingByte);
 
@@ -353,6 +349,30 @@ class TextFormatTest {
       assertThatThrownBy(() -> ScanFixture.loadTable(file))
           .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_FILE);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 9, 65535})
+  void ignoresAGzipExtraFieldWithoutSubfields(int length) throws IOException {
+    byte[] plain = createGzipMember();
+    byte[] member =
+        Bytes.concat(
+            Arrays.copyOf(plain, 10),
+            new byte[] {(byte) length, (byte) (length >> 8)},
+            "x".repeat(length).getBytes(UTF_8),
+            Arrays.copyOfRange(plain, 10, plain.length));
+    member[3] = 4; // FEXTRA
+
+    Path file = Files.write(directory.resolve("t.jsonl.gz"), Bytes.concat(member, plain, member));
+    assertThat(ScanFixture.readRows(ScanFixture.loadTable(file))).hasToString("[[1], [1], [1]]");
+  }
+
+  private static byte[] createGzipMember() throws IOException {
+    var output = new ByteArrayOutputStream();
+    try (var compressor = new GZIPOutputStream(output)) {
+      compressor.write("{\"v\": 1}\n".getBytes(UTF_8));
+    }
+    return output.toByteArray();
   }
 
   @Test

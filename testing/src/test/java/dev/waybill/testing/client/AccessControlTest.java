@@ -609,6 +609,20 @@ class AccessControlTest {
   }
 
   @Test
+  void createsNoTokenOfALaterUserForARepeatedRequest() {
+    administrator.getAccess().putUser("replaced", List.of());
+
+    assertThatThrownBy(() ->
+            changeWithLostResponse(
+                access -> access.createToken("replaced", null),
+                () -> {
+                  administrator.getAccess().deleteUser("replaced");
+                  administrator.getAccess().putUser("replaced", List.of());
+                }))
+        .hasMessageContaining("has since been revoked");
+  }
+
+  @Test
   void givesANewUserNoneOfTheWorkOfARemovedOneWithItsName() {
     WaybillClient former = addUser("reused", Privilege.READ, "team.ledger");
     QueryId queryId = runQuery(former, "SELECT 'private'").queryId();
