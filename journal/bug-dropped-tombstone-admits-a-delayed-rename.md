@@ -11,7 +11,7 @@ the only condition that a request can have, and the other engine removed it.
 **Fix.** The tombstone is in a namespace with a random name, which is requested once and dropped with it. The protocol requires
 a rename into an absent namespace to fail. `DROP` uses the table's own namespace only if the catalog refuses this.
 
-**Cost.** Two more requests per `DROP`, and a field of log format 4. A crash or cancellation before the attempt is logged leaves
+**Cost.** Three more requests per `DROP`, and a field of log format 4. A crash or cancellation before the attempt is logged leaves
 an empty namespace.
 
 **Open.** If the catalog refuses the namespace, no fix is possible: the delayed request equals a valid rename of the new table.

@@ -14,6 +14,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.rest.RESTCatalog;
@@ -52,15 +53,21 @@ final class ExternalDrop {
     tombstone = new CatalogTable(table.catalog(), TableIdentifier.of(namespace, name));
   }
 
-  /** Returns the name of a new namespace for a tombstone, or empty if its creation failed. */
+  /**
+   * Returns the name of a new namespace for a tombstone, or empty if the catalog refuses its use.
+   */
   static Optional<String> tryCreateNamespace(RESTCatalog catalog) {
     String name = TOMBSTONE_PREFIX + IdDigests.deriveId(List.of(UUID.randomUUID().toString()));
+    boolean isCreated = false;
     try {
       catalog.createNamespace(Namespace.of(name));
+      isCreated = true;
+      // The creator of a namespace may have no privilege on its tables.
+      var _ = new CatalogTable(catalog, TableIdentifier.of(name, name)).loadMetadata();
       return Optional.of(name);
     } catch (RuntimeException e) {
-      LOGGER.info("Cannot create the namespace {}: {}", name, e.getMessage());
-      if (!ExternalCommit.isRejection(e) || e instanceof AlreadyExistsException) {
+      LOGGER.info("Cannot use the namespace {}: {}", name, e.getMessage());
+      if (isCreated || !ExternalCommit.isRejection(e) || e instanceof AlreadyExistsException) {
         tryDropNamespace(catalog, Namespace.of(name));
       }
       return Optional.empty();
@@ -201,12 +208,22 @@ final class ExternalDrop {
 
   /** Reverts the rename of a table that another engine created while the request was in flight. */
   private void restoreOtherTable() {
-    if (tombstone
-        .loadMetadata()
+    if (loadVisibleTombstone()
         .filter(renamed -> !renamed.uuid().equals(tableUuid) && !FenceTables.isFence(renamed))
         .isPresent()) {
       table.catalog().renameTable(tombstone.identifier(), table.identifier());
       FenceTables.createFence(tombstone);
+    }
+  }
+
+  private Optional<TableMetadata> loadVisibleTombstone() {
+    try {
+      return tombstone.loadMetadata();
+    } catch (WaybillException e) {
+      if (hasTemporaryNamespace && e.getCause() instanceof ForbiddenException) {
+        return Optional.empty();
+      }
+      throw e;
     }
   }
 

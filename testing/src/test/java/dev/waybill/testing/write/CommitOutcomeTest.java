@@ -13,6 +13,7 @@ import dev.waybill.testing.write.TestRestCatalog.StatusException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -266,6 +267,39 @@ class CommitOutcomeTest extends CommitFixture {
     delayNextRequest(504);
 
     assertThat(runSql("DROP TABLE lake.db.t", SELECT)).isEqualTo("[]");
+  }
+
+  @Test
+  void usesNoNamespaceWhoseTablesItMayNotLoad() {
+    runSql(CREATE);
+    server.namespaceCreationInterceptor =
+        creation -> {
+          server.loadFailures.add(new StatusException(403));
+          return creation.get();
+        };
+    var namespacesAtRename = new CompletableFuture<List<Namespace>>();
+    server.interceptNextCommit(rename -> {
+      namespacesAtRename.complete(server.catalog.listNamespaces());
+      return rename.get();
+    });
+
+    runSql("DROP TABLE lake.db.t", CREATE);
+
+    assertThat(namespacesAtRename.join()).containsExactly(Namespace.of("db"));
+  }
+
+  @Test
+  void dropsATableWhoseTombstoneItMayNotLoad() {
+    runSql(CREATE);
+    server.interceptNextCommit(rename -> {
+      server.loadFailures.addAll(Collections.nCopies(100, new StatusException(403)));
+      return rename.get();
+    });
+
+    runSql("DROP TABLE lake.db.t");
+
+    assertThat(server.catalog.listNamespaces()).containsExactly(Namespace.of("db"));
+    assertThat(server.catalog.listTables(Namespace.of("db"))).isEmpty();
   }
 
   @Test
