@@ -11,7 +11,8 @@ sends the parameters that were bound last.
 equal values, which must insert. A request has no counter, and the response to an update cannot replace the handle.
 
 **Rejected.** With a declared result column, `executeUpdate` would use the query calls and differ from a batch, but it
-would lose its update count.
+would lose its update count. It would not suffice either: a second batch with an equal row, which must insert, sends
+the same request as an empty one under every declared schema.
 
 **Cost.** None.
 

@@ -25,7 +25,8 @@ requests differently, and refusing them would refuse 0.1 or 2. For the same reas
 every setter, unlike its literal. Write `?::DECIMAL(38, s)`, or `?::VARCHAR::BIGINT` with `setString`.
 
 **Rejected.** Declaring a decimal, text or the strict 64-bit type makes `setInt` and the other documented setters fail,
-also for `id = ?` and `LIMIT ?`.
+also for `id = ?` and `LIMIT ?`. A double for `?::BIGINT` would round 2.7 correctly, but refuse `setLong` from 2^53. Two
+fields for one parameter do not help, because the driver binds each setter to exactly one.
 
 **Cost.** None.
 

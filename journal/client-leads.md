@@ -21,4 +21,5 @@ The testers (models) listed these leads without a script.
 | `dbt retry --full-refresh` does not rebuild a model | Not the adapter's: dbt 1.11 discards that option, and lets a retry override only `--vars` and `--threads` |
 | A `Total` line above a footer line is a row | Unchanged since `908b1eba`, and as the manual says: only the last line is checked. A footer with too few fields is refused |
 | A gzip header with a malformed extra field is refused | [Fixed](bug-text-readers-refuse-valid-files.md) |
+| After a user's blocking file is removed, a partial repetition writes `_SUCCESS` without that result | As for a failed query that a partial repetition omits: the result is absent, never stale |
 | A run deletes its own store | [Fixed](bug-run-deletes-its-own-store.md) |

@@ -95,7 +95,10 @@ class NodeAdapter(SQLAdapter):
     @available
     def is_committed_by_retried_command(self, node: Mapping[str, Any], sql: str, nodes_by_id: Mapping[str, Any]) -> bool:
         """Otherwise selects the request of the main statement, which a later `dbt retry` finds."""
-        texts = [node["raw_code"], *(nodes_by_id[ephemeral["id"]]["raw_code"] for ephemeral in node["extra_ctes"])]
+        query_text = node["raw_code"]
+        for hook in node["config"]["pre-hook"] + node["config"]["post-hook"]:
+            query_text = query_text.replace(hook["sql"], "", 1)
+        texts = [query_text, *(nodes_by_id[ephemeral["id"]]["raw_code"] for ephemeral in node["extra_ctes"])]
         variables = self.config.vars.to_dict()
         variables = variables | (variables.get(node["package_name"]) or {}) | self.config.cli_vars
         source = describe_source(texts, self.get_macro_resolver().macros.values(), variables)

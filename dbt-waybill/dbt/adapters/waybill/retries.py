@@ -49,9 +49,9 @@ def describe_source(texts: list[str], macros: Collection[Any], variables: Mappin
         if named_texts == macro_texts:
             break
         macro_texts = named_texts
-    values = {name: value for name, value in variables.items() if name in words}
+    values = {name: variables[name] for name in sorted(words & variables.keys())}
     environment = [os.environ.get(name) for name in re.findall(r"env_var\W+(\w+)", source)]
-    return json.dumps([source, values, environment], sort_keys=True, default=str)
+    return repr([source, values, environment])
 
 
 def check_rows_remain(client: Client, query: dict[str, Any]) -> None:

@@ -242,6 +242,17 @@ class AdapterTest(unittest.TestCase):
         self.assertEqual(set(self.run_dbt("retry")), set(queries) - {"appended"})
         self.assertEqual(self.read_table("appended"), [(0,), (1,)])
 
+    def test_retries_a_model_with_a_map_variable_and_a_corrected_hook_macro(self):
+        macro = "{%% macro audit_rows() %%}select %s{%% endmacro %%}"
+        self.write_files({
+            "dbt_project.yml": "name: freight\nprofile: freight\nvars: {holidays: {2024-01-01: new_year, other: none}}\n",
+            "macros/audit.sql": macro % "missing",
+            "models/loads.sql": create_model(NIGHT + ", {{ is_incremental() }} as holidays", post_hook="{{ audit_rows() }}")})
+        self.assertIn("missing", self.run_dbt()["loads"])
+        self.write_files({"macros/audit.sql": macro % "1"})
+        self.assertEqual(self.run_dbt("retry"), {})
+        self.assertEqual(self.read_table("loads"), [(1,)])
+
     def test_reports_the_unknown_outcome_of_a_deleted_query(self):
         self.write_files({"models/loads.sql": create_model(NIGHT, post_hook="select 'after'")})
         self.assertEqual(self.run_dbt(), {})
