@@ -11,6 +11,9 @@ Found by testers of the readers' fixes (models). Script: none. `908b1eba` reads 
 
 **Rejected.** Deciding every longer label by the sums would read `Total incl. tax` as a row.
 
+**Failed attempt.** The first sums missed a total of zero, of durations and after a subtotal, as a tester of the fix (a model)
+found; see `refusesATotalOfZeroOfDurationsOrAfterASubtotal`.
+
 **Cost.** A file that ends with such a name is read twice for its first query. A total such as `Total Due` that is neither
 a sum nor the count is a row, as in `908b1eba`.
 

@@ -2,6 +2,7 @@ package dev.waybill.storage.text;
 
 import com.google.common.base.CharMatcher;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The sums of the fields of CSV records, which tell whether the last record may be their total. */
@@ -12,6 +13,7 @@ final class ColumnSums {
 
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final Pattern UNIT = Pattern.compile("[\\p{Sc}\\p{L}%]");
+  private static final Pattern DURATION = Pattern.compile("(\\d{1,9}):(\\d\\d)(?::(\\d\\d))?");
 
   /** A spreadsheet sums exact values, and saves rounded ones. */
   private static final double RELATIVE_TOLERANCE = 0.02;
@@ -22,16 +24,25 @@ final class ColumnSums {
   private final double[] sums;
   private final double[] lastAmounts;
 
+  /** The sums without the records that have a {@link TotalLabel}, which may be subtotals. */
+  private final double[] unlabelledSums;
+
+  private final boolean[] hasNegativeAmount;
+
   ColumnSums(int fieldCount) {
     sums = new double[fieldCount * FORMATS.size()];
     lastAmounts = new double[sums.length];
+    unlabelledSums = new double[sums.length];
+    hasNegativeAmount = new boolean[sums.length];
   }
 
-  void addField(int fieldIndex, String text) {
+  void addField(int fieldIndex, String text, boolean isLabelled) {
     int index = fieldIndex * FORMATS.size();
     for (ValueFormat format : FORMATS) {
       lastAmounts[index] = parseAmount(text, format);
       sums[index] += lastAmounts[index];
+      unlabelledSums[index] += isLabelled ? 0 : lastAmounts[index];
+      hasNegativeAmount[index] |= lastAmounts[index] < 0;
       index++;
     }
   }
@@ -40,6 +51,8 @@ final class ColumnSums {
   void addSums(ColumnSums later) {
     for (int index = 0; index < sums.length; index++) {
       sums[index] += later.sums[index];
+      unlabelledSums[index] += later.unlabelledSums[index];
+      hasNegativeAmount[index] |= later.hasNegativeAmount[index];
       lastAmounts[index] = later.lastAmounts[index];
     }
   }
@@ -49,9 +62,10 @@ final class ColumnSums {
     for (int index = 0; index < sums.length; index++) {
       double amount = lastAmounts[index];
       double otherSum = sums[index] - amount;
-      if (amount != 0
+      if ((amount != 0 || hasNegativeAmount[index])
           && (amount == (double) (rowCount - 1)
-              || Math.abs(otherSum - amount) <= RELATIVE_TOLERANCE * Math.abs(amount))) {
+              || Math.min(Math.abs(otherSum - amount), Math.abs(unlabelledSums[index] - amount))
+                  <= RELATIVE_TOLERANCE * Math.abs(amount))) {
         return true;
       }
     }
@@ -62,6 +76,12 @@ final class ColumnSums {
   private static double parseAmount(String text, ValueFormat format) {
     if (DIGITS.matchesNoneOf(text)) {
       return 0;
+    }
+    Matcher duration = DURATION.matcher(text);
+    if (duration.matches()) {
+      return 3600 * Double.parseDouble(duration.group(1))
+          + 60 * Double.parseDouble(duration.group(2))
+          + (duration.group(3) == null ? 0 : Double.parseDouble(duration.group(3)));
     }
     Object value = format.parseValue(text);
     if (value == null) {

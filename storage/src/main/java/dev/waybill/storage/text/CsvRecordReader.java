@@ -78,7 +78,7 @@ final class CsvRecordReader implements RecordReader {
   @Override
   public void addRecordTo(ColumnSums sums) {
     for (int index = 0; index < syntax.columnNames().size(); index++) {
-      sums.addField(index, fields.getTrimmedText(index));
+      sums.addField(index, fields.getTrimmedText(index), totalLabel != null);
     }
   }
 

@@ -242,6 +242,18 @@ class TextFormatTest {
         .hasMessageContainingAll("line 4 of", "may be a total");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,5\nb,-5\nTotal Balance,0",
+        "a,1:45\nb,1:45\nTotal Time,3:30",
+        "a,100\nTotal North,100\nb,7\nTotal Company,107"
+      })
+  void refusesATotalOfZeroOfDurationsOrAfterASubtotal(String rows) {
+    assertThatThrownBy(() -> loadTable("t.csv", "item,amount\n" + rows))
+        .hasMessageContaining("may be a total");
+  }
+
   @Test
   void comparesTheLastLineWithTheSumOfAllBlocks() throws IOException {
     String content = "item,amount\n" + ("x".repeat(1000) + ",3\n").repeat(6000) + "Total Energies,";
