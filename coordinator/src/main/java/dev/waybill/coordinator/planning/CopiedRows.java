@@ -28,9 +28,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns the outputs that have the table's columns
  * @param isFiltered whether a condition on those columns removes some rows
+ * @param isDistinct whether it removes duplicates
  * @param excludedKey present if the only condition is that a column differs from a constant
  */
-record CopiedRows(Scan scan, List<Column> columns, boolean isFiltered, @Nullable Key excludedKey) {
+record CopiedRows(
+    Scan scan,
+    List<Column> columns,
+    boolean isFiltered,
+    boolean isDistinct,
+    @Nullable Key excludedKey) {
   /** The text of a value of the table's column at {@code columnIndex}. */
   record Key(int columnIndex, String value) {}
 
@@ -45,9 +51,12 @@ record CopiedRows(Scan scan, List<Column> columns, boolean isFiltered, @Nullable
       plan.setRowCopy(RowCopy.UNKNOWN_ROWS);
       return;
     }
-    plan.setRowCopy(rows.isFiltered ? RowCopy.FILTERED_ROWS : RowCopy.ALL_ROWS);
+    plan.setRowCopy(
+        rows.isFiltered
+            ? RowCopy.FILTERED_ROWS
+            : rows.isDistinct ? RowCopy.DISTINCT_ROWS : RowCopy.ALL_ROWS);
     Key key = rows.excludedKey;
-    if (key == null) {
+    if (key == null || rows.isDistinct) {
       return;
     }
     Column column = rows.columns.get(key.columnIndex);
@@ -89,19 +98,20 @@ record CopiedRows(Scan scan, List<Column> columns, boolean isFiltered, @Nullable
                     .stream())
             .findFirst()
             .orElse(null);
-    return new CopiedRows(scan, columns, true, key);
+    return new CopiedRows(scan, columns, true, isDistinct, key);
   }
 
   private static Optional<CopiedRows> findRows(PlanNode node, String tableName) {
     return switch (node) {
       case Scan scan when scan.tableName().equals(tableName) ->
-          Optional.of(new CopiedRows(scan, scan.outputs(), false, null));
+          Optional.of(new CopiedRows(scan, scan.outputs(), false, false, null));
       case Sort sort -> findRows(sort.input(), tableName);
       case Filter filter ->
           findRows(filter.input(), tableName).map(rows -> rows.applyFilter(filter.condition()));
       case Aggregate aggregate ->
           findRows(aggregate.input(), tableName)
-              .filter(rows -> aggregate.keys().containsAll(rows.columns));
+              .filter(rows -> aggregate.keys().containsAll(rows.columns))
+              .map(rows -> new CopiedRows(rows.scan, rows.columns, rows.isFiltered, true, null));
       case Project project ->
           findRows(project.input(), tableName)
               .flatMap(rows -> rows.mapColumns(project.expressions(), project.outputs()));
@@ -128,6 +138,7 @@ record CopiedRows(Scan scan, List<Column> columns, boolean isFiltered, @Nullable
                 scan,
                 columns.stream().map(column -> outputs.get(sources.indexOf(column))).toList(),
                 isFiltered,
+                isDistinct,
                 excludedKey))
         : Optional.empty();
   }

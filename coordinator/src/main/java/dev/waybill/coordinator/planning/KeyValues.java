@@ -13,13 +13,16 @@ import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.GroupTopN;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
+import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.Union;
+import dev.waybill.plan.node.Window;
 import dev.waybill.sql.rewrite.Comparison;
 import dev.waybill.storage.table.ColumnBounds;
 import dev.waybill.storage.table.FileFilter;
@@ -36,6 +39,10 @@ final class KeyValues {
   /** The types, besides integers, whose values are equal exactly if their texts are. */
   private static final Set<Type> KEY_TYPES =
       Set.of(Type.VARCHAR, Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ);
+
+  /** The joins that never replace the columns of their left input by NULL. */
+  private static final Set<JoinType> LEFT_PRESERVING_TYPES =
+      Set.of(JoinType.INNER, JoinType.LEFT, JoinType.LEFT_SEMI, JoinType.LEFT_ANTI, JoinType.MARK);
 
   private KeyValues() {}
 
@@ -101,11 +108,13 @@ final class KeyValues {
           default -> List.of(new Origin(node, column));
         };
       }
-      case Sort sort -> listOtherOrigins(sort.input(), column, value);
+      case Sort _, Limit _, GroupTopN _, Window _
+          when node.inputs().getFirst().outputs().contains(column) ->
+          listOtherOrigins(node.inputs().getFirst(), column, value);
       case Aggregate aggregate when aggregate.keys().contains(column) ->
           listOtherOrigins(aggregate.input(), column, value);
       case Join join
-          when (join.type() == JoinType.INNER || join.type() == JoinType.LEFT)
+          when LEFT_PRESERVING_TYPES.contains(join.type())
               && join.left().outputs().contains(column) ->
           listOtherOrigins(join.left(), column, value);
       case Join join when join.type() == JoinType.INNER ->

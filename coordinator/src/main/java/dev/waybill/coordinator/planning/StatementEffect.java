@@ -157,6 +157,10 @@ final class StatementEffect {
     boolean isOverwrite =
         write.change() instanceof TableChange.Overwrite
             || write.change() instanceof TableChange.ReplacePartitions;
+    boolean isAppend = write.change() instanceof TableChange.Append;
+    if (target != null && (isAppend || isOverwrite || writePlan.hasRowCopy())) {
+      boundChange.setKeepsAllRows(isAppend || writePlan.getRowCopy() == WritePlan.RowCopy.ALL_ROWS);
+    }
     return plan.withCatalogChange(
             boundChange.setIsBlindOverwrite(isOverwrite && target == null).build())
         .withWrite(writePlan.build());

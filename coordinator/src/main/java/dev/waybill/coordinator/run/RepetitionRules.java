@@ -148,7 +148,15 @@ final class RepetitionRules {
 
   /** The statement's user owns none of that user's writes, so it can repeat none. */
   private Decision decideWriteOfRemovedUser(QuerySummary committed) {
-    if (keepsWrites() || (!committed.getIsCommitUnknown() && isUpToDate(committed))) {
+    boolean isInEffect =
+        !committed.getIsCommitUnknown()
+            && committed.getSubmission().getScriptDigest().equals(record.getScriptDigest())
+            && target.listPrecedingRunKeysSince(committed).isEmpty()
+            && (!committed.hasCatalogChange()
+                || isDrop()
+                || target.containsWrite(committed)
+                || target.isRemovedLater());
+    if (keepsWrites() || (isInEffect && isUpToDate(committed))) {
       return new Reuse(
           committed.toBuilder().clearFailure().clearStages().build(),
           hasSameText(committed) ? listOutdatedInputs(committed) : List.of());

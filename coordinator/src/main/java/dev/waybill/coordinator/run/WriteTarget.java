@@ -226,11 +226,13 @@ final class WriteTarget {
    */
   Stream<ActiveStatement> streamRemovalsBeforeAppend(QuerySummary write) {
     return statement.run.getWriters(getName()).stream()
-        .takeWhile(writer -> writer.index < statement.index && isAppend(statement, write))
+        .takeWhile(writer ->
+            writer.index < statement.index
+                && (isAppend(statement, write) || write.getCatalogChange().getKeepsAllRows()))
         .filter(writer ->
             writer.lastCommit != null
                 && getOrderKey(writer.lastCommit) <= getOrderKey(write)
-                && removesRows(writer, writer.lastCommit));
+                && (removesRows(writer, writer.lastCommit) || mayOmitRows(writer.lastCommit)));
   }
 
   private Stream<ActiveStatement> streamLaterWrites() {
@@ -319,6 +321,11 @@ final class WriteTarget {
   static boolean removesRows(ActiveStatement writer, QuerySummary write) {
     return writer.record.getWrite().getChangesSelectedRows()
         || write.getCatalogChange().getIsBlindOverwrite();
+  }
+
+  private static boolean mayOmitRows(QuerySummary write) {
+    return write.getCatalogChange().hasKeepsAllRows()
+        && !write.getCatalogChange().getKeepsAllRows();
   }
 
   static boolean isAppend(ActiveStatement writer, QuerySummary write) {

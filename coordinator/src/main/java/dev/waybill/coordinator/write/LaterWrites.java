@@ -249,24 +249,27 @@ final class LaterWrites {
     long firstSnapshotId = getFirstSnapshotId(repetition);
     List<Snapshot> history = listSnapshotsAfter(table, TableVersion.NO_SNAPSHOT_ID);
     boolean copiesAllRows = write.getRowCopy() == WritePlan.RowCopy.ALL_ROWS;
+    // Earlier releases kept no history of a built-in table, and permitted such an append.
+    boolean acceptsUnknownWrites =
+        copiesAllRows
+            && !plan.getCatalogChange().getIsExternal()
+            && repetition.getWriteSeriesId().isEmpty();
     for (WriteHistory.Write later : WriteHistory.listWrites(history)) {
       if (later.snapshotId() == firstSnapshotId) {
         return;
       } else if (later.isOwnedBy(submission) || later.isDisjointFrom(write)) {
         continue;
+      } else if (later.effect() == WriteHistory.Effect.UNKNOWN && !acceptsUnknownWrites) {
+        throw createMissingHistoryError(submission);
       } else if (!copiesAllRows) {
         throw createError(
-            submission,
-            later.effect() == WriteHistory.Effect.UNKNOWN
-                ? MISSING_HISTORY_CAUSE
-                : "it may not copy the rows that another writer has since changed",
-            false);
+            submission, "it may not copy the rows that another writer has since changed", false);
       } else if (later.effect() == WriteHistory.Effect.REMOVAL) {
         throw createError(
             submission, "it may insert rows that another writer has since deleted", false);
       }
     }
-    if (!copiesAllRows && !(repetition.getIsTableRecreated() && reachesCreation(history))) {
+    if (!acceptsUnknownWrites && !(repetition.getIsTableRecreated() && reachesCreation(history))) {
       throw createMissingHistoryError(submission);
     }
   }

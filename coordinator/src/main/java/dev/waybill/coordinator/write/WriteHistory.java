@@ -26,6 +26,7 @@ final class WriteHistory {
   enum Effect {
     NONE,
     APPEND,
+    DISTINCT_APPEND,
     REMOVAL,
     UNKNOWN
   }
@@ -47,6 +48,8 @@ final class WriteHistory {
     /** Returns whether this write and {@code plan} are known to change different rows. */
     boolean isDisjointFrom(WritePlan plan) {
       return effect == Effect.NONE
+          || (effect == Effect.DISTINCT_APPEND
+              && plan.getRowCopy() == WritePlan.RowCopy.DISTINCT_ROWS)
           || (!keyColumnId.isEmpty()
               && keyColumnId.equals(plan.getKeyColumnId())
               && !keyValueId.equals(plan.getKeyValueId()));
@@ -77,7 +80,11 @@ final class WriteHistory {
    */
   static Map<String, String> describeRewrite(WritePlan plan, List<Snapshot> deletedSnapshots) {
     Effect effect =
-        plan.getRowCopy() == WritePlan.RowCopy.ALL_ROWS ? Effect.APPEND : Effect.REMOVAL;
+        switch (plan.getRowCopy()) {
+          case ALL_ROWS -> Effect.APPEND;
+          case DISTINCT_ROWS -> Effect.DISTINCT_APPEND;
+          default -> Effect.REMOVAL;
+        };
     List<Write> writes =
         listWrites(deletedSnapshots).stream().limit(MAX_EARLIER_WRITE_COUNT).toList();
     // No repetition needs the writes before the first one of a run.

@@ -660,6 +660,11 @@ class AccessControlTest {
     assertThat(TestRuns.describeOutcomes(retry)).containsExactly("a reused", "b executed");
     assertThat(retry.statements().getLast().rowCount()).isEqualTo(1);
     assertThat(TestRuns.describeOutcomes(edited)).containsExactly("a WRITE_ALREADY_COMMITTED");
+    runQuery(administrator, "CREATE OR REPLACE TABLE loads (v INTEGER)");
+    assertThat(
+            TestRuns.describeOutcomes(executeRun(successor, TestRuns.createRequest("load", load))))
+        .containsExactly("a WRITE_ALREADY_COMMITTED");
+    runQuery(administrator, "DROP TABLE loads");
   }
 
   /** Runs {@code interlude} after the first copy of {@code change} has applied. */

@@ -192,7 +192,9 @@ abstract class RepeatedWriteContract extends WriteFixture {
           FROM @t WHERE v > 9 UNION ALL | CREATE OR REPLACE TABLE @t AS FROM @t UNION ALL SELECT 9, 7 | WRITE_ALREADY_COMMITTED
           FROM @t WHERE n <> 0 UNION ALL | CREATE OR REPLACE TABLE @t AS FROM @t WHERE n <> 7 UNION ALL SELECT 10, 7 | executed
           FROM @t UNION | UPDATE @t SET n = 7 | WRITE_ALREADY_COMMITTED
-          FROM @t UNION | INSERT INTO @t VALUES (1, 7) | executed
+          FROM @t UNION | INSERT INTO @t VALUES (1, 7), (1, 7) | WRITE_ALREADY_COMMITTED
+          FROM @t UNION | CREATE OR REPLACE TABLE @t AS FROM @t UNION SELECT 1, 7 | executed
+          FROM @t UNION ALL | INSERT INTO @t VALUES (1, 7) | executed
           """)
   void repeatsARewriteOnlyIfItCopiesForeignRows(
       String copy, String foreignSql, String expectedOutcome) {

@@ -217,13 +217,19 @@ class RepetitionDecisionTest extends WriteFixture {
     assertThat(runSql("FROM t")).isEqualTo(expectedRows);
   }
 
-  @Test
-  void restoresNoDeletedRowWhenACopyingRewriteRepeats() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t WHERE v = 1",
+        "DELETE FROM t WHERE v = 1; OPTIMIZE t; VACUUM t RETAIN 0 HOURS",
+        "CREATE TABLE s AS FROM t WHERE v <> 1; CREATE OR REPLACE TABLE t AS FROM s"
+      })
+  void restoresNoDeletedRowWhenACopyingRewriteRepeats(String deletion) {
     runSql("CREATE TABLE t (v INTEGER, day BIGINT)");
-    String rewrite = "a: CREATE OR REPLACE TABLE t AS FROM t UNION FROM feed";
+    String rewrite = "a: CREATE OR REPLACE TABLE t AS FROM t UNION ALL FROM feed";
     writeFeed(1, 1);
     runNight(1, rewrite);
-    runSql("DELETE FROM t WHERE v = 1");
+    runNight(2, "b: " + deletion);
     writeFeed(1, 2);
 
     assertThat(describeOutcomes(runNight(1, List.of("a"), rewrite)))
@@ -254,6 +260,26 @@ class RepetitionDecisionTest extends WriteFixture {
     assertThat(describeOutcomes(runNight(1, List.of("a"), DAY_REPLACEMENT)))
         .containsExactly("a " + expectedOutcome);
     assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void repeatsARewriteOfOneDayThatSelectsAmongItsRows() {
+    runSql("CREATE TABLE t (v INTEGER, day BIGINT)");
+    String rewrite =
+        """
+        a: CREATE OR REPLACE TABLE t AS FROM t WHERE day <> :day UNION ALL
+        (SELECT DISTINCT ON (v) * FROM feed WHERE day = :day AND v IN (SELECT v FROM feed)
+        QUALIFY row_number() OVER (PARTITION BY v) = 1 ORDER BY v LIMIT 10)
+        """;
+    for (int day = 1; day <= 2; day++) {
+      writeFeed(day, day);
+      runNight(day, rewrite);
+    }
+    writeFeed(1, 3);
+
+    runNight(1, List.of("a"), rewrite);
+
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2], [3]]");
   }
 
   @Test
@@ -290,10 +316,16 @@ class RepetitionDecisionTest extends WriteFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DELETE FROM t WHERE p = 1", "TRUNCATE t"})
-  void refusesTheRerunOfAnAppendWithoutThePrecedingRemovalOfItsFile(String removal) {
+  @ValueSource(
+      strings = {
+        "a: DELETE FROM t WHERE p = 1; INSERT INTO t FROM feed",
+        "a: TRUNCATE t; INSERT INTO t FROM feed",
+        "a: CREATE OR REPLACE TABLE t AS FROM t WHERE p <> 1; INSERT INTO t FROM feed",
+        "a: TRUNCATE t; INSERT INTO t FROM feed WHERE v NOT IN (SELECT v FROM t WHERE p < 1)",
+        "a: TRUNCATE t; CREATE OR REPLACE TABLE t AS FROM t UNION ALL FROM feed"
+      })
+  void refusesTheRerunOfAnAppendWithoutThePrecedingRemovalOfItsFile(String script) {
     runSql(PARTITIONED);
-    String script = "a: " + removal + "; INSERT INTO t FROM feed";
     writeFeed(1, 1);
     runNight(1, script);
     writeFeed(1, 2);
