@@ -14,3 +14,7 @@ A tester of the fix (a model) found that -0.0 in a field of an outer struct stil
 by the fields, and so bypassed the representative that a nested key has. The domain now has the signs of the
 fields, and the subquery rebuilds the struct. Not splitting such a struct also worked, but copied wide structs several
 times per row, as did the key with their text.
+
+**Open.** The struct is rebuilt only for rows with a -0.0, and not for the selection of a field. A subquery that casts
+3,000 whole structs of 13 KB to text still exhausts the heap of a worker of 384 MiB, in the key table of its aggregate;
+`908b1eba` answers it. No test shows this.

@@ -39,6 +39,7 @@ import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decorrelates any subquery by evaluating it once for each row of the domain: the distinct values
@@ -131,13 +132,21 @@ final class DomainPushDown {
                 listFields(variant).stream(),
                 DomainPushDown::restoreSigns)
             .toList();
+    Expression hasNegativeZero = SpecialForms.createOr(streamSigns(type, variant).toList());
     return new SpecialForm(
         SpecialForm.Form.CASE,
-        List.of(
-            Expressions.createIsNull(key),
-            Literal.of(type, null),
-            new Call(CoreFunction.ROW, fields, type)),
+        List.of(hasNegativeZero, new Call(CoreFunction.ROW, fields, type), key),
         type);
+  }
+
+  private static Stream<Expression> streamSigns(Type type, Expression variant) {
+    return type instanceof StructType
+        ? Streams.zip(
+                type.getChildTypes().stream(),
+                listFields(variant).stream(),
+                DomainPushDown::streamSigns)
+            .flatMap(signs -> signs)
+        : Stream.of(variant).filter(_ -> type.isFloatingPoint());
   }
 
   private static List<Expression> listFields(Expression struct) {
@@ -326,18 +335,22 @@ final class DomainPushDown {
     return new Rewritten(LogicalPlans.appendColumns(fullJoin, values, keys), keys);
   }
 
+  /** Restores only the selected field of a struct, which avoids a copy of the others. */
   private Expression replaceOuterColumns(Expression expression, List<Column> keys) {
-    return Expressions.mapColumns(
-        expression,
-        column -> {
-          int index = correlation.getOuterColumns().indexOf(column);
-          if (!ambiguousColumns.contains(column)) {
-            return index < 0 ? column : keys.get(index);
-          }
-          return restoreSigns(
-              keys.get(index),
-              keys.get(correlation.getOuterColumns().size() + ambiguousColumns.indexOf(column)));
-        });
+    Expression source = expression;
+    while (Expressions.isCall(source, CoreFunction.STRUCT_FIELD)) {
+      source = source.arguments().getFirst();
+    }
+    if (!(source instanceof Column column && correlation.getOuterColumns().contains(column))) {
+      return Expressions.mapArguments(expression, argument -> replaceOuterColumns(argument, keys));
+    }
+    Expression key =
+        Expressions.mapColumns(
+            expression, _ -> keys.get(correlation.getOuterColumns().indexOf(column)));
+    int variantIndex = correlation.getOuterColumns().size() + ambiguousColumns.indexOf(column);
+    return ambiguousColumns.contains(column)
+        ? restoreSigns(key, Expressions.mapColumns(expression, _ -> keys.get(variantIndex)))
+        : key;
   }
 
   private PlanNode copyDomain() {
