@@ -7,6 +7,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementInfo;
+import dev.waybill.testing.ExpectedFailure;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -280,6 +281,20 @@ class RepetitionDecisionTest extends WriteFixture {
     runNight(1, List.of("a"), rewrite);
 
     assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2], [3]]");
+  }
+
+  @Test
+  void rerunsAnUpsertAfterAnUnrelatedDeletionOfItsFile() {
+    runSql(PARTITIONED);
+    String script =
+        "a: DELETE FROM t WHERE p < 0; DELETE FROM t WHERE v IN (SELECT v FROM feed); INSERT INTO t FROM feed";
+    writeFeed(1, 1);
+    runNight(1, script);
+    writeFeed(1, 2);
+
+    runNight(1, List.of("a#2", "a"), script);
+
+    ExpectedFailure.verifyOutcome(runSql("SELECT v FROM t ORDER BY v"), "[[1], [2]]", "[[1]]");
   }
 
   @Test
