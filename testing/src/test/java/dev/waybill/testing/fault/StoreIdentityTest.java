@@ -180,6 +180,16 @@ class StoreIdentityTest {
   }
 
   @Test
+  void servesAfterRefusingANewWorkerOnAnOlderStore() throws IOException {
+    startWorker("store");
+
+    registerForeignWorker(service.getStore().getUri(), Instant.EPOCH, /* workerId= */ 0);
+
+    assertThat(readRows(submitQuery("SELECT 'd'"))).containsExactly(List.of("d"));
+    assertThat(service.getClusterStatus().isLeader()).isTrue();
+  }
+
+  @Test
   void requestsARestartWhenAnOlderStoreIsMounted() throws IOException {
     Path idFile = Files.createDirectory(directory.resolve("older")).resolve(StoreKeys.CLUSTER_ID);
     Files.setLastModifiedTime(Files.writeString(idFile, "older"), FileTime.from(Instant.EPOCH));
@@ -189,11 +199,16 @@ class StoreIdentityTest {
     assertThat(coordinator.getStoreReplacement().join()).hasMessageContaining("older cluster");
   }
 
-  /** Sends what a worker sends on a host where {@code storeUri} holds another cluster. */
   private void registerForeignWorker(String storeUri, Instant creationTime) {
+    registerForeignWorker(storeUri, creationTime, /* workerId= */ 1);
+  }
+
+  /** Sends what a worker sends on a host where {@code storeUri} holds another cluster. */
+  private void registerForeignWorker(String storeUri, Instant creationTime, int workerId) {
     var registration =
         Registration.newBuilder()
             .setWorker(MetadataMessages.describeWorker(new UUID(1, 1), "other-host", 1, 1))
+            .setWorkerId(workerId)
             .setClusterId("other")
             .setLacksStoreToken(true)
             .setStoreOrigin(MetadataMessages.describeStore(storeUri, creationTime));

@@ -34,7 +34,9 @@ final class StoreConflicts {
         && !registration.getClusterId().equals(clusterId)) {
       foreignHost = host;
       StoreOrigin workerOrigin = registration.getStoreOrigin();
-      if (workerOrigin.getUri().equals(origin.getUri())
+      // Only a worker id shows that the other store is in use, and not left below a mount point.
+      if (registration.getWorkerId() != 0
+          && workerOrigin.getUri().equals(origin.getUri())
           && workerOrigin.getCreationMillis() < origin.getCreationMillis()) {
         olderStoreHosts.add(host);
       }
