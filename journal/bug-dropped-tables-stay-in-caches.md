@@ -1,6 +1,6 @@
 # The metadata of dropped tables stayed in the coordinator's heap
 
-- **Found by** a developer (a model), in class histograms. Script: `bugs/stress/history/mixed_statements.py`.
+- **Found by** a developer (a model), in class histograms. Script: none.
 - **Symptom.** Over mixed statements that create, replace, query and drop tables and views, the heap after a collection was
   76 MiB after 6,000, 99 MiB after 20,000 and 116 MiB after 40,000.
 - **Cause.** Only their limits removed the snapshots and decoded manifests of deleted tables. Both caches also

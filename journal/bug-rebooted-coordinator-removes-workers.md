@@ -1,7 +1,6 @@
 # A coordinator that led soon after a reboot removed all workers
 
-- **Found by** the independent tester of faults between hosts (a model), as a lead. Script:
-  `bugs/hosts/rebooted_coordinator_removes_workers.py`.
+- **Found by** the independent tester of faults between hosts (a model), as a lead. Script: none.
 - **Symptom.** The workers did not attach within 5 s, and lost their outputs.
 - **Cause.** After a reboot without FIN or RST, the connections to it stayed half-open for up to 30 s: a standby receives
   nothing, and TCP repeats the heartbeats to a leader with exponential backoff.

@@ -1,6 +1,6 @@
 # The rerun of a MERGE undid another run's deletion or update
 
-- **Found by:** The independent tester of the core (a model). Script: `bugs/core/rerun_discards_later_writes.py`.
+- **Found by:** The independent tester of the core (a model). Script: none.
 - **Symptom:** A repeated `MERGE` inserted rows that the next night had deleted. It also overwrote a foreign update that
   a resumed `UPDATE` of its own run had copied.
 - **Cause:** The guard knew only the data files that other writers had added, and their compactions.

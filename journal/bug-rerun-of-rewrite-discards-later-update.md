@@ -1,6 +1,6 @@
 # The rerun of a CREATE that reads its table discarded another run's update
 
-- **Found by:** The independent tester of the core (a model). Script: `bugs/core/rerun_discards_later_writes.py`.
+- **Found by:** The independent tester of the core (a model). Script: none.
 - **Symptom:** `CREATE OR REPLACE TABLE t AS FROM t WHERE id NOT IN (...) UNION ALL ...` was rerun after late data, and
   restored the values before the next night's `UPDATE`.
 - **Cause:** A `CREATE` that reads its table was exempt from every guard.

@@ -1,6 +1,6 @@
 # The rerun of a CREATE that uses `now()` left its readers stale
 
-- **Found by:** The independent tester of the core (a model). Script: `bugs/core/rerun_leaves_stale_writes.py`.
+- **Found by:** The independent tester of the core (a model). Script: none.
 - **Symptom:** The table got other rows, but a named `INSERT OVERWRITE` that reads it was reused.
 - **Cause:** A table of the run is identified by its writers' texts and inputs, which omit the time.
 - **Fix:** The rerun adds a suffix to that id (`ClockKeys`), which derived tables inherit. Another suffix repeats queries, plain

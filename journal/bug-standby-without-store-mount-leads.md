@@ -1,7 +1,6 @@
 # A standby that started before its store was mounted led a new cluster
 
-- **Found by** the independent tester of faults between hosts (a model), as a lead. Script:
-  `bugs/hosts/standby_without_store_mount_leads.py`.
+- **Found by** the independent tester of faults between hosts (a model), as a lead. Script: none.
 - **Symptom.** It acknowledged `CREATE VIEW` in a store below the mount point. A starting worker registered with it and
   exited. After the mount it never became a standby, so the next failover failed.
 - **Cause.** An empty mount point looks like the first start of a cluster.
@@ -14,4 +13,5 @@
   store.
 - **Cost.** A coordinator on a directory store opens its client ports 1.5 s later, except in a local cluster. One `stat` per
   poll of the lease.
-- **Test.** `StoreIdentityTest`, `WorkerSessionTest`.
+- **Test.** `StoreIdentityTest`, `WorkerSessionTest`. The open case is the expected failure
+  `acknowledgesNothingIfEveryProcessStartsOnAnEmptyMountPoint`.

@@ -23,6 +23,7 @@ import dev.waybill.protocol.transport.TransportSecurity;
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.testing.ExpectedFailure;
 import dev.waybill.testing.Polling;
 import dev.waybill.testing.ResultFiles;
 import dev.waybill.worker.WorkerConfig;
@@ -187,6 +188,19 @@ class StoreIdentityTest {
 
     assertThat(readRows(submitQuery("SELECT 'd'"))).containsExactly(List.of("d"));
     assertThat(service.getClusterStatus().isLeader()).isTrue();
+  }
+
+  @Test
+  void acknowledgesNothingIfEveryProcessStartsOnAnEmptyMountPoint() throws IOException {
+    coordinator.close();
+    Files.move(directory.resolve("store"), directory.resolve("unmounted"));
+    startCoordinator();
+    startWorker("store");
+
+    QueryId queryId = submitQuery("CREATE VIEW v AS SELECT 1 AS x");
+
+    ExpectedFailure.verifyOutcome(
+        service.awaitQuery(queryId, TIMEOUT).state().name(), "FAILED", "SUCCEEDED");
   }
 
   @Test
