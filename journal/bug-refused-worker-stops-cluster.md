@@ -12,8 +12,11 @@ Found by the independent tester of the cluster's fixes (a model). Script: none.
 **Cost.** If a coordinator and a worker start on one empty mount point, and all other workers start anew too, the new
 cluster serves clients.
 
-**Not tried.** If an unmount exposes an older store on the coordinator's host, `Leadership.detectOlderStore` ends the
-process, and a supervisor would restart it on that store. A foreign worker also blocks a cluster that has never had a
+**Same mistake.** If an unmount exposed an older store on the coordinator's host, the process ended, and a supervisor would
+restart it on that store. Now only the process that created its store does so
+(`waitsForAnExistingStoreWhoseUnmountExposesAnOlderOne`).
+
+**Not tried.** A foreign worker blocks a cluster that has never had a
 worker, until one of its own registers.
 
 **Test.** `StoreIdentityTest.servesAfterRefusingANewWorkerOnAnOlderStore`. The foreign worker of the other cases now has an id.

@@ -61,7 +61,8 @@ public final class CoordinatorServer implements AutoCloseable {
 
   private CoordinatorServer(CoordinatorConfig config, TakeoverCheck takeoverCheck) {
     ObjectStore store = ObjectStores.open(config.storeUri());
-    String clusterId = awaitStore(store);
+    String newClusterId = UUID.randomUUID().toString();
+    String clusterId = awaitStore(store, newClusterId);
     var catalogs = new IcebergCatalogs(config.catalogUrls());
     var files =
         new FileCatalog(
@@ -87,7 +88,7 @@ public final class CoordinatorServer implements AutoCloseable {
             storePool,
             lookupPool,
             takeoverCheck);
-    leadership = new Leadership(resources);
+    leadership = new Leadership(resources, clusterId.equals(newClusterId));
     queryService = new LocalQueryService(leadership, planner, resources, Principal.ADMINISTRATOR);
     controlServer = new ControlServer(config.controlAddress(), config.security(), leadership);
     mountGuard = MountGuard.open(store, StoreKeys.CLUSTER_ID, clusterId);
@@ -133,7 +134,7 @@ public final class CoordinatorServer implements AutoCloseable {
   }
 
   /** Returns the cluster id. Waits while the store is unavailable; any other error is final. */
-  static String awaitStore(ObjectStore store) {
+  static String awaitStore(ObjectStore store, String newClusterId) {
     boolean hasFreedSpace = false;
     for (long delayMillis = MIN_STORE_RETRY_MILLIS;
         ;
@@ -141,7 +142,7 @@ public final class CoordinatorServer implements AutoCloseable {
       try {
         ObjectStores.verifyConditionalWrites(store);
         FencedLog.checkFormatVersion(store);
-        return initializeClusterId(store);
+        return initializeClusterId(store, newClusterId);
       } catch (WaybillException e) {
         if (e.getCode() == ErrorCode.DISK_FULL && !hasFreedSpace) {
           hasFreedSpace = true;
@@ -174,9 +175,8 @@ public final class CoordinatorServer implements AutoCloseable {
                 .exceptionally(_ -> Optional.empty()));
   }
 
-  private static String initializeClusterId(ObjectStore store) {
-    boolean _ =
-        store.putIfAbsent(StoreKeys.CLUSTER_ID, UUID.randomUUID().toString().getBytes(UTF_8));
+  private static String initializeClusterId(ObjectStore store, String newClusterId) {
+    boolean _ = store.putIfAbsent(StoreKeys.CLUSTER_ID, newClusterId.getBytes(UTF_8));
     return new String(store.readObject(StoreKeys.CLUSTER_ID).orElseThrow(), UTF_8);
   }
 }

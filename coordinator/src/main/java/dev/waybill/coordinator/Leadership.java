@@ -72,7 +72,11 @@ final class Leadership implements ConnectionListener, AutoCloseable {
   /** Whether a full store has prevented every poll for the log's store timeout. */
   private boolean isStoreFull;
 
-  Leadership(LeaderTerm.Resources resources) {
+  /** Whether this process found no store, as on an empty mount point. */
+  private final boolean hasCreatedStore;
+
+  Leadership(LeaderTerm.Resources resources, boolean hasCreatedStore) {
+    this.hasCreatedStore = hasCreatedStore;
     this.resources = resources;
     fullStoreRecovery = new FullStoreRecovery(resources.store());
     var store = new HedgedStore(resources.store(), HEDGE_DELAY);
@@ -192,7 +196,9 @@ final class Leadership implements ConnectionListener, AutoCloseable {
   private void pollLease() {
     try {
       long startNanos = System.nanoTime();
-      detectOlderStore();
+      if (hasCreatedStore) {
+        detectOlderStore();
+      }
       freeSpaceIfStoreIsFull();
       updateTerm();
       lastPollNanos = startNanos;

@@ -136,7 +136,7 @@ class CoordinatorServerTest {
                 });
 
     assertThat(storeDirectory.resolve(StoreKeys.CLUSTER_ID))
-        .hasContent(CoordinatorServer.awaitStore(recoveringStore));
+        .hasContent(CoordinatorServer.awaitStore(recoveringStore, "new-cluster"));
   }
 
   @Test

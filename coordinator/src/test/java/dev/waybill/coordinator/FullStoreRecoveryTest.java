@@ -34,7 +34,7 @@ class FullStoreRecoveryTest {
   @ValueSource(strings = {"reserve", "lease/000000000000000001"})
   void failsOnlyTheUnfinishedQueryWithTheLargestFiles(String spareKey) {
     ObjectStore store = ObjectStores.open(directory.toString());
-    String clusterId = CoordinatorServer.awaitStore(store);
+    String clusterId = CoordinatorServer.awaitStore(store, "new-cluster");
     FencedLog.recoverLog(store)
         .log()
         .appendRecords(List.of(encodeSubmission(SMALL_QUERY_ID), encodeSubmission(LARGE_QUERY_ID)));
@@ -44,7 +44,7 @@ class FullStoreRecoveryTest {
     store.putObject(getFileKey(ARCHIVED_QUERY_ID), new byte[20 * BLOCK_BYTES]);
     ObjectStore fullStore = limitCapacity(store, countBlocks(store));
 
-    assertThat(CoordinatorServer.awaitStore(fullStore)).isEqualTo(clusterId);
+    assertThat(CoordinatorServer.awaitStore(fullStore, "new-cluster")).isEqualTo(clusterId);
 
     DurableState state = DurableState.replayLog(FencedLog.recoverLog(fullStore));
     assertThat(

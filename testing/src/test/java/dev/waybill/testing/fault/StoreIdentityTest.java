@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -53,7 +54,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each process reaches the store through a symbolic link, which stands for its host's mount. */
 @Timeout(300)
@@ -156,13 +157,14 @@ class StoreIdentityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesClientsIfAWorkerHasTheStoreOfAnOlderCluster(boolean hasOwnWorker) throws IOException {
+  @CsvSource({"false, 0", "false, 1", "true, 1"})
+  void refusesClientsIfAWorkerHasTheStoreOfAnOlderCluster(boolean hasOwnWorker, int workerId)
+      throws IOException {
     if (hasOwnWorker) {
       startWorker("store");
     }
 
-    registerForeignWorker(service.getStore().getUri(), Instant.EPOCH);
+    registerForeignWorker(service.getStore().getUri(), Instant.EPOCH, workerId);
 
     Polling.waitUntil(
         "the coordinator refuses clients", () -> !service.getClusterStatus().isLeader());
@@ -205,12 +207,26 @@ class StoreIdentityTest {
 
   @Test
   void requestsARestartWhenAnOlderStoreIsMounted() throws IOException {
-    Path idFile = Files.createDirectory(directory.resolve("older")).resolve(StoreKeys.CLUSTER_ID);
-    Files.setLastModifiedTime(Files.writeString(idFile, "older"), FileTime.from(Instant.EPOCH));
-
-    mountDirectory("coordinator-mount", "older");
+    mountOlderStore();
 
     assertThat(coordinator.getStoreReplacement().join()).hasMessageContaining("older cluster");
+  }
+
+  @Test
+  void waitsForAnExistingStoreWhoseUnmountExposesAnOlderOne() throws IOException {
+    coordinator.close();
+    startCoordinator();
+
+    mountOlderStore();
+
+    assertThatThrownBy(() -> coordinator.getStoreReplacement().get(3, TimeUnit.SECONDS))
+        .isInstanceOf(TimeoutException.class);
+  }
+
+  private void mountOlderStore() throws IOException {
+    Path idFile = Files.createDirectory(directory.resolve("older")).resolve(StoreKeys.CLUSTER_ID);
+    Files.setLastModifiedTime(Files.writeString(idFile, "older"), FileTime.from(Instant.EPOCH));
+    mountDirectory("coordinator-mount", "older");
   }
 
   private void registerForeignWorker(String storeUri, Instant creationTime) {
