@@ -102,7 +102,8 @@ class NodeAdapter(SQLAdapter):
         variables = self.config.vars.to_dict()
         variables = variables | (variables.get(node["package_name"]) or {}) | self.config.cli_vars
         source = describe_source(texts, self.get_macro_resolver().macros.values(), variables)
-        source += json.dumps(self.config.cli_vars, sort_keys=True, default=str)
+        # A retry reads these from JSON, in which all keys are strings and can be sorted.
+        source += json.dumps(json.loads(json.dumps(self.config.cli_vars, default=str, skipkeys=True)), sort_keys=True)
         attempts = ModelAttempts(self.retried_invocation_id or get_invocation_id(), node["unique_id"], [source, sql.strip()])
         if self.retried_invocation_id is None:
             self.node_state.main_request = attempts.create_request(0)

@@ -253,6 +253,12 @@ class AdapterTest(unittest.TestCase):
         self.assertEqual(self.run_dbt("retry"), {})
         self.assertEqual(self.read_table("loads"), [(1,)])
 
+    def test_accepts_a_command_line_map_with_keys_of_several_types(self):
+        self.write_files({"models/loads.sql": create_model(NIGHT)})
+        arguments = [*self.create_arguments("build", 1), "--vars", "{night: 1, codes: {1: a, other: b}}"]
+        self.assertTrue(dbtRunner().invoke(arguments).success)
+        self.assertEqual(self.read_table("loads"), [(1,)])
+
     def test_reports_the_unknown_outcome_of_a_deleted_query(self):
         self.write_files({"models/loads.sql": create_model(NIGHT, post_hook="select 'after'")})
         self.assertEqual(self.run_dbt(), {})

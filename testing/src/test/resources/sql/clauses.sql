@@ -77,3 +77,6 @@ MERGE INTO t USING s USING (id) WHEN NOT MATCHED THEN INSERT BY NAME;
 
 (SELECT id * 2 AS n FROM range(5) a(id)) ORDER BY a.id DESC LIMIT 1;
 -- expected: 8
+
+(SELECT * RENAME (v AS w) FROM range(3) a(v)) ORDER BY -w LIMIT 1;
+-- expected: 2

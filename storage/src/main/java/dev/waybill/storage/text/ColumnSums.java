@@ -18,6 +18,9 @@ final class ColumnSums {
   /** A spreadsheet sums exact values, and saves rounded ones. */
   private static final double RELATIVE_TOLERANCE = 0.02;
 
+  /** The rounding error of amounts whose exact sum is zero. */
+  private static final double ZERO_TOLERANCE = 1e-4;
+
   /** Keeps each sum finite, as JSON requires. */
   private static final double MAX_AMOUNT = 1e100;
 
@@ -62,8 +65,9 @@ final class ColumnSums {
     for (int index = 0; index < sums.length; index++) {
       double amount = lastAmounts[index];
       double otherSum = sums[index] - amount;
-      if ((amount != 0 || hasNegativeAmount[index])
-          && (amount == (double) (rowCount - 1)
+      if (amount == 0
+          ? hasNegativeAmount[index] && Math.abs(otherSum) <= ZERO_TOLERANCE
+          : (amount == (double) (rowCount - 1)
               || Math.min(Math.abs(otherSum - amount), Math.abs(unlabelledSums[index] - amount))
                   <= RELATIVE_TOLERANCE * Math.abs(amount))) {
         return true;

@@ -246,12 +246,21 @@ class TextFormatTest {
   @ValueSource(
       strings = {
         "a,5\nb,-5\nTotal Balance,0",
+        "a,10.10\nb,20.20\nc,-30.30\nTotal Balance,0.00",
         "a,1:45\nb,1:45\nTotal Time,3:30",
         "a,100\nTotal North,100\nb,7\nTotal Company,107"
       })
   void refusesATotalOfZeroOfDurationsOrAfterASubtotal(String rows) {
     assertThatThrownBy(() -> loadTable("t.csv", "item,amount\n" + rows))
         .hasMessageContaining("may be a total");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", ""})
+  void readsAFileWhoseNamesAllStartWithTotal(String lastAmount) throws IOException {
+    String content = "item,amount\nTotal Energies,-1.5\nTotal Energies,0.7\nTotal Energies,";
+
+    assertThat(loadTable("t.csv", content + lastAmount).getRowCount()).isEqualTo(3);
   }
 
   @Test

@@ -266,6 +266,20 @@ final class Scope {
         .forEach(aliases::remove);
   }
 
+  /** Makes the name of each of {@code items} an alias, if it has no other meaning. */
+  void addMissingAliases(List<NamedColumn> items) {
+    Set<String> columnNames =
+        streamVisibleColumns()
+            .flatMap(column -> Stream.of(Syntax.foldCase(column.name()), column.qualifier()))
+            .collect(Collectors.toSet());
+    for (NamedColumn item : items) {
+      String name = Syntax.foldCase(item.name());
+      if (item.isReadable() && !columnNames.contains(name)) {
+        aliases.putIfAbsent(name, item.getValue());
+      }
+    }
+  }
+
   /** Returns the input columns of this block and the enclosing ones. */
   Stream<NamedColumn> streamVisibleColumns() {
     return Stream.concat(

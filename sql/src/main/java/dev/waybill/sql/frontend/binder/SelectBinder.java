@@ -208,6 +208,8 @@ final class SelectBinder {
     }
     if (rules.prefersAliasInSortKey()) {
       scope.addOutputAliases(selectList.getItems());
+    } else {
+      scope.addMissingAliases(selectList.getItems());
     }
     return orderBy.sortItem().stream().flatMap(this::bindSortItem).toList();
   }
