@@ -88,3 +88,102 @@ FROM (VALUES (1, {a: '-0.0'::DOUBLE}), (2, {a: 0})) a(id, z) ORDER BY id;
 -- expected: 1 | false
 -- expected: 2 | true
 -- DuckDB: evaluates the subquery once for both zeros
+
+CREATE TABLE nested_offers AS
+SELECT id, price, CASE WHEN id <> 5 THEN {
+  'stock': {'bin': {'size': id, 'is_open': id > 1}},
+  'cost': CASE WHEN id <> 4 THEN {
+    'label': 'n' || id, 'price': price, 'tax': {'rate': price::FLOAT}, 'history': [price], 'term': {'span': to_days(id)}} END} END AS offer
+FROM (VALUES (1, '-0.0'::DOUBLE), (2, 20.5), (3, 30.5), (4, 40.5), (5, 50.5), (6, NULL)) t(id, price);
+
+SELECT id, (SELECT count(*) FROM nested_offers b WHERE b.price < a.offer.cost.price)
+FROM nested_offers a ORDER BY id;
+-- expected: 1 | 0
+-- expected: 2 | 1
+-- expected: 3 | 2
+-- expected: 4 | 0
+-- expected: 5 | 0
+-- expected: 6 | 0
+
+SELECT id, (SELECT count(*) FROM nested_offers b WHERE b.price < a.offer.cost.tax.rate)
+FROM nested_offers a ORDER BY id;
+-- expected: 1 | 0
+-- expected: 2 | 1
+-- expected: 3 | 2
+-- expected: 4 | 0
+-- expected: 5 | 0
+-- expected: 6 | 0
+
+SELECT id, (SELECT max(a.offer.cost.price::VARCHAR || a.offer.cost.tax::VARCHAR || b.id) FROM nested_offers b WHERE b.id >= a.id)
+FROM nested_offers a ORDER BY id;
+-- expected: 1 | -0.0{'rate': -0.0}6
+-- expected: 2 | 20.5{'rate': 20.5}6
+-- expected: 3 | 30.5{'rate': 30.5}6
+-- expected: 4 | NULL
+-- expected: 5 | NULL
+-- expected: 6 | NULL
+
+SELECT id, (SELECT max(a.offer.cost::VARCHAR || b.id) FROM nested_offers b WHERE b.id >= a.id)
+FROM nested_offers a ORDER BY id;
+-- expected: 1 | {'label': n1, 'price': -0.0, 'tax': {'rate': -0.0}, 'history': [-0.0], 'term': {'span': 1 day}}6
+-- expected: 2 | {'label': n2, 'price': 20.5, 'tax': {'rate': 20.5}, 'history': [20.5], 'term': {'span': 2 days}}6
+-- expected: 3 | {'label': n3, 'price': 30.5, 'tax': {'rate': 30.5}, 'history': [30.5], 'term': {'span': 3 days}}6
+-- expected: 4 | NULL
+-- expected: 5 | NULL
+-- expected: 6 | {'label': n6, 'price': NULL, 'tax': {'rate': NULL}, 'history': [NULL], 'term': {'span': 6 days}}6
+
+SELECT id, (SELECT count(*) FROM nested_offers b WHERE b.id < a.id AND a.offer.cost.tax IS NULL)
+FROM nested_offers a ORDER BY id;
+-- expected: 1 | 0
+-- expected: 2 | 0
+-- expected: 3 | 0
+-- expected: 4 | 3
+-- expected: 5 | 4
+-- expected: 6 | 0
+
+SELECT id, (SELECT count(*) FROM nested_offers b WHERE b.id < a.offer.stock.bin.size AND a.offer.stock.bin.is_open)
+FROM nested_offers a ORDER BY id;
+-- expected: 1 | 0
+-- expected: 2 | 1
+-- expected: 3 | 2
+-- expected: 4 | 3
+-- expected: 5 | 0
+-- expected: 6 | 5
+
+SELECT id, (SELECT max(a.offer.cost.label || a.offer.cost.term.span::VARCHAR || b.id) FROM nested_offers b WHERE b.price > a.offer.cost.history[1])
+FROM nested_offers a ORDER BY id;
+-- expected: 1 | n11 day5
+-- expected: 2 | n22 days5
+-- expected: 3 | n33 days5
+-- expected: 4 | NULL
+-- expected: 5 | NULL
+-- expected: 6 | NULL
+
+SELECT id, (SELECT max(list_transform([b.id], lambda x: x * a.offer.cost.price)[1]::VARCHAR) FROM nested_offers b WHERE b.id >= a.id)
+FROM nested_offers a ORDER BY id;
+-- expected: 1 | -0.0
+-- expected: 2 | 82.0
+-- expected: 3 | 91.5
+-- expected: 4 | NULL
+-- expected: 5 | NULL
+-- expected: 6 | NULL
+-- DuckDB: cannot bind an outer column in a lambda; returns these rows for b.id * a.offer.cost.price
+
+SELECT id, (SELECT max(list_transform([a.offer], lambda x: x.cost.tax.rate)[1]::VARCHAR || b.id) FROM nested_offers b WHERE b.id >= a.id)
+FROM nested_offers a ORDER BY id;
+-- expected: 1 | -0.06
+-- expected: 2 | 20.56
+-- expected: 3 | 30.56
+-- expected: 4 | NULL
+-- expected: 5 | NULL
+-- expected: 6 | NULL
+
+SELECT id, nearest FROM nested_offers a,
+  LATERAL (SELECT b.id AS nearest FROM nested_offers b ORDER BY abs(b.price - a.offer.cost.price), b.id LIMIT 1)
+ORDER BY id;
+-- expected: 1 | 1
+-- expected: 2 | 2
+-- expected: 3 | 3
+-- expected: 4 | 1
+-- expected: 5 | 1
+-- expected: 6 | 1

@@ -348,9 +348,22 @@ final class DomainPushDown {
         Expressions.mapColumns(
             expression, _ -> keys.get(correlation.getOuterColumns().indexOf(column)));
     int variantIndex = correlation.getOuterColumns().size() + ambiguousColumns.indexOf(column);
-    return ambiguousColumns.contains(column)
-        ? restoreSigns(key, Expressions.mapColumns(expression, _ -> keys.get(variantIndex)))
-        : key;
+    return ExpressionProperties.hasExactEquality(key)
+        ? key
+        : restoreSigns(key, resolveFieldPath(expression, keys.get(variantIndex)));
+  }
+
+  /**
+   * Applies the field indexes of {@code path} to {@code root}. Each call is resolved again, because
+   * the field types of {@code root} differ from those of the column in {@code path}.
+   */
+  private static Expression resolveFieldPath(Expression path, Column root) {
+    return Expressions.isCall(path, CoreFunction.STRUCT_FIELD)
+        ? resolveCall(
+            CoreFunction.STRUCT_FIELD,
+            resolveFieldPath(path.arguments().getFirst(), root),
+            path.arguments().getLast())
+        : root;
   }
 
   private PlanNode copyDomain() {
