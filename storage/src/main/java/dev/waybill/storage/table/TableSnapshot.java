@@ -68,8 +68,7 @@ public record TableSnapshot(
             schema.fields(),
             schema.partitionFieldIndexes(),
             schema.unsupportedColumns(),
-            comparisonTypes,
-            schema.charLengths());
+            comparisonTypes);
     return new TableSnapshot(
         name, handle, newSchema, files, statistics, hasStableRowOrder, version);
   }

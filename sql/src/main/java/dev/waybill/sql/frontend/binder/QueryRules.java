@@ -2,7 +2,6 @@ package dev.waybill.sql.frontend.binder;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionItemContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionTableContext;
@@ -132,9 +131,4 @@ interface QueryRules {
 
   /** Returns whether each operator of a chain of UNION resolves its own column types. */
   boolean resolvesUnionsPairwise();
-
-  /** Applies the dialect's rules for CHAR(n) columns to the plan of a whole statement. */
-  default PlanNode padColumns(PlanNode root, BindingState state) {
-    return root;
-  }
 }

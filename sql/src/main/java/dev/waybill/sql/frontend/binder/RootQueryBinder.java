@@ -159,8 +159,7 @@ public final class RootQueryBinder {
             state.getScannedTables(),
             state.getColumnFactory(),
             state.getParameters()::isParameterValue);
-    PlanNode resolvedRoot =
-        state.getQueryRules().padColumns(resolver.resolvePlan(state.completePlan(root)), state);
+    PlanNode resolvedRoot = resolver.resolvePlan(state.completePlan(root));
     List<PaddedColumn> paddedColumns = new ArrayList<>();
     for (int index = 0; index < fields.size(); index++) {
       resolver

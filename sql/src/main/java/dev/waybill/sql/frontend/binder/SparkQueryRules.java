@@ -7,7 +7,6 @@ import dev.waybill.function.SpecialForms;
 import dev.waybill.function.spark.MapKeys;
 import dev.waybill.function.spark.SparkDialect;
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.ConjunctionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
@@ -229,11 +228,6 @@ record SparkQueryRules(SparkDialect dialect) implements QueryRules {
                     : column);
     return SparkPartitionColumns.convertColumns(
         new Relation(scan.plan(), columns, scan.ordering()), table, dialect);
-  }
-
-  @Override
-  public PlanNode padColumns(PlanNode root, BindingState state) {
-    return SparkCharColumns.padColumns(root, state);
   }
 
   /** Spark reads the value as text, which it casts in ANSI mode. */
