@@ -55,6 +55,7 @@ record CopiedRows(
         rows.isFiltered
             ? RowCopy.FILTERED_ROWS
             : rows.isDistinct ? RowCopy.DISTINCT_ROWS : RowCopy.ALL_ROWS);
+    plan.setHasDistinctOutput(hasUniqueKey(query.root(), query.root().outputs()));
     Key key = rows.excludedKey;
     if (key == null || rows.isDistinct) {
       return;
@@ -72,6 +73,22 @@ record CopiedRows(
               IdDigests.deriveId(List.of(rows.scan.columnNames().get(key.columnIndex), typeName)))
           .setKeyValueId(IdDigests.deriveId(List.of(key.value)));
     }
+  }
+
+  /** Returns true only if no two rows of {@code node} are equal in all of {@code keys}. */
+  private static boolean hasUniqueKey(PlanNode node, List<? extends Expression> keys) {
+    return switch (node) {
+      case Aggregate aggregate -> keys.containsAll(aggregate.keys());
+      case Sort _, Filter _ -> hasUniqueKey(node.inputs().getFirst(), keys);
+      case Project project ->
+          hasUniqueKey(
+              project.input(),
+              IntStream.range(0, project.outputs().size())
+                  .filter(index -> keys.contains(project.outputs().get(index)))
+                  .mapToObj(index -> removeLosslessCast(project.expressions().get(index)))
+                  .toList());
+      default -> false;
+    };
   }
 
   private boolean keepsColumnNames(AnalyzedStatement.Query query) {

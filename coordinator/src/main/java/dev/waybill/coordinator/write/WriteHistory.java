@@ -26,6 +26,7 @@ final class WriteHistory {
   enum Effect {
     NONE,
     APPEND,
+    /** An append after which the table has no duplicate rows. */
     DISTINCT_APPEND,
     REMOVAL,
     UNKNOWN
@@ -82,7 +83,8 @@ final class WriteHistory {
     Effect effect =
         switch (plan.getRowCopy()) {
           case ALL_ROWS -> Effect.APPEND;
-          case DISTINCT_ROWS -> Effect.DISTINCT_APPEND;
+          case DISTINCT_ROWS ->
+              plan.getHasDistinctOutput() ? Effect.DISTINCT_APPEND : Effect.APPEND;
           default -> Effect.REMOVAL;
         };
     List<Write> writes =

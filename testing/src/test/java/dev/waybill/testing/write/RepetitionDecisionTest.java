@@ -263,6 +263,33 @@ class RepetitionDecisionTest extends WriteFixture {
     assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo(expectedRows);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT DISTINCT * FROM t UNION ALL VALUES (9), (9)            | WRITE_ALREADY_COMMITTED | [[1], [9], [9]]
+          FROM t UNION VALUES (9) UNION ALL VALUES (9)                  | WRITE_ALREADY_COMMITTED | [[1], [9], [9]]
+          SELECT v FROM (SELECT v, 0 FROM t UNION VALUES (9, 1), (9, 2)) | WRITE_ALREADY_COMMITTED | [[1], [9], [9]]
+          FROM t UNION VALUES (9)                                       | executed                | [[1], [2], [9]]
+          FROM t UNION VALUES (9) UNION VALUES (9::BIGINT) ORDER BY v   | executed                | [[1], [2], [9]]
+          FROM (FROM t UNION VALUES (9)) ORDER BY -v                    | executed                | [[1], [2], [9]]
+          SELECT DISTINCT * FROM (FROM t UNION ALL VALUES (9), (9))     | executed                | [[1], [2], [9]]
+          """)
+  void keepsTheDuplicatesOfAnotherWriterWhenAUnionRepeats(
+      String foreignQuery, String expectedOutcome, String expectedRows) {
+    runSql("CREATE TABLE t (v INTEGER)");
+    String rewrite = "a: CREATE OR REPLACE TABLE t AS FROM t UNION SELECT v FROM feed";
+    writeFeed(1, 1);
+    runNight(1, rewrite);
+    runSql("CREATE OR REPLACE TABLE t AS " + foreignQuery);
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a"), rewrite)))
+        .containsExactly("a " + expectedOutcome);
+    assertThat(runSql("FROM t ORDER BY v")).isEqualTo(expectedRows);
+  }
+
   @Test
   void repeatsARewriteOfOneDayThatSelectsAmongItsRows() {
     runSql("CREATE TABLE t (v INTEGER, day BIGINT)");
