@@ -62,7 +62,11 @@ record CopiedRows(
     }
     Column column = rows.columns.get(key.columnIndex);
     List<PlanNode> origins =
-        KeyValues.listOtherOrigins(query.root(), column, key.value).stream()
+        KeyValues.listOtherOrigins(
+                query.root(),
+                column,
+                literal -> KeyValues.formatValue(literal).equals(Optional.of(key.value)))
+            .stream()
             .filter(origin ->
                 origin.node().equals(rows.scan) || !origin.hasOnlyValue(key.value, query.tables()))
             .map(KeyValues.Origin::node)
@@ -118,7 +122,7 @@ record CopiedRows(
     return new CopiedRows(scan, columns, true, isDistinct, key);
   }
 
-  private static Optional<CopiedRows> findRows(PlanNode node, String tableName) {
+  static Optional<CopiedRows> findRows(PlanNode node, String tableName) {
     return switch (node) {
       case Scan scan when scan.tableName().equals(tableName) ->
           Optional.of(new CopiedRows(scan, scan.outputs(), false, false, null));

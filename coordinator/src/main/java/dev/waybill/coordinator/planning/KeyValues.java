@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds the constants that a plan gives to a column, or compares with it. */
@@ -50,19 +51,31 @@ final class KeyValues {
   record Origin(PlanNode node, Column column) {
     /** Returns whether the bounds of a scanned table prove that every key is {@code value}. */
     boolean hasOnlyValue(String value, Map<String, TableSnapshot> tables) {
-      if (!(node instanceof Scan scan)) {
-        return false;
-      }
-      TableSnapshot table = Objects.requireNonNull(tables.get(scan.tableName()));
-      ColumnBounds bounds =
-          table
-              .selectFiles(FileFilter.ALL_FILES)
-              .computeBounds(table.schema().findFieldIndex(scan.getColumnName(column)));
+      ColumnBounds bounds = computeBounds(tables);
       return !bounds.mayHaveNull()
           && (!bounds.mayHaveValues()
               || Stream.of(
                       Optional.ofNullable(bounds.minimum()), Optional.ofNullable(bounds.maximum()))
                   .allMatch(bound -> bound.map(Origin::formatBound).equals(Optional.of(value))));
+    }
+
+    /** Returns a lower bound of the keys, if a scanned table has one. */
+    Optional<Literal> findMinimum(Map<String, TableSnapshot> tables) {
+      return Optional.ofNullable(computeBounds(tables).minimum())
+          .filter(_ -> isKeyType(column.type()))
+          .map(bound ->
+              Literal.of(column.type(), bound instanceof byte[] ? formatBound(bound) : bound));
+    }
+
+    private ColumnBounds computeBounds(Map<String, TableSnapshot> tables) {
+      if (!(node instanceof Scan scan)) {
+        return ColumnBounds.UNKNOWN;
+      }
+      TableSnapshot table = Objects.requireNonNull(tables.get(scan.tableName()));
+      int fieldIndex = table.schema().findFieldIndex(scan.getColumnName(column));
+      return fieldIndex < 0
+          ? ColumnBounds.UNKNOWN
+          : table.selectFiles(FileFilter.ALL_FILES).computeBounds(fieldIndex);
     }
 
     private static String formatBound(Object bound) {
@@ -72,13 +85,15 @@ final class KeyValues {
 
   /** Returns the only value, besides NULL, of {@code column} that {@code condition} rejects. */
   static Optional<String> findExcludedValue(Expression condition, Column column) {
-    return condition instanceof Call call && call.function() == CoreFunction.NOT
-        ? matchComparison(call.arguments().getFirst(), column, ComparisonOperator.EQUAL)
-        : matchComparison(condition, column, ComparisonOperator.NOT_EQUAL);
+    Optional<Literal> value =
+        condition instanceof Call call && call.function() == CoreFunction.NOT
+            ? matchComparison(call.arguments().getFirst(), column, ComparisonOperator.EQUAL)
+            : matchComparison(condition, column, ComparisonOperator.NOT_EQUAL);
+    return value.flatMap(KeyValues::formatValue);
   }
 
-  /** Returns the text of the constant if {@code condition} is {@code column operator constant}. */
-  private static Optional<String> matchComparison(
+  /** Returns the constant if {@code condition} is {@code column operator constant}. */
+  private static Optional<Literal> matchComparison(
       Expression condition, Column column, ComparisonOperator operator) {
     Expression comparison =
         condition instanceof Call call && call.function() == CoreFunction.IS_NOT_DISTINCT_FROM
@@ -86,55 +101,62 @@ final class KeyValues {
             : condition;
     return Optional.ofNullable(Comparison.match(ConstantFolder.foldConstants(comparison)))
         .filter(match -> match.operator() == operator && removeCast(match.value()).equals(column))
-        .flatMap(match -> formatValue(match.literal()));
+        .map(Comparison::literal);
   }
 
   /**
-   * Returns the origins of the rows of {@code node} whose {@code column} may not be {@code value}.
+   * Returns the origins of the rows of {@code node} whose {@code column} may not be a constant that
+   * satisfies {@code isExpected}.
    */
-  static List<Origin> listOtherOrigins(PlanNode node, Column column, String value) {
+  static List<Origin> listOtherOrigins(
+      PlanNode node, Column column, Predicate<Literal> isExpected) {
     return switch (node) {
       case Filter filter ->
           Expressions.splitConjuncts(filter.condition()).stream()
                   .flatMap(term -> matchComparison(term, column, ComparisonOperator.EQUAL).stream())
-                  .anyMatch(value::equals)
+                  .anyMatch(isExpected)
               ? List.of()
-              : listOtherOrigins(filter.input(), column, value);
+              : listOtherOrigins(filter.input(), column, isExpected);
       case Project project -> {
         Expression source = project.expressions().get(project.outputs().indexOf(column));
         yield switch (removeCast(ConstantFolder.foldConstants(source))) {
-          case Column input -> listOtherOrigins(project.input(), input, value);
-          case Literal literal when formatValue(literal).equals(Optional.of(value)) -> List.of();
+          case Column input -> listOtherOrigins(project.input(), input, isExpected);
+          case Literal literal when isExpected.test(literal) -> List.of();
           default -> List.of(new Origin(node, column));
         };
       }
       case Sort _, Limit _, GroupTopN _, Window _
           when node.inputs().getFirst().outputs().contains(column) ->
-          listOtherOrigins(node.inputs().getFirst(), column, value);
+          listOtherOrigins(node.inputs().getFirst(), column, isExpected);
       case Aggregate aggregate when aggregate.keys().contains(column) ->
-          listOtherOrigins(aggregate.input(), column, value);
+          listOtherOrigins(aggregate.input(), column, isExpected);
       case Join join
           when LEFT_PRESERVING_TYPES.contains(join.type())
               && join.left().outputs().contains(column) ->
-          listOtherOrigins(join.left(), column, value);
+          listOtherOrigins(join.left(), column, isExpected);
       case Join join when join.type() == JoinType.INNER ->
-          listOtherOrigins(join.right(), column, value);
+          listOtherOrigins(join.right(), column, isExpected);
       case Union union -> {
         int index = union.outputs().indexOf(column);
         yield union.inputs().stream()
-            .flatMap(input -> listOtherOrigins(input, input.outputs().get(index), value).stream())
+            .flatMap(
+                input -> listOtherOrigins(input, input.outputs().get(index), isExpected).stream())
             .toList();
       }
       default -> List.of(new Origin(node, column));
     };
   }
 
+  private static boolean isKeyType(Type type) {
+    return type.isInteger() || KEY_TYPES.contains(type);
+  }
+
   private static Expression removeCast(Expression expression) {
     return expression.type().isInteger() ? CopiedRows.removeLosslessCast(expression) : expression;
   }
 
-  private static Optional<String> formatValue(Literal literal) {
-    return literal.type().isInteger() || KEY_TYPES.contains(literal.type())
+  static Optional<String> formatValue(Literal literal) {
+    return isKeyType(literal.type())
         ? Optional.ofNullable(literal.getValue()).map(Object::toString)
         : Optional.empty();
   }

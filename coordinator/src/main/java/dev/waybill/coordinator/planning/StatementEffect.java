@@ -161,6 +161,10 @@ final class StatementEffect {
     if (target != null && (isAppend || isOverwrite || writePlan.hasRowCopy())) {
       boundChange.setKeepsAllRows(isAppend || writePlan.getRowCopy() == WritePlan.RowCopy.ALL_ROWS);
     }
+    if (target != null && (isOverwrite || writePlan.hasRowCopy())) {
+      boundChange.setAppendsRows(
+          AppendedRows.isAppend(Objects.requireNonNull(write.input()).query(), write.name()));
+    }
     return plan.withCatalogChange(
             boundChange.setIsBlindOverwrite(isOverwrite && target == null).build())
         .withWrite(writePlan.build());

@@ -228,11 +228,36 @@ final class WriteTarget {
     return statement.run.getWriters(getName()).stream()
         .takeWhile(writer ->
             writer.index < statement.index
-                && (isAppend(statement, write) || write.getCatalogChange().getKeepsAllRows()))
+                && (isAppend(statement, write)
+                    || write.getCatalogChange().getKeepsAllRows()
+                    || write.getCatalogChange().getAppendsRows()))
         .filter(writer ->
             writer.lastCommit != null
                 && getOrderKey(writer.lastCommit) <= getOrderKey(write)
-                && (removesRows(writer, writer.lastCommit) || mayOmitRows(writer.lastCommit)));
+                && (removesRows(writer, writer.lastCommit)
+                    || mayOmitRows(writer.lastCommit)
+                    || (writer.lastCommit.hasCatalogChange() && isStagedRewrite(writer))));
+  }
+
+  /**
+   * Returns whether {@code writer} replaces this table by one that the run has computed from it.
+   */
+  private boolean isStagedRewrite(ActiveStatement writer) {
+    if (writer.record.getWrite().getKind() != TableWrite.Kind.CREATE) {
+      return false;
+    }
+    Set<String> inputNames = new HashSet<>(listInputNames(writer));
+    for (ActiveStatement earlier : statement.run.statements.subList(0, writer.index).reversed()) {
+      if (inputNames.contains(earlier.record.getWrite().getName())) {
+        inputNames.addAll(listInputNames(earlier));
+      }
+    }
+    return inputNames.contains(getName());
+  }
+
+  private static List<String> listInputNames(ActiveStatement writer) {
+    String sourceName = writer.record.getSourceName();
+    return sourceName.isEmpty() ? writer.record.getReadNamesList() : List.of(sourceName);
   }
 
   private Stream<ActiveStatement> streamLaterWrites() {

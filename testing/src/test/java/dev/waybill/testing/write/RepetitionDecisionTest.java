@@ -364,7 +364,11 @@ class RepetitionDecisionTest extends WriteFixture {
         "a: TRUNCATE t; INSERT INTO t FROM feed",
         "a: CREATE OR REPLACE TABLE t AS FROM t WHERE p <> 1; INSERT INTO t FROM feed",
         "a: TRUNCATE t; INSERT INTO t FROM feed WHERE v NOT IN (SELECT v FROM t WHERE p < 1)",
-        "a: TRUNCATE t; CREATE OR REPLACE TABLE t AS FROM t UNION ALL FROM feed"
+        "a: TRUNCATE t; CREATE OR REPLACE TABLE t AS FROM t UNION ALL FROM feed",
+        "a: DELETE FROM t WHERE p = 1; INSERT OVERWRITE t FROM t UNION ALL FROM feed",
+        "a: DELETE FROM t WHERE p = 1; CREATE OR REPLACE TABLE t AS SELECT DISTINCT * FROM t UNION ALL FROM feed",
+        "a: DELETE FROM t WHERE p = 1; CREATE OR REPLACE TABLE t AS FROM t WHERE p > -30 UNION ALL FROM feed",
+        "a: DELETE FROM t WHERE p = :day; CREATE OR REPLACE TABLE t AS FROM t WHERE p >= :day - 30 UNION ALL FROM feed WHERE day = :day"
       })
   void refusesTheRerunOfAnAppendWithoutThePrecedingRemovalOfItsFile(String script) {
     runSql(PARTITIONED);
@@ -375,6 +379,86 @@ class RepetitionDecisionTest extends WriteFixture {
     assertThat(describeOutcomes(runNight(1, List.of("a"), script)))
         .containsExactly("a#1 reused", "a WRITE_ALREADY_COMMITTED");
     assertThat(runSql("FROM t")).isEqualTo("[[1, 1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE TABLE t AS FROM kept",
+        "DROP TABLE t; ALTER TABLE kept RENAME TO t"
+      })
+  void refusesTheRerunOfAnAppendWithoutARemovalThroughAStagingTable(String replacement) {
+    runSql(PARTITIONED);
+    String script =
+        "a: CREATE OR REPLACE TABLE kept AS FROM t WHERE p <> 1; %s; INSERT INTO t FROM feed"
+            .formatted(replacement);
+
+    assertThat(rerunWithLateRow(script)).endsWith("a WRITE_ALREADY_COMMITTED");
+    assertThat(runSql("FROM t")).isEqualTo("[[1, 1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1::INTEGER",
+        "'2027-01-08'",
+        "DATE '2027-01-08'",
+        "TIMESTAMP '2027-01-08 00:00:00'",
+        "TIMESTAMPTZ '2027-01-08 00:00:00+00'"
+      })
+  void comparesARetentionBoundWithTheMinimumOfTheAppendedRows(String day) {
+    runSql("CREATE TABLE s AS SELECT %s AS day".formatted(day), "CREATE TABLE t AS FROM s");
+    String script =
+        "a: TRUNCATE t; CREATE OR REPLACE TABLE t AS FROM t WHERE day >= %s UNION ALL FROM s"
+            .formatted(day);
+    runNight(1, script);
+    runSql("INSERT INTO s FROM s");
+
+    assertThat(describeOutcomes(runNight(1, List.of("a"), script)))
+        .containsExactly("a#1 reused", "a WRITE_ALREADY_COMMITTED");
+  }
+
+  @Test
+  void rerunsAnAppendWithItsRemovalThroughAStagingTable() {
+    runSql(PARTITIONED);
+    String script =
+        "a: CREATE OR REPLACE TABLE kept AS FROM t WHERE p <> 1; CREATE OR REPLACE TABLE t AS FROM kept; INSERT INTO t FROM feed";
+    writeFeed(1, 1);
+    runNight(1, script);
+    writeFeed(1, 2);
+
+    runNight(1, List.of("a#2", "a"), script);
+
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE TABLE t AS FROM t WHERE p <> 1 UNION ALL FROM feed",
+        "CREATE OR REPLACE TABLE t AS FROM t WHERE p > -30 AND p <> 1 UNION ALL FROM feed",
+        "CREATE OR REPLACE TABLE t AS FROM t WHERE p > 1 UNION ALL FROM feed",
+        "CREATE OR REPLACE TABLE t AS FROM t WHERE v NOT IN (SELECT v FROM feed) UNION ALL FROM feed",
+        "CREATE OR REPLACE TABLE t AS FROM t UNION FROM feed",
+        "INSERT OVERWRITE t FROM t UNION FROM feed",
+        "INSERT OVERWRITE t FROM t WHERE p <> 1 UNION ALL FROM feed"
+      })
+  void rerunsAnIdempotentRewriteAfterAnUnchangedDeletionOfItsFile(String rewrite) {
+    runSql(PARTITIONED);
+
+    assertThat(rerunWithLateRow("a: DELETE FROM t WHERE p < -30; " + rewrite))
+        .containsExactly("a#1 reused", "a executed");
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2]]");
+  }
+
+  @Test
+  void refusesTheRerunOfARewriteWhoseConditionKeepsItsAppendedRows() {
+    runSql(PARTITIONED);
+
+    rerunWithLateRow(
+        "a: DELETE FROM t WHERE p = 1; CREATE OR REPLACE TABLE t AS FROM t WHERE v % 10 <> 0 UNION ALL FROM feed");
+
+    ExpectedFailure.verifyOutcome(runSql("SELECT v FROM t ORDER BY v"), "[[1]]", "[[1], [1], [2]]");
   }
 
   @Test
@@ -720,6 +804,14 @@ class RepetitionDecisionTest extends WriteFixture {
 
     assertThat(runNight(1, night)).doesNotContain("swap reused");
     assertThat(readLastResult(List.of(), night)).isEqualTo("[[3]]");
+  }
+
+  /** Runs {@code script}, whose file is named a, and returns the outcomes of its rerun. */
+  private List<String> rerunWithLateRow(String script) {
+    writeFeed(1, 1);
+    runNight(1, script);
+    writeFeed(1, 2);
+    return describeOutcomes(runNight(1, List.of("a"), script));
   }
 
   private String readLastResult(List<String> options, String... statements) {
