@@ -220,7 +220,8 @@ final class RepetitionPreview {
     Catalog catalog = context.state().getCatalog();
     var target = new WriteTarget(statement, catalog, this::findExpectedEntry);
     ActiveStatement creation = repeatedCreations.get(target.getName());
-    switch (new RepetitionRules(statement, inputs, target, unrepeatableWrites.get(statement))
+    switch (new RepetitionRules(
+            statement, inputs, target, catalog, unrepeatableWrites.get(statement))
         .decideRepetition(committed)) {
       case RepetitionRules.Refuse(var error) -> {
         refusals.put(statement, error);

@@ -12,6 +12,7 @@ import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.coordinator.state.LogRepair;
 import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.state.QueryRecords;
 import java.util.List;
@@ -48,6 +49,7 @@ final class RepetitionRules {
   private final RunStatement record;
   private final InputComparison inputs;
   private final WriteTarget target;
+  private final Catalog catalog;
   private final @Nullable ActiveStatement unrepeatableWrite;
 
   /** {@code unrepeatableWrite} would be undone by this CREATE, but cannot execute again. */
@@ -55,10 +57,12 @@ final class RepetitionRules {
       ActiveStatement statement,
       InputComparison inputs,
       WriteTarget target,
+      Catalog catalog,
       @Nullable ActiveStatement unrepeatableWrite) {
     this.statement = statement;
     this.inputs = inputs;
     this.target = target;
+    this.catalog = catalog;
     this.unrepeatableWrite = unrepeatableWrite;
     record = statement.record;
   }
@@ -171,7 +175,9 @@ final class RepetitionRules {
     Submission attempt = attempted.getSubmission();
     if (isNamedForRerun()) {
       return decideFirstWrite(attempt.hasRepeatedWrite() ? attempt.getRepeatedWrite() : null);
-    } else if (target.isUndone(attempted) || isDroppedStagingTable(attempted)) {
+    } else if (target.isUndone(attempted)
+        || isDroppedStagingTable(attempted)
+        || (hasOnlyRecoveredTable(attempted) && canRepeat(attempted))) {
       return repeatWrite(attempted);
     }
     return keepsWrites()
@@ -180,6 +186,17 @@ final class RepetitionRules {
             ErrorCode.COMMIT_STATE_UNKNOWN,
             "It is unknown whether query %s of this run wrote %s. Check the table, then use --keep-writes if it did, or --rerun %s if it did not"
                 .formatted(QueryRecords.getQueryId(attempted), target.getName(), record.getName()));
+  }
+
+  /**
+   * Returns whether the target is absent, and the table of {@code creation} has its recovered name.
+   */
+  private boolean hasOnlyRecoveredTable(QuerySummary creation) {
+    String recoveredName =
+        LogRepair.deriveRecoveredName(target.getName(), creation.getSubmission().getQueryId());
+    return target.isRemovedByStatement()
+        && !target.exists()
+        && catalog.entries().containsKey(recoveredName);
   }
 
   /** Such a table is absent whether or not its CREATE committed, and its readers may need it. */

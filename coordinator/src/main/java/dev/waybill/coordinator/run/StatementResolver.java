@@ -127,6 +127,7 @@ final class StatementResolver {
             statement,
             inputs,
             new WriteTarget(statement, catalog),
+            catalog,
             preview == null ? null : preview.findUnrepeatableWrite(statement));
     switch (rules.decideRepetition(history.committedQueries())) {
       case RepetitionRules.Execute(var repetition, _) -> {

@@ -22,6 +22,7 @@ import dev.waybill.protocol.StoreKeys;
 import dev.waybill.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -610,19 +611,75 @@ public final class LogRepair {
         findings.add(
             "The table in %s is missing from the catalog, so it is kept as %s. Rename or drop it"
                 .formatted(uri, deriveRecoveredName(name, id)));
-        snapshot.addCatalogEntries(
+        CatalogEntry recovered =
             CatalogEntry.newBuilder()
                 .setName(deriveRecoveredName(name, id))
                 .setQueryId(id)
                 .setContentId(id)
                 .setSpansRuns(true)
                 .setTable(SavedResult.getDefaultInstance())
-                .setState(latest));
+                .setState(latest)
+                .build();
+        snapshot.addCatalogEntries(recovered);
+        listRecoveredWrites(recovered)
+            .forEach(write -> recordRecoveredWrite(snapshot, write, recovered.getName()));
       });
     }
   }
 
-  private static String deriveRecoveredName(String name, String queryId) {
+  /**
+   * Returns the unresolved writes that must not repeat after a rename of {@code table}: those that
+   * it contains, its run's renames of it, and that run's preceding writes to the new names.
+   */
+  private List<Submission> listRecoveredWrites(CatalogEntry table) {
+    Set<String> writeIds = new HashSet<>(Set.of(table.getQueryId()));
+    tables.listWrites(table).forEach(write -> writeIds.add(write.getQueryId()));
+    UnresolvedQueries.Query creation = unresolvedQueries.get(table.getQueryId());
+    if (creation != null) {
+      String submissionId = creation.submission().getSubmissionId();
+      List<UnresolvedQueries.Query> runQueries =
+          unresolvedQueries.values().stream()
+              .filter(query -> query.submission().getSubmissionId().equals(submissionId))
+              .sorted(Comparator.comparingInt(query -> query.submission().getStatementIndex()))
+              .toList();
+      String name = creation.submission().getWrite().getName();
+      for (int index = runQueries.indexOf(creation) + 1; index < runQueries.size(); index++) {
+        if (!name.isEmpty() && runQueries.get(index).sourceName().equals(name)) {
+          String newName = runQueries.get(index).submission().getWrite().getName();
+          runQueries.subList(0, index + 1).stream()
+              .filter(query -> query.changesName(newName))
+              .forEach(query -> writeIds.add(query.submission().getQueryId()));
+          name = newName;
+        }
+      }
+    }
+    return unresolvedQueries.values().stream()
+        .map(UnresolvedQueries.Query::submission)
+        .filter(write -> writeIds.contains(write.getQueryId()) && !write.getRunKey().isEmpty())
+        .filter(write -> !hasSummary(write.getQueryId()) || hasFailed(write.getQueryId()))
+        .toList();
+  }
+
+  /** Replaces the outcome that {@code snapshot} has for {@code write} with an unknown one. */
+  private void recordRecoveredWrite(
+      StateSnapshot.Builder snapshot, Submission write, String tableName) {
+    String finding =
+        "%s may be in effect in %s. To keep it, give that table the name that the run leaves it with, then repeat the run with --keep-writes"
+            .formatted(describeQuery(write), tableName);
+    findings.add(finding);
+    List<LogRecord> otherRecords =
+        snapshot.getRecordsList().stream()
+            .filter(record ->
+                !record.getQueryFinished().getSubmission().getQueryId().equals(write.getQueryId()))
+            .toList();
+    snapshot
+        .clearRecords()
+        .addAllRecords(otherRecords)
+        .addRecords(LogRecord.newBuilder().setQueryFinished(describeUnknownCommit(write, finding)));
+  }
+
+  /** Returns the name under which a repair keeps the table {@code name} of {@code queryId}. */
+  public static String deriveRecoveredName(String name, String queryId) {
     return "%s_recovered_%.8s".formatted(name, queryId);
   }
 }

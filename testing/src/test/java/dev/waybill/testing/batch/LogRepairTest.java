@@ -351,6 +351,43 @@ class LogRepairTest extends RunFixture {
         .containsExactly("[[7]]");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | events  | [[1], [2]] | CREATE TABLE IF NOT EXISTS events AS SELECT 1 AS v; INSERT INTO events SELECT 2
+          false | events  | [[1], [2]] | CREATE TABLE IF NOT EXISTS events AS SELECT 1 AS v; INSERT INTO events SELECT 2
+          true  | events  | [[10]]     | CREATE TABLE IF NOT EXISTS events AS SELECT 1 AS v; UPDATE events SET v = v * 10
+          true  | history | [[0], [1]] | CREATE TABLE fresh AS FROM history UNION ALL SELECT 1; DROP TABLE history; ALTER TABLE fresh RENAME TO history
+          """)
+  void appliesEachWriteOfARecoveredTableOnce(
+      boolean renamesTable, String tableName, String expectedRows, String script)
+      throws IOException {
+    RunInfo run = runForDay("monday", 1, "load: " + script);
+    cluster.runQuery("SELECT 1", Map.of());
+    stopAndLoseCommits(run.statements());
+    repairAndRestart();
+    String recoveredName =
+        service.listTables().stream()
+            .map(table -> table.name())
+            .filter(name -> name.contains("_recovered_"))
+            .findAny()
+            .orElseThrow();
+    if (renamesTable) {
+      cluster.runQuery("DROP TABLE IF EXISTS " + tableName, Map.of());
+      cluster.runQuery("ALTER TABLE %s RENAME TO %s".formatted(recoveredName, tableName), Map.of());
+    }
+
+    RunInfo repetition = runKeepingWrites("monday", "load: " + script);
+
+    assertThat(cluster.queryRows("FROM %s ORDER BY v".formatted(tableName), Map.of()))
+        .as("rows after %s", TestRuns.describeOutcomes(repetition))
+        .hasToString(expectedRows);
+    assertThat(TestRuns.describeOutcomes(repetition))
+        .allMatch(outcome -> outcome.endsWith(renamesTable ? "reused" : "executed"));
+  }
+
   /** Adds what a write leaves if it fails after staging: a later snapshot without its files. */
   private void writeUncommittedMetadata(QueryId tableId, QueryId writeId) {
     ObjectStore table = ObjectStores.open(directory.resolve("store/results/" + tableId).toString());
