@@ -9,4 +9,6 @@ it holds no outputs, and exits without draining.
 
 **Fix.** The fixture waits for the worker's own log message. The assertions are unchanged.
 
+**Failed attempt.** That alone removed the only wait for the coordinator's HTTP port, so `startCoordinator` waits for it.
+
 **Cost.** None.

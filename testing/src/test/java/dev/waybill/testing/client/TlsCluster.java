@@ -11,6 +11,8 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -74,16 +76,28 @@ final class TlsCluster implements AutoCloseable {
     return HttpClient.newBuilder().sslContext(context.context()).build();
   }
 
+  /** Starts a coordinator, and waits for its HTTP port, which opens after its control port. */
   CommandProcess startCoordinator(int index) {
-    return startServer(
-        "coordinator",
-        "--data",
-        dataDirectory,
-        "--client-secret-file",
-        directory.resolve("client.secret"),
-        "--http-port=" + getUrl(index).getPort(),
-        "--control-port=" + coordinators.get(index).controlPort(),
-        "--flight-port=0");
+    CommandProcess coordinator =
+        startServer(
+            "coordinator",
+            "--data",
+            dataDirectory,
+            "--client-secret-file",
+            directory.resolve("client.secret"),
+            "--http-port=" + getUrl(index).getPort(),
+            "--control-port=" + coordinators.get(index).controlPort(),
+            "--flight-port=0");
+    Polling.waitUntil("the coordinator listens", () -> acceptsConnections(getUrl(index)));
+    return coordinator;
+  }
+
+  private static boolean acceptsConnections(URI url) {
+    try (var _ = new Socket(InetAddress.getLoopbackAddress(), url.getPort())) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Starts the only worker, and waits for its registration. */
