@@ -1,15 +1,16 @@
-# The Spark dialect does not pad a CHAR column of Delta Lake
+# The Spark dialect did not pad a CHAR column of Delta Lake
 
 - **Found by:** the independent tester of connectors (a model), as a lead.
-- **Symptom:** A `CHAR(4)` value is `'a'` instead of `'a   '`, and `c = 'a'` misses a stored `'a   '`.
-- **Cause:** The length is only in the field's metadata, which the reader ignores.
-- **Fix:** None; the bug is open. The binder would have to track the length of each column, and pad a scan or a
-  comparison when it binds it, in the dialect of the enclosing view.
+- **Symptom:** A `CHAR(4)` value was `'a'` instead of `'a   '`, and `c = 'a'` missed a stored `'a   '`.
+- **Cause:** The length is only in the field's metadata, which the reader ignored.
+- **Fix:** The schema has the length. `CharColumns` pads a scan or a comparison while it is bound, so in the dialect of
+  the enclosing view, and never in a generated condition. `ColumnLineage` follows the column through aliases, subqueries,
+  views and the first operand of a set operation.
 - **Failed attempts:** `ec44da30` padded the scans and comparisons of the statement's bound plan. It was reverted after
   the independent tester of the late fixes (a model) found two regressions:
   - It also padded generated join conditions, so a correlated subquery over a `UNION ALL` of `CHAR` and `STRING`
     duplicated rows. It padded `INTERSECT` and `EXCEPT` too, and `HAVING` depended on the order of grouping sets.
   - It used the statement's dialect, so the rows of a view depended on its reader.
-- **Cost:** None.
-- **Test:** `SparkCharColumnsTest.padsValuesAndComparisons` is an expected failure. The class also tests the subquery,
-  the grouping sets and the views, which failed with the reverted padding.
+- **Cost:** A filter on such a column skips no file by its bounds; not measured.
+- **Test:** `SparkCharColumnsTest.padsValuesAndComparisons` has 47 queries with the rows of Spark 4.1.2. Three of them
+  were expected failures before the fix.

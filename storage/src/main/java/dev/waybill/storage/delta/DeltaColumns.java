@@ -11,9 +11,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The columns of one version of a table, in the forms that scans use. */
 final class DeltaColumns {
+  private static final Pattern CHAR_TYPE = Pattern.compile("char\\((\\d{1,9})\\)");
+
   private final ColumnMapping.ColumnMappingMode mappingMode;
   private final Set<String> partitionNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final DeclaredSchema declaredSchema = new DeclaredSchema();
@@ -22,11 +26,14 @@ final class DeltaColumns {
   DeltaColumns(Snapshot snapshot) {
     mappingMode = ColumnMapping.getColumnMappingMode(snapshot.getTableProperties());
     partitionNames.addAll(snapshot.getPartitionColumnNames());
-    snapshot
-        .getSchema()
-        .fields()
-        .forEach(field ->
-            declaredSchema.addColumn(field.getName(), field.getDataType(), mapField(field)));
+    for (StructField field : snapshot.getSchema().fields()) {
+      declaredSchema.addColumn(field.getName(), field.getDataType(), mapField(field));
+      Matcher charType =
+          CHAR_TYPE.matcher(String.valueOf(field.getMetadata().get("__CHAR_VARCHAR_TYPE_STRING")));
+      if (charType.matches()) {
+        declaredSchema.setCharLength(field.getName(), Integer.parseInt(charType.group(1)));
+      }
+    }
   }
 
   TableSchema createSchema() {

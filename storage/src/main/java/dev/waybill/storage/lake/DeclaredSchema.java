@@ -21,6 +21,8 @@ public final class DeclaredSchema {
   private final Map<String, String> unsupportedColumns =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
+  private final Map<String, Integer> charLengths = new TreeMap<>();
+
   /** Returns a STRUCT, or empty if it has no field or two names differ only in letter case. */
   public static Optional<Type> createStructType(List<Field> fields) {
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -45,6 +47,10 @@ public final class DeclaredSchema {
     }
   }
 
+  public void setCharLength(String name, int length) {
+    charLengths.put(name, length);
+  }
+
   /** Returns the readable columns. */
   public List<MappedColumn> getColumns() {
     return List.copyOf(columns);
@@ -58,6 +64,7 @@ public final class DeclaredSchema {
             .boxed()
             .toList(),
         unsupportedColumns,
-        Map.of());
+        Map.of(),
+        Map.copyOf(charLengths));
   }
 }

@@ -17,12 +17,14 @@ import java.util.stream.IntStream;
  *     last
  * @param unsupportedColumns for each unreadable column, the error message for a reference to it
  * @param comparisonTypes the numeric type of each {@link NumericTextColumn}
+ * @param charLengths the length of each VARCHAR column that Spark declared as CHAR(n)
  */
 public record TableSchema(
     List<Field> fields,
     List<Integer> partitionFieldIndexes,
     Map<String, String> unsupportedColumns,
-    Map<String, Type> comparisonTypes) {
+    Map<String, Type> comparisonTypes,
+    Map<String, Integer> charLengths) {
   /** Creates a schema whose last {@code partitionFieldCount} fields are partition fields. */
   public TableSchema(
       List<Field> fields,
@@ -33,7 +35,8 @@ public record TableSchema(
         fields,
         IntStream.range(fields.size() - partitionFieldCount, fields.size()).boxed().toList(),
         unsupportedColumns,
-        comparisonTypes);
+        comparisonTypes,
+        Map.of());
   }
 
   public static TableSchema of(List<Field> fields) {

@@ -68,7 +68,8 @@ public record TableSnapshot(
             schema.fields(),
             schema.partitionFieldIndexes(),
             schema.unsupportedColumns(),
-            comparisonTypes);
+            comparisonTypes,
+            schema.charLengths());
     return new TableSnapshot(
         name, handle, newSchema, files, statistics, hasStableRowOrder, version);
   }

@@ -37,6 +37,8 @@ final class BindingState {
   private final InstantSource submissionTime;
   private final ColumnFactory columnFactory = new ColumnFactory();
   private final SeriesPlanner seriesPlanner = new SeriesPlanner(columnFactory);
+  private final ColumnLineage lineage = new ColumnLineage();
+  private final CharColumns charColumns = new CharColumns(columnFactory, lineage);
   private final Map<String, TableSnapshot> scannedTables = new LinkedHashMap<>();
   private final Map<String, Optional<TableSnapshot>> tablesByName = new HashMap<>();
   private final Map<String, List<String>> sourceColumns = new HashMap<>();
@@ -77,6 +79,14 @@ final class BindingState {
 
   SeriesPlanner getSeriesPlanner() {
     return seriesPlanner;
+  }
+
+  ColumnLineage getLineage() {
+    return lineage;
+  }
+
+  CharColumns getCharColumns() {
+    return charColumns;
   }
 
   ExpansionLimiter getExpansionLimiter() {

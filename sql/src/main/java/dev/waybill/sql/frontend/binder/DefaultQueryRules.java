@@ -152,7 +152,7 @@ final class DefaultQueryRules implements QueryRules {
   }
 
   @Override
-  public Relation convertColumns(Relation scan, TableSnapshot table) {
+  public Relation convertColumns(Relation scan, TableSnapshot table, BindingState state) {
     return scan;
   }
 

@@ -135,8 +135,10 @@ final class ExpressionBinder {
           SqlLimits.checkExpression(expression);
           TypeNames.checkDepth(expression.type());
           // A cast to the same type, which the optimizer removes, marks a key that the statement
-          // spells out.
-          return !(node instanceof ColumnReferenceContext) && scope.isDerivedGroupKey(expression)
+          // spells out, and makes a plain string of a CHAR column.
+          return !(node instanceof ColumnReferenceContext)
+                  && (scope.isDerivedGroupKey(expression)
+                      || getState().getCharColumns().isCharColumn(expression))
               ? SpecialForms.createCast(expression, expression.type())
               : expression;
         });

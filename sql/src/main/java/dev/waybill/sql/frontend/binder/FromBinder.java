@@ -119,7 +119,7 @@ final class FromBinder {
         .forEach((name, message) -> columns.add(NamedColumn.ofUnreadable(name, message)));
     return state
         .getQueryRules()
-        .convertColumns(new Relation(scan.plan(), columns, List.of()), table);
+        .convertColumns(new Relation(scan.plan(), columns, List.of()), table, state);
   }
 
   Relation bindJoinedTable(JoinedTableContext syntax, Scope outerScope) {

@@ -227,7 +227,9 @@ final class JoinBinder {
       conjuncts.add(
           state
               .getDialect()
-              .resolveCall(isAsof && conjuncts.size() == names.size() - 1 ? ">=" : "=", values));
+              .resolveCall(
+                  isAsof && conjuncts.size() == names.size() - 1 ? ">=" : "=",
+                  state.getQueryRules().padOperands(values, state)));
       Expression mergedValue =
           switch (type) {
             case FULL -> state.getDialect().resolveCall("coalesce", values);

@@ -55,7 +55,7 @@ final class PivotBinder {
     FILTERED,
     /** A cell without rows is NULL, even for a count. */
     NULL_IF_EMPTY,
-    /** {@code first} and {@code last} ignore NULL. */
+    /** {@code first} and {@code last} ignore NULL, and the value for a CHAR column is padded. */
     SKIPS_NULLS
   }
 
@@ -258,8 +258,11 @@ final class PivotBinder {
         });
   }
 
-  private static AggregateValue filterCall(AggregateValue call, Cell cell, CellMode mode) {
+  private AggregateValue filterCall(AggregateValue call, Cell cell, CellMode mode) {
     List<Expression> conditions = new ArrayList<>(cell.conditions());
+    if (mode == CellMode.SKIPS_NULLS) {
+      conditions.replaceAll(state.getCharColumns()::padComparison);
+    }
     if (mode == CellMode.SKIPS_NULLS
         && (call.function() == AggregateHandle.FIRST || call.function() == AggregateHandle.LAST)) {
       conditions.add(resolveCall("is_not_null", call.arguments()));

@@ -145,8 +145,9 @@ final class PlanBuilder {
   /** Returns a plan with one new column for each of {@code expressions}. */
   PlanNode projectExpressions(List<Expression> expressions) {
     List<Expression> resolvedExpressions = resolveExpressions(expressions);
-    return new Project(
-        getPlan(), resolvedExpressions, state.getColumnFactory().createColumns(expressions));
+    List<Column> outputs = state.getColumnFactory().createColumns(expressions);
+    state.getLineage().addAliases(outputs, expressions);
+    return new Project(getPlan(), resolvedExpressions, outputs);
   }
 
   /** Returns a column of the current plan that holds {@code expression}. */

@@ -121,7 +121,7 @@ interface QueryRules {
   /**
    * Returns {@code scan}, which reads all of {@code table}, with the column types of the dialect.
    */
-  Relation convertColumns(Relation scan, TableSnapshot table);
+  Relation convertColumns(Relation scan, TableSnapshot table, BindingState state);
 
   /**
    * Returns whether a name of several columns or aliases, and any other form with several possible
@@ -131,4 +131,11 @@ interface QueryRules {
 
   /** Returns whether each operator of a chain of UNION resolves its own column types. */
   boolean resolvesUnionsPairwise();
+
+  /**
+   * Applies the dialect's rule for CHAR(n) columns to the {@code operands} of a USING condition.
+   */
+  default List<Expression> padOperands(List<Expression> operands, BindingState state) {
+    return operands;
+  }
 }

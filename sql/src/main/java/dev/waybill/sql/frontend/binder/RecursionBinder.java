@@ -97,6 +97,7 @@ final class RecursionBinder {
                 new Project(step.plan(), stepValues, columnFactory.createColumns(stepValues))),
             isDistinct,
             columnFactory.createColumns(stepValues));
+    queries.getState().getLineage().addAliases(plan.outputs(), anchorValues);
     return choices.decodeRelation(
         Relation.of(queries.getState().checkDepth(plan), anchor.getNames()), 0);
   }
@@ -114,6 +115,7 @@ final class RecursionBinder {
     NanosecondColumns choices = findChoices(anchor);
     var table =
         new WorkingTable(columnFactory.createColumns(choices.encodeRow(anchor.getValues())));
+    queries.getState().getLineage().addAliases(table.outputs(), anchor.getValues());
     return choices.decodeRelation(Relation.of(table, anchor.getNames()), 0);
   }
 

@@ -135,6 +135,7 @@ final class SetOperationBinder {
   /** A column that is the keyword NULL in every operand stays untyped. */
   private Relation createResult(PlanNode plan, List<Relation> operands) {
     List<Column> outputs = plan.outputs();
+    state.getLineage().addAliases(outputs, operands.getFirst().getValues());
     List<NamedColumn> columns = new ArrayList<>();
     Map<List<Object>, Column> outputsByNameAndValues = new HashMap<>();
     for (String name : operands.getFirst().getNames()) {

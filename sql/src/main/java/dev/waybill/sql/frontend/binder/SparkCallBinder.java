@@ -9,6 +9,7 @@ import dev.waybill.function.dialect.Dialect;
 import dev.waybill.function.spark.library.HigherOrderCall;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
@@ -98,6 +99,15 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
         zip.function(), zip.arguments(), new ListType(TypeNames.createStructType(fields)));
   }
 
+  /** The call becomes a CASE, whose conditions compare the first of {@code values}. */
+  private Expression bindSearchedDecode(List<Expression> values) {
+    Expression choice = binder.getState().getDialect().resolveCall("decode", values);
+    CharColumns charColumns = binder.getState().getCharColumns();
+    return charColumns.isCharColumn(values.getFirst())
+        ? Expressions.mapArguments(choice, charColumns::padComparison)
+        : choice;
+  }
+
   private Type parseSchema(Expression schema) {
     if (schema.type().equals(Type.VARCHAR)
         && ConstantFolder.foldConstants(schema) instanceof Literal text
@@ -154,6 +164,15 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
       List<Expression> values = new ArrayList<>(Lists.map(arguments, binder::bindExpression));
       values.set(1, Literal.of(parseSchema(values.get(1)), null));
       return dialect.resolveCall(name, values);
+    } else if (name.equals("equal_null")) {
+      return dialect.resolveCall(
+          name,
+          binder
+              .getState()
+              .getCharColumns()
+              .padOperands(Lists.map(arguments, binder::bindExpression)));
+    } else if (name.equals("decode") && arguments.size() > 2) {
+      return bindSearchedDecode(Lists.map(arguments, binder::bindExpression));
     } else if (name.equals("arrays_zip")) {
       return bindZip(arguments);
     } else if (name.equals("unix_timestamp") && arguments.isEmpty()) {

@@ -214,7 +214,12 @@ record SparkExpressionRules(Dialect dialect) implements ExpressionRules {
     List<Expression> arguments = new ArrayList<>();
     for (WhenClauseContext clause : syntax.whenClause()) {
       Expression condition = binder.bindExpression(clause.expression(0));
-      arguments.add(operand == null ? condition : dialect.resolveCall("=", operand, condition));
+      arguments.add(
+          operand == null
+              ? condition
+              : dialect.resolveCall(
+                  "=",
+                  binder.getState().getCharColumns().padOperands(List.of(operand, condition))));
       arguments.add(binder.bindExpression(clause.expression(1)));
     }
     arguments.add(

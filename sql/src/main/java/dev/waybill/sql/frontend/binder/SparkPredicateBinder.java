@@ -26,7 +26,8 @@ record SparkPredicateBinder(ExpressionBinder binder, Dialect dialect) {
     Expression result =
         switch (syntax) {
           case ComparisonContext comparison -> bindComparison(comparison);
-          case DistinctFromContext _ -> dialect.resolveCall("not", bindCall("<=>", syntax));
+          case DistinctFromContext _ ->
+              dialect.resolveCall("not", padComparison(bindCall("<=>", syntax)));
           case BetweenContext _ -> bindCall("between", syntax);
           case LikeContext like when like.RLIKE() != null -> bindCall("rlike", like);
           case LikeContext like -> bindCall(like.ILIKE() != null ? "ilike" : "like", like);
@@ -41,12 +42,7 @@ record SparkPredicateBinder(ExpressionBinder binder, Dialect dialect) {
                           .toList(),
                       in.query(),
                       (field, column) -> dialect.resolveCall("in", field, column));
-          case InContext in ->
-              dialect.resolveCall(
-                  "in",
-                  concatenate(
-                      List.of(binder.bindExpression(in.predicate())),
-                      binder.bindExpressions(in.expressions())));
+          case InContext in -> bindInList(in);
           default -> throw SparkExpressionRules.createSyntaxError(syntax);
         };
     return syntax.getToken(SqlParser.NOT, 0) == null ? result : dialect.resolveCall("not", result);
@@ -59,8 +55,26 @@ record SparkPredicateBinder(ExpressionBinder binder, Dialect dialect) {
         || syntax.predicate(0) instanceof LikeContext) {
       throw SqlException.createUnsupported(syntax, "Comparing a predicate without parentheses");
     }
+    return padComparison(
+        dialect.resolveCall(
+            syntax.comparator().getText(), Lists.map(syntax.predicate(), binder::bindExpression)));
+  }
+
+  private Expression padComparison(Expression comparison) {
+    return binder.getState().getCharColumns().padComparison(comparison);
+  }
+
+  private Expression bindInList(InContext syntax) {
+    List<Expression> operands =
+        concatenate(
+            List.of(binder.bindExpression(syntax.predicate())),
+            binder.bindExpressions(syntax.expressions()));
+    CharColumns charColumns = binder.getState().getCharColumns();
     return dialect.resolveCall(
-        syntax.comparator().getText(), Lists.map(syntax.predicate(), binder::bindExpression));
+        "in",
+        charColumns.isCharColumn(operands.getFirst())
+            ? charColumns.padOperands(operands)
+            : operands);
   }
 
   /**

@@ -212,7 +212,7 @@ record SparkQueryRules(SparkDialect dialect) implements QueryRules {
   }
 
   @Override
-  public Relation convertColumns(Relation storedScan, TableSnapshot table) {
+  public Relation convertColumns(Relation storedScan, TableSnapshot table, BindingState state) {
     Relation scan = SparkInt96Columns.convertColumns(storedScan, table);
     // Spark stores only year-month and day-time intervals, and the reader does not retain their
     // fields.
@@ -226,8 +226,15 @@ record SparkQueryRules(SparkDialect dialect) implements QueryRules {
                         "The INTERVAL column %s is not supported in the Spark dialect"
                             .formatted(column.name()))
                     : column);
-    return SparkPartitionColumns.convertColumns(
-        new Relation(scan.plan(), columns, scan.ordering()), table, dialect);
+    Relation converted =
+        SparkPartitionColumns.convertColumns(
+            new Relation(scan.plan(), columns, scan.ordering()), table, dialect);
+    return state.getCharColumns().padScan(converted, table.schema().charLengths());
+  }
+
+  @Override
+  public List<Expression> padOperands(List<Expression> operands, BindingState state) {
+    return state.getCharColumns().padOperands(operands);
   }
 
   /** Spark reads the value as text, which it casts in ANSI mode. */

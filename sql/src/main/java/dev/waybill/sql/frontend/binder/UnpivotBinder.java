@@ -109,6 +109,7 @@ final class UnpivotBinder {
               builder.computeColumns(choices.encodeRow(rows.get(projections.size())))));
     }
     List<Column> outputs = state.getColumnFactory().createColumns(projections.getFirst());
+    state.getLineage().addAliases(outputs, retainedValues);
     List<Column> requiredValues =
         includesNulls ? List.of() : outputs.subList(retained.size() + 1, outputs.size());
     PlanNode plan =
