@@ -1,15 +1,17 @@
-# One user's unread Flight streams blocked all others
+# Unread Flight streams blocked all others
 
 Found by the independent tester of clients and connectors (a model). Script: none.
 
-**Symptom.** While a user left 25 large streams unread, another user's result of 1,000 rows did not arrive.
+**Symptom.** While 25 large streams were unread, another user's result of 1,000 rows did not arrive, whatever the
+coordinator's memory.
 
-**Cause.** All users shared the memory of streams, which an unread one holds for 10 minutes.
+**Cause.** An unread stream kept its share of Arrow's allocator, which has a fixed size, for 10 minutes.
 
-**Fix.** One user's streams take at most 7/8 of it. Several users can still exhaust it together.
+**Fix.** A stream frees its vectors and their permits while it waits for its client. Its send buffers count against
+the heap's limit, of which one user takes at most 7/8. Streams still wait beyond that limit, as the manual states.
 
-**Rejected.** Releasing the permits of a stream while it is unread would leave the number of send buffers unbounded.
+**Failed attempt.** The limit per user alone let two users block a third with 25 streams.
 
-**Cost.** One user is served about 22 large streams at once instead of 25.
+**Cost.** A stream allocates its vectors again after each wait for its client.
 
 **Test.** `ConcurrentDownloadTest.streamsAResultBesideAnotherUsersUnreadStreams` fails without the fix.

@@ -9,6 +9,6 @@ allocator.
 
 **Fix.** Vectors grow to the size of a message, and exist only while a stream holds permits for them.
 
-**Cost.** About 25 large streams are served at once, and the others wait.
+**Cost.** About 25 large streams fill their vectors at once, and the others wait.
 
 **Test.** `ConcurrentDownloadTest.streamsAWideResultToManyFlightClients`.

@@ -38,6 +38,11 @@ record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
   private static final int MAX_FIXED_VALUE_BYTES = 16;
 
   ArrowBatchWriter {
+    allocateVectors(root);
+  }
+
+  /** Prepares a new or cleared {@code root} for {@link #writeRows}. */
+  static void allocateVectors(VectorSchemaRoot root) {
     // The vectors grow to the size of a message, which has few rows if the result is wide.
     root.getFieldVectors().forEach(vector -> vector.setInitialCapacity(1));
     root.allocateNew();

@@ -82,23 +82,34 @@ final class StatementExecutor {
       listener.start(root);
       for (ResultFile file : result.files()) {
         memoryLimiter.runWithMemory(
-            user, store, file.key(), () -> streamFile(file, result.fields(), root, listener));
+            user,
+            store,
+            file.key(),
+            vectorMemory -> streamFile(file, result.fields(), root, vectorMemory, listener));
       }
       listener.completed();
     }
   }
 
-  /** {@code root} holds memory only during this call. */
+  /** {@code root} holds memory only during this call, and not while it waits for the client. */
   private void streamFile(
-      ResultFile file, List<Field> fields, VectorSchemaRoot root, ServerStreamListener listener) {
+      ResultFile file,
+      List<Field> fields,
+      VectorSchemaRoot root,
+      StreamMemoryLimiter.Reservation vectorMemory,
+      ServerStreamListener listener) {
     try {
       var writer = new ArrowBatchWriter(fields, root);
       ParquetFiles.readBatches(
           List.of(store.resolveUri(file.key())),
           batch -> {
             for (int startRow = 0; startRow < batch.rowCount(); startRow += root.getRowCount()) {
+              if (!listener.isReady()) {
+                root.clear();
+                vectorMemory.runReleased(() -> waitUntilWritable(listener));
+                ArrowBatchWriter.allocateVectors(root);
+              }
               writer.writeRows(batch, startRow);
-              waitUntilWritable(listener);
               listener.putNext();
             }
           });

@@ -7,6 +7,7 @@ import dev.waybill.storage.store.ObjectStore;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.apache.parquet.format.RowGroup;
 
 /**
@@ -30,41 +31,51 @@ final class StreamMemoryLimiter {
   /** A vector grows by doubling, and each allocation is rounded up to a power of two. */
   private static final int ARROW_GROWTH_FACTOR = 4;
 
-  /** The semaphores are unfair, so that a small result does not wait behind a large one. */
-  private record Budget(Semaphore heapPermits, Semaphore arrowPermits) {
-    Budget(int heapPermitCount, int arrowPermitCount) {
-      this(new Semaphore(heapPermitCount), new Semaphore(arrowPermitCount));
-    }
+  /** gRPC buffers this many messages of an unread stream, outside the heap. */
+  private static final int BUFFERED_MESSAGE_COUNT = 2;
 
-    void runWithPermits(int heapPermitCount, int arrowPermitCount, Runnable action) {
-      heapPermits.acquireUninterruptibly(heapPermitCount);
-      arrowPermits.acquireUninterruptibly(arrowPermitCount);
+  // The semaphores are unfair, so that a small result does not wait behind a large one.
+  private final Semaphore heapPermits;
+  private final Semaphore arrowPermits = new Semaphore(ARROW_PERMIT_COUNT);
+  private final Map<Principal, Semaphore> heapPermitsByUser = new ConcurrentHashMap<>();
+  private final int userPermitCount;
+  private final int maxFilePermitCount;
+
+  /** A stream's {@code permitCount} permits of {@code semaphore}. */
+  record Reservation(Semaphore semaphore, int permitCount) {
+    private void runAcquired(Runnable action) {
+      semaphore.acquireUninterruptibly(permitCount);
       try {
         action.run();
       } finally {
-        arrowPermits.release(arrowPermitCount);
-        heapPermits.release(heapPermitCount);
+        semaphore.release(permitCount);
+      }
+    }
+
+    /** Makes the acquired permits available to other streams during {@code action}. */
+    void runReleased(Runnable action) {
+      semaphore.release(permitCount);
+      try {
+        action.run();
+      } finally {
+        semaphore.acquireUninterruptibly(permitCount);
       }
     }
   }
 
-  private static final int USER_ARROW_PERMIT_COUNT = ARROW_PERMIT_COUNT * 7 / 8;
-
-  private final Budget totalBudget;
-  private final Map<Principal, Budget> budgetsByUser = new ConcurrentHashMap<>();
-  private final int userPermitCount;
-
   StreamMemoryLimiter(long limitBytes) {
     int maxPermitCount = Math.toIntExact(limitBytes / BYTES_PER_PERMIT);
-    totalBudget = new Budget(maxPermitCount, ARROW_PERMIT_COUNT);
+    heapPermits = new Semaphore(maxPermitCount);
     userPermitCount = maxPermitCount * 7 / 8;
+    maxFilePermitCount = maxPermitCount * 3 / 4;
   }
 
   /**
-   * Runs {@code reader} as soon as there is memory for the file {@code key}. One user takes at most
-   * 7/8 of a limit.
+   * Runs {@code reader} as soon as there is memory for the file {@code key}, and passes it the
+   * reservation for its vectors. The heap's limit also bounds the send buffers. One file takes at
+   * most 3/4 of it and one user 7/8, which leaves memory for small results.
    */
-  void runWithMemory(Principal user, ObjectStore store, String key, Runnable reader) {
+  void runWithMemory(Principal user, ObjectStore store, String key, Consumer<Reservation> reader) {
     long batchBytes = 0;
     long messageBytes = 0;
     try (ParquetFile file = ParquetFile.open(store, key)) {
@@ -73,16 +84,20 @@ final class StreamMemoryLimiter {
         messageBytes = Math.max(messageBytes, estimateMessageBytes(rowGroup));
       }
     }
-    int permitCount = Math.clamp(COPY_COUNT * batchBytes / BYTES_PER_PERMIT, 1, userPermitCount);
-    int arrowPermitCount =
-        Math.clamp(
-            ARROW_GROWTH_FACTOR * messageBytes / BYTES_PER_PERMIT, 1, USER_ARROW_PERMIT_COUNT);
-    budgetsByUser
-        .computeIfAbsent(user, _ -> new Budget(userPermitCount, USER_ARROW_PERMIT_COUNT))
-        .runWithPermits(
-            permitCount,
-            arrowPermitCount,
-            () -> totalBudget.runWithPermits(permitCount, arrowPermitCount, reader));
+    long streamBytes = Math.max(COPY_COUNT * batchBytes, BUFFERED_MESSAGE_COUNT * messageBytes);
+    int permitCount = Math.clamp(streamBytes / BYTES_PER_PERMIT, 1, maxFilePermitCount);
+    var userHeap =
+        new Reservation(
+            heapPermitsByUser.computeIfAbsent(user, _ -> new Semaphore(userPermitCount)),
+            permitCount);
+    var heap = new Reservation(heapPermits, permitCount);
+    var vectors =
+        new Reservation(
+            arrowPermits,
+            Math.clamp(
+                ARROW_GROWTH_FACTOR * messageBytes / BYTES_PER_PERMIT, 1, ARROW_PERMIT_COUNT));
+    userHeap.runAcquired(
+        () -> heap.runAcquired(() -> vectors.runAcquired(() -> reader.accept(vectors))));
   }
 
   /**

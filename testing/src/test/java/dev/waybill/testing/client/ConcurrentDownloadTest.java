@@ -41,6 +41,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Many downloads at once, from a coordinator with little memory. */
 class ConcurrentDownloadTest {
@@ -124,21 +126,47 @@ class ConcurrentDownloadTest {
     assertThat(rowCounts).map(CompletableFuture::join).containsOnly(8000L);
   }
 
-  @Test
-  void streamsAResultBesideAnotherUsersUnreadStreams() throws Exception {
-    client.getAccess().putUser("analyst", List.of());
-    String token = client.getAccess().createToken("analyst", null).secret();
+  @ParameterizedTest
+  @CsvSource({"1, 60", "2, 15"})
+  void streamsAResultBesideAnotherUsersUnreadStreams(int userCount, int streamCount)
+      throws Exception {
     var allocator = new RootAllocator();
-    Ticket ticket =
-        getTicket(allocator, token, "SELECT repeat('x', 400) || (i % 3) FROM range(200000) t(i)");
-    for (int index = 0; index < DOWNLOAD_COUNT; index++) {
-      FlightStream stream =
-          connectFlightClient(allocator).getStream(ticket, createCredential(token));
-      connections.add(stream);
-      // The schema directly precedes the reservation of memory.
-      assertThat(stream.getSchema().getFields()).hasSize(1);
+    List<FlightStream> unreadStreams = new ArrayList<>();
+    for (int userIndex = 0; userIndex < userCount; userIndex++) {
+      String user = "analyst" + userIndex;
+      client.getAccess().putUser(user, List.of());
+      String token = client.getAccess().createToken(user, null).secret();
+      Ticket ticket =
+          getTicket(allocator, token, "SELECT repeat('x', 400) || (i % 3) FROM range(200000) t(i)");
+      for (int index = 0; index < streamCount; index++) {
+        FlightStream stream =
+            connectFlightClient(allocator).getStream(ticket, createCredential(token));
+        connections.add(stream);
+        // The schema directly precedes the reservation of memory.
+        assertThat(stream.getSchema().getFields()).hasSize(1);
+        unreadStreams.add(stream);
+      }
     }
 
+    assertSmallResultIsStreamed(allocator);
+    assertThat(countRows(unreadStreams.getFirst())).isEqualTo(200_000);
+  }
+
+  @Test
+  void streamsAResultBesideAnUnreadWideStreamOfTheSameUser() throws Exception {
+    var allocator = new RootAllocator();
+    String sql =
+        "SELECT " + listColumns("repeat('x', 500) || (i + %d)", 80) + " FROM range(2000) t(i)";
+    FlightStream stream =
+        connectFlightClient(allocator)
+            .getStream(getTicket(allocator, secret, sql), createCredential(secret));
+    connections.add(stream);
+    assertThat(stream.next()).isTrue();
+
+    assertSmallResultIsStreamed(allocator);
+  }
+
+  private void assertSmallResultIsStreamed(RootAllocator allocator) throws Exception {
     try (FlightStream stream =
         connectFlightClient(allocator)
             .getStream(
