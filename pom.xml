@@ -230,7 +230,7 @@
         <configuration>
           <argLine>${test.jvm.options}</argLine>
           <!-- A test class may run a cluster that uses several processors. -->
-          <forkCount>0.4C</forkCount>
+          <forkCount>0.5C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <waybill.checkout>${maven.multiModuleProjectDirectory}</waybill.checkout>
