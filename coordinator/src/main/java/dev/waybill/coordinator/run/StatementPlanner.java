@@ -155,7 +155,6 @@ final class StatementPlanner {
           LayoutSelector.restrictPassOffers(
               offers.listOffers(),
               statement.run.pass.layouts,
-              QuerySettings.ofValidEntries(run.getRecord().getSettingsMap()),
               queries.getClusterShape()));
     }
     boolean usesBuckets =

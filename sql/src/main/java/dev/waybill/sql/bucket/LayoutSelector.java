@@ -31,9 +31,8 @@ public final class LayoutSelector {
   private static final int MAX_BUCKET_COUNT = 1 << 15;
 
   /**
-   * The largest ratio of a cached layout's bucket count to the preferred one. Another query's
-   * {@code shuffle.partitions} or a larger cluster can leave a layout whose tasks cost more than a
-   * shuffle.
+   * The largest ratio of a layout's bucket count to the preferred one. {@code shuffle.partitions}
+   * can request, and a larger cluster can leave, a layout whose tasks cost more than a shuffle.
    */
   private static final int MAX_BUCKET_COUNT_RATIO = 16;
 
@@ -62,6 +61,9 @@ public final class LayoutSelector {
   private final int bucketCount;
   private final int sliceCount;
 
+  /** Each bucket costs a launch, a fetch and cache files, which private shuffles combine. */
+  private final boolean isBucketCountExcessive;
+
   private LayoutSelector(
       List<BucketDemand> demands,
       List<BucketOffer> cachedOffers,
@@ -83,12 +85,13 @@ public final class LayoutSelector {
             .map(BucketOffer::layout)
             .filter(
                 layout -> layout.bucketCount() >= preferredCount / 2 && isUsable(layout, settings))
-            .filter(layout -> !hasExcessiveBuckets(layout, settings, shape, rowCount))
+            .filter(layout -> !isExcessive(layout.bucketCount(), shape, rowCount))
             .findFirst();
     bucketCount =
         existing
             .map(BucketLayout::bucketCount)
             .orElse(forcedCount > 0 ? forcedCount : preferredCount);
+    isBucketCountExcessive = isExcessive(bucketCount, shape, rowCount);
     sliceCount =
         existing
             .map(BucketLayout::sliceCount)
@@ -103,7 +106,7 @@ public final class LayoutSelector {
         Lists.filter(
             cachedOffers,
             offer ->
-                offer.layout().bucketCount() == bucketCount && isUsable(offer.layout(), settings));
+                !isBucketCountExcessive && offer.layout().bucketCount() == bucketCount && isUsable(offer.layout(), settings));
   }
 
   /**
@@ -117,8 +120,8 @@ public final class LayoutSelector {
       List<BucketOffer> cachedOffers,
       QuerySettings settings,
       ClusterShape shape) {
-    return new LayoutSelector(demands, cachedOffers, settings, shape)
-        .selectGreedily(current, demands);
+    var selector = new LayoutSelector(demands, cachedOffers, settings, shape);
+    return selector.isBucketCountExcessive ? current : selector.selectGreedily(current, demands);
   }
 
   /**
@@ -174,15 +177,11 @@ public final class LayoutSelector {
   }
 
   /**
-   * Returns whether a task per bucket of {@code layout} is far more than queries on tables of at
-   * most {@code rowCount} rows would run, or than {@code settings} request.
+   * Returns whether {@code bucketCount} tasks are far more than queries on tables of at most {@code
+   * rowCount} rows would run by default.
    */
-  public static boolean hasExcessiveBuckets(
-      BucketLayout layout, QuerySettings settings, ClusterShape shape, double rowCount) {
-    return layout.bucketCount()
-        > Math.max(
-            settings.get(QuerySettings.SHUFFLE_PARTITIONS),
-            MAX_BUCKET_COUNT_RATIO * chooseBucketCount(shape, rowCount));
+  public static boolean isExcessive(int bucketCount, ClusterShape shape, double rowCount) {
+    return bucketCount > MAX_BUCKET_COUNT_RATIO * chooseBucketCount(shape, rowCount);
   }
 
   /**
@@ -192,7 +191,6 @@ public final class LayoutSelector {
   public static List<BucketOffer> restrictPassOffers(
       List<BucketOffer> offers,
       LayoutSelection selection,
-      QuerySettings settings,
       ClusterShape shape) {
     int selectedCount =
         selection.listOffers().stream()
@@ -203,7 +201,7 @@ public final class LayoutSelector {
         offers,
         offer ->
             offer.layout().bucketCount() > selectedCount
-                    && hasExcessiveBuckets(offer.layout(), settings, shape, /* rowCount= */ 0)
+                    && isExcessive(offer.layout().bucketCount(), shape, /* rowCount= */ 0)
                 ? offer.withoutPass()
                 : offer);
   }

@@ -59,8 +59,7 @@ public final class BucketAssigner {
             offer ->
                 LayoutSelector.isUsable(offer.layout(), settings)
                     && (offer.isForPass()
-                        || !LayoutSelector.hasExcessiveBuckets(
-                            offer.layout(), settings, shape, maxRowCount)));
+                        || !LayoutSelector.isExcessive(offer.layout().bucketCount(), shape, maxRowCount)));
   }
 
   /**

@@ -52,7 +52,7 @@ class LayoutSelectorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2048, 0, true", "20000, 0, false", "20000, 20000, true"})
+  @CsvSource({"2048, 0, true", "20000, 0, false", "2048, 2048, true", "20000, 20000, false"})
   void adoptsACachedBucketCountUnlessItIsExcessive(
       int cachedCount, int forcedCount, boolean isAdopted) {
     ClusterShape shape = createShape(16);
@@ -60,7 +60,7 @@ class LayoutSelectorTest {
     List<BucketDemand> demands = createDemands(shape, query);
     BucketOffer created =
         LayoutSelector.selectLayouts(
-                LayoutSelection.EMPTY, demands, List.of(), forcePartitions(cachedCount), shape)
+                LayoutSelection.EMPTY, demands, List.of(), forcePartitions(cachedCount), createShape(256))
             .listOffers()
             .getFirst();
     List<BucketOffer> cached =
@@ -77,15 +77,15 @@ class LayoutSelectorTest {
             LayoutSelector.selectLayouts(LayoutSelection.EMPTY, demands, cached, settings, shape)
                 .listOffers())
         .extracting(offer -> offer.layout().bucketCount())
-        .containsExactly(isAdopted ? cachedCount : 1024);
+        .isEqualTo(isAdopted ? List.of(cachedCount) : forcedCount == 0 ? List.of(1024) : List.of());
     assertThat(readsBuckets(query, settings, shape, List.of(cached.getFirst().withoutPass())))
         .isEqualTo(isAdopted);
     // A member of a pass has no selection after a failover.
     List<BucketOffer> passOffers =
-        LayoutSelector.restrictPassOffers(cached, LayoutSelection.EMPTY, settings, shape);
+        LayoutSelector.restrictPassOffers(cached, LayoutSelection.EMPTY, shape);
     assertThat(readsBuckets(query, settings, shape, passOffers)).isEqualTo(isAdopted);
     var selection = new LayoutSelection(List.of(new LayoutSelection.Choice(created, 0, 0)));
-    assertThat(LayoutSelector.restrictPassOffers(cached, selection, settings, shape))
+    assertThat(LayoutSelector.restrictPassOffers(cached, selection, shape))
         .isEqualTo(cached);
   }
 

@@ -6,7 +6,6 @@ import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.StageInfo;
 import dev.waybill.testing.EmbeddedCluster;
-import dev.waybill.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,12 +86,7 @@ class BucketLayoutTest extends EventLakeFixture {
         awaitAndCompare(
             submitRun(Map.of("reuse.buckets", "true", "shuffle.partitions", "200"), sql), sql);
 
-    ExpectedFailure.verifyOutcome(
-        run.statements().getFirst().stages().stream().anyMatch(stage -> stage.taskCount() >= 200)
-            ? "one task per partition"
-            : "fewer tasks",
-        "fewer tasks",
-        "one task per partition");
+    assertThat(run.statements().getFirst().stages()).isNotEmpty().allMatch(stage -> stage.taskCount() < 200);
   }
 
   /** Returns the shuffled row count. A forced partition count would give one slice per bucket. */
