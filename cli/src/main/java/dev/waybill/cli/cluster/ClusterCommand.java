@@ -111,6 +111,7 @@ public final class ClusterCommand {
         boolean isNew = !LocalCluster.exists(directory);
         ClusterConfig config =
             isNew ? createConfig() : updateConfig(LocalCluster.open(directory).getConfig());
+        ClusterProperties.verifyFiles(directory, config.storeUri());
         LocalCluster cluster = LocalCluster.create(directory, config, false);
         StoreSources.verifySources(cluster);
         try {
@@ -142,8 +143,7 @@ public final class ClusterCommand {
       return ClusterConfig.create(
           dataRoots,
           catalogOptions.getUrls(),
-          Objects.requireNonNullElse(
-              storeUri, directory.toAbsolutePath().resolve(LocalCluster.DEFAULT_STORE).toString()),
+          Optional.ofNullable(storeUri).or(ClusterProperties.read(directory, "coordinator")::findStoreUri).orElse(directory.toAbsolutePath().resolve(LocalCluster.DEFAULT_STORE).toString()),
           coordinators,
           shapeOptions.resolveShape(directory, coordinators, Optional.empty()));
     }

@@ -1,5 +1,8 @@
 package dev.waybill.cli.cluster;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import dev.waybill.storage.store.CanonicalUris;
 import dev.waybill.cli.support.Converters;
 import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.cli.support.UsageException;
@@ -29,11 +32,34 @@ record ClusterProperties(Path file, Properties values) {
             file, Files.exists(file) ? LocalFiles.readProperties(file) : new Properties());
     for (String key : ASSIGNED_KEYS) {
       if (properties.hasKey(key) && !(key.equals("flight-port") && properties.disablesFlight())) {
-        throw new UsageException(
-            "Remove the key '%s' from %s: a local cluster assigns it".formatted(key, file));
+        throw properties.createKeyError(key, "a local cluster assigns it");
       }
     }
     return properties;
+  }
+
+  /** Refuses the values with which the processes cannot form one cluster on {@code storeUri}. */
+  static void verifyFiles(Path clusterDirectory, String storeUri) {
+    ClusterProperties coordinator = read(clusterDirectory, "coordinator");
+    ClusterProperties worker = read(clusterDirectory, "worker");
+    String coordinatorStore = coordinator.findStoreUri().orElse(storeUri);
+    String workerStore = worker.findStoreUri().orElse(storeUri);
+    if (!CanonicalUris.toPrefix(coordinatorStore).equals(CanonicalUris.toPrefix(workerStore))) {
+      throw (coordinatorStore.equals(storeUri) ? worker : coordinator)
+          .createKeyError("store", "the store of this cluster is " + storeUri);
+    }
+    if (!coordinator.findValue("bind", ClusterProperties::acceptsLoopback).orElse(true)) {
+      throw coordinator.createKeyError("bind", "a local cluster connects to its coordinators at 127.0.0.1");
+    }
+    for (ClusterProperties properties : List.of(coordinator, worker)) {
+      if (properties.hasKey("tls-certificate")) {
+        throw properties.createKeyError("tls-certificate", "a local cluster connects without TLS");
+      }
+    }
+  }
+
+  Optional<String> findStoreUri() {
+    return findValue("store", new Converters.Location()::convert);
   }
 
   boolean hasKey(String key) {
@@ -50,6 +76,15 @@ record ClusterProperties(Path file, Properties values) {
 
   Optional<Integer> findThreadCount() {
     return findValue("threads", new Converters.PositiveInteger()::convert);
+  }
+
+  private UsageException createKeyError(String key, String reason) {
+    return new UsageException("Remove the key '%s' from %s: %s".formatted(key, file, reason));
+  }
+
+  private static boolean acceptsLoopback(String bindHost) {
+    InetAddress address = new InetSocketAddress(bindHost, 0).getAddress();
+    return address != null && (address.isAnyLocalAddress() || address.getHostAddress().equals("127.0.0.1"));
   }
 
   private <T> Optional<T> findValue(String key, Function<String, T> converter) {

@@ -1,5 +1,8 @@
 package dev.waybill.cli.process;
 
+import java.util.Optional;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.waybill.cli.client.LeaderConnection;
 import dev.waybill.cli.client.WaybillClient;
@@ -50,6 +53,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
    * uses it.
    */
   private static final Duration WORKER_CONNECTION_DELAY = Duration.ofMillis(1500);
+
+  private static final Duration MOUNT_POLL_INTERVAL = Duration.ofSeconds(3);
 
   @Mixin ServerOptions options = new ServerOptions();
 
@@ -178,6 +183,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
     var tablePolicy =
         new TableAccessPolicy(Stream.concat(dataRoots.stream(), tableRoots.stream()).toList());
     var refusal = new CompletableFuture<RuntimeException>();
+    Optional<StoreMountRecord> mountRecord = findMountRecord();
+    mountRecord.ifPresent(this::awaitMount);
     var coordinator =
         CoordinatorServer.start(
             config,
@@ -188,6 +195,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
       // Releasing the lease lets a standby take over at once.
       Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close));
     }
+    mountRecord.ifPresent(StoreMountRecord::saveMount);
     var _ = coordinator.getStoreReplacement().thenAccept(refusal::complete);
     if (localClusterDirectory == null && !ObjectStores.isRemote(options.storeUri)) {
       Uninterruptibles.sleepUninterruptibly(WORKER_CONNECTION_DELAY);
@@ -215,6 +223,25 @@ public final class CoordinatorCommand implements Callable<Integer> {
       LoggerFactory.getLogger(CoordinatorCommand.class)
           .info("Listening at {}, and for workers on port {}", clientUrl, controlPort);
       throw refusal.join();
+    }
+  }
+
+  private Optional<StoreMountRecord> findMountRecord() {
+    return options.temporaryClusterDirectory != null || ObjectStores.isRemote(options.storeUri)
+        ? Optional.empty()
+        : Optional.of(StoreMountRecord.forStore(Path.of(ObjectStores.open(options.storeUri).getUri())));
+  }
+
+  /** In a local cluster this fails instead, so that {@code cluster start} reports the cause. */
+  private void awaitMount(StoreMountRecord record) {
+    for (Optional<String> message = record.describeMissingMount();
+        message.isPresent();
+        message = record.describeMissingMount()) {
+      if (localClusterDirectory != null) {
+        throw new WaybillException(ErrorCode.STORE_UNAVAILABLE, message.get());
+      }
+      LoggerFactory.getLogger(CoordinatorCommand.class).warn("Waiting for the store: {}", message.get());
+      Uninterruptibles.sleepUninterruptibly(MOUNT_POLL_INTERVAL);
     }
   }
 }

@@ -67,6 +67,8 @@ class LocalClusterTest {
   @ParameterizedTest
   @CsvSource({
     "coordinator, http-port=1, a local cluster assigns it",
+    "coordinator, bind=127.0.0.2, Remove the key 'bind'",
+    "coordinator, tls-certificate=missing.pem, Remove the key 'tls-certificate'",
     "worker, memory=much, Invalid 'memory'",
     "coordinator, memory=100000g, does not fit"
   })
@@ -79,6 +81,25 @@ class LocalClusterTest {
             CommandProcess.run("cluster", "start", clusterDirectory, "--data", directory)
                 .errorOutput())
         .contains(expected);
+  }
+
+  @Test
+  void usesTheStoreOfItsPropertiesAndRefusesAnotherOne(@TempDir Path clusterDirectory) throws IOException {
+    Path file = clusterDirectory.resolve("coordinator.properties");
+    Path store = clusterDirectory.resolve("selected");
+    String command =
+        "waybill/bin/waybill cluster start '%s' --data data --workers 1 --worker-threads 1 --worker-memory 400m"
+            .formatted(clusterDirectory);
+    Files.writeString(file, "memory=600m\nstore=" + store);
+    try {
+      runScript(command).assertSuccess();
+      Files.writeString(file, "memory=600m\nstore=" + clusterDirectory.resolve("other"));
+
+      assertThat(runScript(command).errorOutput()).contains("the store of this cluster is " + store);
+      assertThat(store.resolve("cluster-id")).exists();
+    } finally {
+      LocalCluster.open(clusterDirectory).stopProcesses();
+    }
   }
 
   @Test

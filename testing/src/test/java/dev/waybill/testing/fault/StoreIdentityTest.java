@@ -183,6 +183,18 @@ class StoreIdentityTest {
   }
 
   @Test
+  void acceptsQueriesBeforeItsFirstWorkerBesideUnrelatedWorkers() throws IOException {
+    registerForeignWorker("/other", Instant.EPOCH);
+    registerForeignWorker(service.getStore().getUri(), Instant.now().plusSeconds(60));
+
+    QueryId queryId = submitQuery("SELECT 'e'");
+
+    assertThat(service.getClusterStatus().isLeader()).isTrue();
+    startWorker("store");
+    assertThat(readRows(queryId)).containsExactly(List.of("e"));
+  }
+
+  @Test
   void servesAfterRefusingANewWorkerOnAnOlderStore() throws IOException {
     startWorker("store");
 
@@ -192,6 +204,7 @@ class StoreIdentityTest {
     assertThat(service.getClusterStatus().isLeader()).isTrue();
   }
 
+  /** No host has a record of the store's mount, as on its first start. */
   @Test
   void acknowledgesNothingIfEveryProcessStartsOnAnEmptyMountPoint() throws IOException {
     coordinator.close();

@@ -18,7 +18,7 @@ final class StoreConflicts {
   /** The hosts on which the URI of this store holds an older cluster. */
   private final Set<String> olderStoreHosts = new TreeSet<>();
 
-  /** The host of the latest worker of any other cluster. */
+  /** The host of the latest worker of such a cluster, even if that has not admitted it. */
   private @Nullable String foreignHost;
 
   StoreConflicts(String clusterId, StoreOrigin origin) {
@@ -30,17 +30,21 @@ final class StoreConflicts {
     String host = registration.getWorker().getHost();
     if (!registration.getLacksStoreToken()) {
       olderStoreHosts.remove(host);
-    } else if (!registration.getClusterId().isEmpty()
-        && !registration.getClusterId().equals(clusterId)) {
+    } else if (hasOlderStoreAtThisUri(registration)) {
       foreignHost = host;
-      StoreOrigin workerOrigin = registration.getStoreOrigin();
       // Only a worker id shows that the other store is in use, and not left below a mount point.
-      if (registration.getWorkerId() != 0
-          && workerOrigin.getUri().equals(origin.getUri())
-          && workerOrigin.getCreationMillis() < origin.getCreationMillis()) {
+      if (registration.getWorkerId() != 0) {
         olderStoreHosts.add(host);
       }
     }
+  }
+
+  private boolean hasOlderStoreAtThisUri(Registration registration) {
+    StoreOrigin workerOrigin = registration.getStoreOrigin();
+    return !registration.getClusterId().isEmpty()
+        && !registration.getClusterId().equals(clusterId)
+        && workerOrigin.getUri().equals(origin.getUri())
+        && workerOrigin.getCreationMillis() < origin.getCreationMillis();
   }
 
   /** Returns the host of a worker whose store takes precedence over this coordinator's. */
