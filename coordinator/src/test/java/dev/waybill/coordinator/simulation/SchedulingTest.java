@@ -121,6 +121,20 @@ class SchedulingTest {
   }
 
   @Test
+  void finishesTheOldestOfSeveralQueriesWithForcedPartitionsFirst() {
+    var cluster = SimulatedCluster.start(2, 2);
+    cluster.checksSchedulerState = false;
+    cluster.taskDurationMillis = _ -> 4;
+    SyntheticQuery query = SyntheticQuery.createWideShuffle(6000);
+
+    List<SimulatedClient> clients = Stream.generate(() -> cluster.submitQuery(query)).limit(6).toList();
+    List<Duration> elapsedTimes =
+        clients.stream().map(client -> cluster.awaitSuccess(client).elapsedTime()).sorted().toList();
+
+    assertThat(elapsedTimes.getFirst()).isLessThan(elapsedTimes.getLast().dividedBy(2));
+  }
+
+  @Test
   void runsQueryWhileOthersWaitForTheSnapshotOfAnotherTable(@TempDir Path directory) {
     ObjectStore store = ObjectStores.open(directory.toString());
     IntStream.range(0, 200).forEach(index -> store.putObject("large/" + index, new byte[1]));

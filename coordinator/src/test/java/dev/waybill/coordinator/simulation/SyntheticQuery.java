@@ -101,10 +101,20 @@ final class SyntheticQuery {
     return query;
   }
 
+  /** Returns a scan of one file and a stage with {@code partitionCount} tiny tasks. */
+  static SyntheticQuery createWideShuffle(int partitionCount) {
+    var query = new SyntheticQuery(1, FILE_BYTES, partitionCount);
+    query.settings.put("shuffle.coalesce", "false");
+    return addChain(query, 2, Volume.TINY);
+  }
+
   /** Returns a chain over {@code fileCount} files, with as many partitions and default settings. */
   static SyntheticQuery createCoalescedChain(
       int stageCount, int fileCount, long fileBytes, long rowsPerFile, Volume volume) {
-    var query = new SyntheticQuery(fileCount, fileBytes, rowsPerFile, fileCount);
+    return addChain(new SyntheticQuery(fileCount, fileBytes, rowsPerFile, fileCount), stageCount, volume);
+  }
+
+  private static SyntheticQuery addChain(SyntheticQuery query, int stageCount, Volume volume) {
     for (int stageId = 0; stageId < stageCount; stageId++) {
       query.addStage(
           List.of(

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
+import dev.waybill.coordinator.planning.TaskLayout;
 import dev.waybill.coordinator.scheduler.execution.QueryExecution;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import java.util.Collection;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SchedulingPolicy {
   private static final long SMALL_STAGE_BYTES = 8 << 20;
+  private static final int MAX_SMALL_STAGE_COMBINED_TASK_COUNT = 1024;
   private static final int MAX_CONSECUTIVE_SMALL_LAUNCHES = 4;
 
   private record Candidate(QueryExecution query, StageExecution stage, long lastLaunchNumber) {}
@@ -49,7 +51,7 @@ final class SchedulingPolicy {
                   ? candidate
                   : oldest;
           leastRecent = selectLeastRecent(leastRecent, candidate);
-          if (stage.layout.getInputBytes() <= SMALL_STAGE_BYTES) {
+          if (isSmall(stage.layout)) {
             small = selectLeastRecent(small, candidate);
           }
         }
@@ -69,6 +71,12 @@ final class SchedulingPolicy {
     }
     lastLaunchNumbers.put(selected.query(), ++launchCount);
     return selected.stage();
+  }
+
+  /** The cost of many forced tasks does not depend on their input. */
+  private static boolean isSmall(TaskLayout layout) {
+    return layout.getInputBytes() <= SMALL_STAGE_BYTES
+        && (layout.getTasksPerLaunch() == 1 || layout.getTaskCount() <= MAX_SMALL_STAGE_COMBINED_TASK_COUNT);
   }
 
   private static Candidate selectLeastRecent(@Nullable Candidate best, Candidate candidate) {

@@ -76,7 +76,7 @@ public final class ShortQueryDispatcher {
   private void dispatchTasks(QueryExecution query) {
     if (!visitedStages.addAll(query.getRunnableStages())
         || !launcher.shares.allowsAdditionalLaunch(query)
-        || query.getTaskNanos() > maxTaskNanosPerSlot * workers.getClusterShape().slotCount()) {
+        || query.getTaskNanos() + estimateCombinedTaskNanos(query) > maxTaskNanosPerSlot * workers.getClusterShape().slotCount()) {
       return;
     }
     Set<WorkerState> usedWorkers =
@@ -92,6 +92,17 @@ public final class ShortQueryDispatcher {
       }
       launchTasks(query, worker);
     }
+  }
+
+  /**
+   * Returns the remaining time of the stages whose launches combine many tasks. One such launch of
+   * each query would keep the queues too full for {@link TaskDispatcher} to prefer the oldest.
+   */
+  private static long estimateCombinedTaskNanos(QueryExecution query) {
+    return query.getRunnableStages().stream()
+        .filter(stage -> stage.layout.getTasksPerLaunch() > 1)
+        .mapToLong(stage -> stage.tasks.getPendingTasks().countTasks() * stage.counters.getMeanTaskNanos().orElse(0))
+        .sum();
   }
 
   private void launchTasks(QueryExecution query, WorkerState worker) {

@@ -94,6 +94,10 @@ public final class PendingTasks {
     return pendingCacheIds;
   }
 
+  public int countTasks() {
+    return tasks.cardinality();
+  }
+
   public int countTasks(long cacheId) {
     return getGroup(cacheId).pendingIndexes.cardinality();
   }
