@@ -7,5 +7,5 @@
 - **Failed attempts.** The first fix exempted every offer to a member of a pass. Two ordinary queries of the same fault test then still ran 20,000 tasks, on the wide query's running shuffle. Without faults, a run's own layout comes first among the offers, so a test on a healthy cluster did not show this.
 - **Result.** At a load of about 40 on 8 cores, all 330 queries of the fault test succeeded and no ordinary query was late. Four executions of the wide query, which requests its 20,000 tasks, still exceeded the test's 5 minutes, so the test reported four violations. It has not run on an idle host.
 - **Cost.** A cluster that has shrunk to less than a sixteenth repeats its shared shuffles. So does a small table whose buckets were sized for a much larger one that is no longer read with it.
-- **Open.** Forced partitions of buckets are not coalesced (`BucketLayoutTest.coalescesForcedPartitionsOfBuckets`, an expected failure). A join of 400,000 rows in 20,000 tasks used 45 CPU-seconds of a worker with buckets, and 13 without.
+- **Later.** The wide query itself [no longer uses buckets](bug-forced-partitions-exceed-timeout.md).
 - **Test.** `LayoutSelectorTest.adoptsACachedBucketCountUnlessItIsExcessive`.

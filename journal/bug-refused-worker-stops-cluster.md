@@ -16,7 +16,7 @@ cluster serves clients.
 restart it on that store. Now only the process that created its store does so
 (`waitsForAnExistingStoreWhoseUnmountExposesAnOlderOne`).
 
-**Not tried.** A foreign worker blocks a cluster that has never had a
-worker, until one of its own registers.
+Any foreign worker also blocked a cluster that had never had a worker. Now only one with an older store at the same URI does,
+which is indistinguishable from a missing mount (`acceptsQueriesBeforeItsFirstWorkerBesideUnrelatedWorkers`).
 
 **Test.** `StoreIdentityTest.servesAfterRefusingANewWorkerOnAnOlderStore`. The foreign worker of the other cases now has an id.

@@ -9,8 +9,8 @@
   ports open after running workers have had time to connect. A coordinator exits when an older store appears at its URI. A
   worker with several coordinators exits after a refusal of its store only if it has had no leader for 30 s.
 - **Failed attempts.** Refusing clients until the first worker registers would break clusters that start their workers on
-  demand. If no worker with the real store reaches the coordinator, it still cannot tell an empty mount point from a new
-  store.
+  demand. If no worker with the real store reaches the coordinator, only [its host's record](bug-coordinator-restarts-before-mount.md)
+  distinguishes an empty mount point from a new store.
 - **Cost.** A coordinator on a directory store opens its client ports 1.5 s later, except in a local cluster. One `stat` per
   poll of the lease.
 - **Test.** `StoreIdentityTest`, `WorkerSessionTest`. The open case is the expected failure

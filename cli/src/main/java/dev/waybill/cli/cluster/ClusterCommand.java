@@ -143,7 +143,9 @@ public final class ClusterCommand {
       return ClusterConfig.create(
           dataRoots,
           catalogOptions.getUrls(),
-          Optional.ofNullable(storeUri).or(ClusterProperties.read(directory, "coordinator")::findStoreUri).orElse(directory.toAbsolutePath().resolve(LocalCluster.DEFAULT_STORE).toString()),
+          Optional.ofNullable(storeUri)
+              .or(ClusterProperties.read(directory, "coordinator")::findStoreUri)
+              .orElse(directory.toAbsolutePath().resolve(LocalCluster.DEFAULT_STORE).toString()),
           coordinators,
           shapeOptions.resolveShape(directory, coordinators, Optional.empty()));
     }

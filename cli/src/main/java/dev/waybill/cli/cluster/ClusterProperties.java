@@ -1,11 +1,11 @@
 package dev.waybill.cli.cluster;
 
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import dev.waybill.storage.store.CanonicalUris;
 import dev.waybill.cli.support.Converters;
 import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.cli.support.UsageException;
+import dev.waybill.storage.store.CanonicalUris;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -49,7 +49,8 @@ record ClusterProperties(Path file, Properties values) {
           .createKeyError("store", "the store of this cluster is " + storeUri);
     }
     if (!coordinator.findValue("bind", ClusterProperties::acceptsLoopback).orElse(true)) {
-      throw coordinator.createKeyError("bind", "a local cluster connects to its coordinators at 127.0.0.1");
+      throw coordinator.createKeyError(
+          "bind", "a local cluster connects to its coordinators at 127.0.0.1");
     }
     for (ClusterProperties properties : List.of(coordinator, worker)) {
       if (properties.hasKey("tls-certificate")) {
@@ -84,7 +85,8 @@ record ClusterProperties(Path file, Properties values) {
 
   private static boolean acceptsLoopback(String bindHost) {
     InetAddress address = new InetSocketAddress(bindHost, 0).getAddress();
-    return address != null && (address.isAnyLocalAddress() || address.getHostAddress().equals("127.0.0.1"));
+    return address != null
+        && (address.isAnyLocalAddress() || address.getHostAddress().equals("127.0.0.1"));
   }
 
   private <T> Optional<T> findValue(String key, Function<String, T> converter) {

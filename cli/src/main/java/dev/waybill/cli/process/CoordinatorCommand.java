@@ -1,8 +1,5 @@
 package dev.waybill.cli.process;
 
-import java.util.Optional;
-import dev.waybill.common.error.ErrorCode;
-import dev.waybill.common.error.WaybillException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.waybill.cli.client.LeaderConnection;
 import dev.waybill.cli.client.WaybillClient;
@@ -14,6 +11,8 @@ import dev.waybill.cli.support.Converters;
 import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.cli.support.UsageException;
 import dev.waybill.common.environment.EnvironmentFingerprint;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.CoordinatorConfig;
 import dev.waybill.coordinator.CoordinatorServer;
 import dev.waybill.coordinator.TakeoverCheck;
@@ -34,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -229,7 +229,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
   private Optional<StoreMountRecord> findMountRecord() {
     return options.temporaryClusterDirectory != null || ObjectStores.isRemote(options.storeUri)
         ? Optional.empty()
-        : Optional.of(StoreMountRecord.forStore(Path.of(ObjectStores.open(options.storeUri).getUri())));
+        : Optional.of(
+            StoreMountRecord.forStore(Path.of(ObjectStores.open(options.storeUri).getUri())));
   }
 
   /** In a local cluster this fails instead, so that {@code cluster start} reports the cause. */
@@ -240,7 +241,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
       if (localClusterDirectory != null) {
         throw new WaybillException(ErrorCode.STORE_UNAVAILABLE, message.get());
       }
-      LoggerFactory.getLogger(CoordinatorCommand.class).warn("Waiting for the store: {}", message.get());
+      LoggerFactory.getLogger(CoordinatorCommand.class)
+          .warn("Waiting for the store: {}", message.get());
       Uninterruptibles.sleepUninterruptibly(MOUNT_POLL_INTERVAL);
     }
   }

@@ -62,7 +62,8 @@ record StoreMountRecord(Path store, Path file, Path mountTable) {
               .formatted(content.store(), content.mountPoint(), file));
     } catch (IOException | JsonParseException e) {
       return Optional.of(
-          "Cannot compare the mount of the store %s with its record %s: %s".formatted(store, file, e));
+          "Cannot compare the mount of the store %s with its record %s: %s"
+              .formatted(store, file, e));
     }
   }
 
@@ -104,7 +105,8 @@ record StoreMountRecord(Path store, Path file, Path mountTable) {
     // Other mount points need not be valid UTF-8. The kernel writes a space as an octal escape.
     return new String(Files.readAllBytes(mountTable), UTF_8)
         .lines()
-        .map(line -> Splitter.on(' ').splitToList(line).get(MOUNT_POINT_FIELD_INDEX).translateEscapes())
+        .map(line ->
+            Splitter.on(' ').splitToList(line).get(MOUNT_POINT_FIELD_INDEX).translateEscapes())
         .toList();
   }
 

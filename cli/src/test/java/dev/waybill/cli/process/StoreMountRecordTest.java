@@ -81,7 +81,8 @@ class StoreMountRecordTest {
         record.mountTable(),
         Stream.concat(Stream.of(Path.of("/")), Stream.of(mountPoints))
             .map(path ->
-                "2 1 8:1 / %s rw - ext4 /dev/sda rw".formatted(path.toString().replace(" ", "\\040")))
+                "2 1 8:1 / %s rw - ext4 /dev/sda rw"
+                    .formatted(path.toString().replace(" ", "\\040")))
             .toList());
   }
 }

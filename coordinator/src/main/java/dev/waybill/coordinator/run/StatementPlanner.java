@@ -153,9 +153,7 @@ final class StatementPlanner {
       return startPlanning(
           statement,
           LayoutSelector.restrictPassOffers(
-              offers.listOffers(),
-              statement.run.pass.layouts,
-              queries.getClusterShape()));
+              offers.listOffers(), statement.run.pass.layouts, queries.getClusterShape()));
     }
     boolean usesBuckets =
         allowsBuckets()

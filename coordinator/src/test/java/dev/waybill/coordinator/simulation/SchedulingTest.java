@@ -127,9 +127,13 @@ class SchedulingTest {
     cluster.taskDurationMillis = _ -> 4;
     SyntheticQuery query = SyntheticQuery.createWideShuffle(6000);
 
-    List<SimulatedClient> clients = Stream.generate(() -> cluster.submitQuery(query)).limit(6).toList();
+    List<SimulatedClient> clients =
+        Stream.generate(() -> cluster.submitQuery(query)).limit(6).toList();
     List<Duration> elapsedTimes =
-        clients.stream().map(client -> cluster.awaitSuccess(client).elapsedTime()).sorted().toList();
+        clients.stream()
+            .map(client -> cluster.awaitSuccess(client).elapsedTime())
+            .sorted()
+            .toList();
 
     assertThat(elapsedTimes.getFirst()).isLessThan(elapsedTimes.getLast().dividedBy(2));
   }

@@ -111,7 +111,8 @@ final class SyntheticQuery {
   /** Returns a chain over {@code fileCount} files, with as many partitions and default settings. */
   static SyntheticQuery createCoalescedChain(
       int stageCount, int fileCount, long fileBytes, long rowsPerFile, Volume volume) {
-    return addChain(new SyntheticQuery(fileCount, fileBytes, rowsPerFile, fileCount), stageCount, volume);
+    return addChain(
+        new SyntheticQuery(fileCount, fileBytes, rowsPerFile, fileCount), stageCount, volume);
   }
 
   private static SyntheticQuery addChain(SyntheticQuery query, int stageCount, Volume volume) {

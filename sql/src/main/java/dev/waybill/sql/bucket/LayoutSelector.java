@@ -106,7 +106,9 @@ public final class LayoutSelector {
         Lists.filter(
             cachedOffers,
             offer ->
-                !isBucketCountExcessive && offer.layout().bucketCount() == bucketCount && isUsable(offer.layout(), settings));
+                !isBucketCountExcessive
+                    && offer.layout().bucketCount() == bucketCount
+                    && isUsable(offer.layout(), settings));
   }
 
   /**
@@ -189,9 +191,7 @@ public final class LayoutSelector {
    * so a large count that the member's run has not selected is offered without one.
    */
   public static List<BucketOffer> restrictPassOffers(
-      List<BucketOffer> offers,
-      LayoutSelection selection,
-      ClusterShape shape) {
+      List<BucketOffer> offers, LayoutSelection selection, ClusterShape shape) {
     int selectedCount =
         selection.listOffers().stream()
             .mapToInt(offer -> offer.layout().bucketCount())

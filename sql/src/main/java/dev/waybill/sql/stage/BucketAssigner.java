@@ -59,7 +59,8 @@ public final class BucketAssigner {
             offer ->
                 LayoutSelector.isUsable(offer.layout(), settings)
                     && (offer.isForPass()
-                        || !LayoutSelector.isExcessive(offer.layout().bucketCount(), shape, maxRowCount)));
+                        || !LayoutSelector.isExcessive(
+                            offer.layout().bucketCount(), shape, maxRowCount)));
   }
 
   /**

@@ -60,7 +60,11 @@ class LayoutSelectorTest {
     List<BucketDemand> demands = createDemands(shape, query);
     BucketOffer created =
         LayoutSelector.selectLayouts(
-                LayoutSelection.EMPTY, demands, List.of(), forcePartitions(cachedCount), createShape(256))
+                LayoutSelection.EMPTY,
+                demands,
+                List.of(),
+                forcePartitions(cachedCount),
+                createShape(256))
             .listOffers()
             .getFirst();
     List<BucketOffer> cached =
@@ -85,8 +89,7 @@ class LayoutSelectorTest {
         LayoutSelector.restrictPassOffers(cached, LayoutSelection.EMPTY, shape);
     assertThat(readsBuckets(query, settings, shape, passOffers)).isEqualTo(isAdopted);
     var selection = new LayoutSelection(List.of(new LayoutSelection.Choice(created, 0, 0)));
-    assertThat(LayoutSelector.restrictPassOffers(cached, selection, shape))
-        .isEqualTo(cached);
+    assertThat(LayoutSelector.restrictPassOffers(cached, selection, shape)).isEqualTo(cached);
   }
 
   private static boolean readsBuckets(

@@ -84,7 +84,8 @@ class LocalClusterTest {
   }
 
   @Test
-  void usesTheStoreOfItsPropertiesAndRefusesAnotherOne(@TempDir Path clusterDirectory) throws IOException {
+  void usesTheStoreOfItsPropertiesAndRefusesAnotherOne(@TempDir Path clusterDirectory)
+      throws IOException {
     Path file = clusterDirectory.resolve("coordinator.properties");
     Path store = clusterDirectory.resolve("selected");
     String command =
@@ -95,7 +96,8 @@ class LocalClusterTest {
       runScript(command).assertSuccess();
       Files.writeString(file, "memory=600m\nstore=" + clusterDirectory.resolve("other"));
 
-      assertThat(runScript(command).errorOutput()).contains("the store of this cluster is " + store);
+      assertThat(runScript(command).errorOutput())
+          .contains("the store of this cluster is " + store);
       assertThat(store.resolve("cluster-id")).exists();
     } finally {
       LocalCluster.open(clusterDirectory).stopProcesses();

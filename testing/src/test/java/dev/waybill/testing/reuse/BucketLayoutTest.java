@@ -86,7 +86,9 @@ class BucketLayoutTest extends EventLakeFixture {
         awaitAndCompare(
             submitRun(Map.of("reuse.buckets", "true", "shuffle.partitions", "200"), sql), sql);
 
-    assertThat(run.statements().getFirst().stages()).isNotEmpty().allMatch(stage -> stage.taskCount() < 200);
+    assertThat(run.statements().getFirst().stages())
+        .isNotEmpty()
+        .allMatch(stage -> stage.taskCount() < 200);
   }
 
   /** Returns the shuffled row count. A forced partition count would give one slice per bucket. */

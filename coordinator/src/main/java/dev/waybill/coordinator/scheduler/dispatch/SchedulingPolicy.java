@@ -76,7 +76,8 @@ final class SchedulingPolicy {
   /** The cost of many forced tasks does not depend on their input. */
   private static boolean isSmall(TaskLayout layout) {
     return layout.getInputBytes() <= SMALL_STAGE_BYTES
-        && (layout.getTasksPerLaunch() == 1 || layout.getTaskCount() <= MAX_SMALL_STAGE_COMBINED_TASK_COUNT);
+        && (layout.getTasksPerLaunch() == 1
+            || layout.getTaskCount() <= MAX_SMALL_STAGE_COMBINED_TASK_COUNT);
   }
 
   private static Candidate selectLeastRecent(@Nullable Candidate best, Candidate candidate) {

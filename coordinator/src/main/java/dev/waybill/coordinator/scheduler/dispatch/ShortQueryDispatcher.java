@@ -76,7 +76,8 @@ public final class ShortQueryDispatcher {
   private void dispatchTasks(QueryExecution query) {
     if (!visitedStages.addAll(query.getRunnableStages())
         || !launcher.shares.allowsAdditionalLaunch(query)
-        || query.getTaskNanos() + estimateCombinedTaskNanos(query) > maxTaskNanosPerSlot * workers.getClusterShape().slotCount()) {
+        || query.getTaskNanos() + estimateCombinedTaskNanos(query)
+            > maxTaskNanosPerSlot * workers.getClusterShape().slotCount()) {
       return;
     }
     Set<WorkerState> usedWorkers =
@@ -101,7 +102,9 @@ public final class ShortQueryDispatcher {
   private static long estimateCombinedTaskNanos(QueryExecution query) {
     return query.getRunnableStages().stream()
         .filter(stage -> stage.layout.getTasksPerLaunch() > 1)
-        .mapToLong(stage -> stage.tasks.getPendingTasks().countTasks() * stage.counters.getMeanTaskNanos().orElse(0))
+        .mapToLong(stage ->
+            stage.tasks.getPendingTasks().countTasks()
+                * stage.counters.getMeanTaskNanos().orElse(0))
         .sum();
   }
 
