@@ -104,10 +104,10 @@ final class RowChanges {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    if (change.updatesRows() && deletedRowCount < files.getDeletionCount()) {
+    if (change.hasSource() && change.updatesRows() && deletedRowCount < files.getDeletionCount()) {
       throw new WaybillException(
           ErrorCode.CARDINALITY_VIOLATION,
-          "More than one source row changes the same row of the target: %d changes apply to %d rows. Remove the duplicates from the source"
+          "More than one source row changes the same row of the target: %d changes apply to %d rows. Remove the duplicates from the source. If it has none, another engine has added a file to the target twice"
               .formatted(files.getDeletionCount(), deletedRowCount));
     }
     vectorWriter.result().deleteFiles().forEach(delta::addDeletes);

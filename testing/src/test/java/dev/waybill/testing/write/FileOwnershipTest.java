@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.setting.QuerySettings;
@@ -14,6 +15,7 @@ import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.storage.iceberg.CatalogTable;
 import dev.waybill.storage.iceberg.IcebergCatalogs;
 import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.testing.ExpectedFailure;
 import dev.waybill.testing.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.HasTableOperations;
@@ -37,6 +40,7 @@ import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which files VACUUM deletes, and which ones the metadata of a REST catalog gives access to. */
@@ -346,12 +350,46 @@ class FileOwnershipTest extends CommitFixture {
   @Test
   void deletesAllRowsOfAFileThatWasAddedTwice() throws IOException {
     runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
-    Table table = loadTable("t");
-    DataFile file = SnapshotChanges.builderFor(table).build().addedDataFiles().iterator().next();
-    table.newFastAppend().appendFile(file).commit();
+    addLastFileAgain();
 
     assertThat(runSql("DELETE FROM lake.db.t WHERE v < 9")).startsWith("[[2,");
     assertThat(runSql(SELECT)).isEqualTo("[]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, 1", "2, 2, 11", "3, 1, 1", "3, 2, 11"})
+  void updatesBothCopiesOfAFileThatWasAddedTwice(int formatVersion, int limit, int secondValue) {
+    runSql(
+        "CREATE TABLE lake.db.t WITH ('format-version' = %d) AS FROM range(2) r(v)"
+            .formatted(formatVersion));
+    addLastFileAgain();
+
+    assertThat(runSql("UPDATE lake.db.t SET v = v + 10 WHERE v < " + limit))
+        .startsWith("[[" + 2 * limit + ",");
+    assertThat(runSql(SELECT))
+        .isEqualTo(
+            Stream.of(10, 10, secondValue, secondValue).sorted().map(List::of).toList().toString());
+  }
+
+  @Test
+  void mergesIntoAFileThatWasAddedTwice() {
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    addLastFileAgain();
+
+    try {
+      runSql(
+          "MERGE INTO lake.db.t USING range(2) r(i) ON v = i WHEN MATCHED THEN UPDATE SET v = 2");
+    } catch (WaybillException e) {
+      assertThat(e).hasFieldOrPropertyWithValue("code", ErrorCode.CARDINALITY_VIOLATION);
+    }
+
+    ExpectedFailure.verifyOutcome(runSql(SELECT), "[[2], [2]]", "[[1], [1]]");
+  }
+
+  private void addLastFileAgain() {
+    Table table = loadTable("t");
+    DataFile file = SnapshotChanges.builderFor(table).build().addedDataFiles().iterator().next();
+    table.newFastAppend().appendFile(file).commit();
   }
 
   @ParameterizedTest
