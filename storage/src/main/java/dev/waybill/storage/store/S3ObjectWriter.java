@@ -1,5 +1,9 @@
 package dev.waybill.storage.store;
 
+import java.util.Optional;
+import java.util.Map;
+import java.util.UUID;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteOutput;
@@ -20,6 +24,7 @@ final class S3ObjectWriter extends ObjectWriter {
   private final String bucket;
   private final String key;
   private final @Nullable Consumer<String> uploadIdListener;
+  private final String writerId = UUID.randomUUID().toString();
   private final ByteOutput buffer = new ByteOutput();
   private final List<CompletedPart> parts = new ArrayList<>();
   private @Nullable String uploadId;
@@ -55,7 +60,7 @@ final class S3ObjectWriter extends ObjectWriter {
     uploadPart();
     String tag =
         store
-            .sendRequest(
+            .trySendRequest(
                 "commit",
                 key,
                 client ->
@@ -64,8 +69,11 @@ final class S3ObjectWriter extends ObjectWriter {
                             .bucket(bucket)
                             .key(store.resolveKey(key))
                             .uploadId(uploadId)
-                            .multipartUpload(upload -> upload.parts(parts))))
-            .eTag();
+                            .multipartUpload(upload -> upload.parts(parts))), HTTP_NOT_FOUND)
+            .map(response -> response.eTag())
+            .or(this::findCommittedTag)
+            .orElseThrow(() -> new WaybillException(ErrorCode.IO_ERROR,
+                "Cannot commit %s: its upload %s does not exist".formatted(store.resolveUri(key), uploadId)));
     uploadId = null;
     return S3Store.describeObject(key, size, tag);
   }
@@ -76,6 +84,18 @@ final class S3ObjectWriter extends ObjectWriter {
       store.abortUpload(key, uploadId);
       uploadId = null;
     }
+  }
+
+  /** A completed upload no longer exists when the SDK repeats the request that completed it. */
+  private Optional<String> findCommittedTag() {
+    return store
+        .trySendRequest(
+            "access",
+            key,
+            client -> client.headObject(request -> request.bucket(bucket).key(store.resolveKey(key))),
+            HTTP_NOT_FOUND)
+        .filter(response -> response.metadata().containsValue(writerId))
+        .map(response -> response.eTag());
   }
 
   private void uploadPart() {
@@ -93,7 +113,7 @@ final class S3ObjectWriter extends ObjectWriter {
                   key,
                   client ->
                       client.createMultipartUpload(
-                          request -> request.bucket(bucket).key(store.resolveKey(key))))
+                          request -> request.bucket(bucket).key(store.resolveKey(key)).metadata(Map.of("waybill-writer-id", writerId))))
               .uploadId();
       if (uploadIdListener != null) {
         uploadIdListener.accept(uploadId);

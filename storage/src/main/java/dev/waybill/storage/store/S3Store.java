@@ -1,5 +1,6 @@
 package dev.waybill.storage.store;
 
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
@@ -252,23 +253,34 @@ final class S3Store implements PagedStore, FencingStore {
 
   @Override
   public List<DatedObject> listDatedObjects(String directory, String startKey) {
+    // S3 Express buckets have no start-after parameter.
+    return trySendRequest(
+            "list",
+            directory,
+            client -> listDatedObjects(client, directory, resolveKey(startKey)),
+            HTTP_BAD_REQUEST,
+            HTTP_NOT_IMPLEMENTED)
+        .orElseGet(
+            () -> sendRequest("list", directory, client -> listDatedObjects(client, directory, null)))
+        .stream()
+        .filter(object -> ObjectStores.compareKeys(object.key(), startKey) > 0)
+        .toList();
+  }
+
+  private List<DatedObject> listDatedObjects(
+      S3Client client, String directory, @Nullable String startAfter) {
     ListObjectsV2Request request =
         ListObjectsV2Request.builder()
             .bucket(bucket)
             .prefix(resolvePrefix(directory))
             .delimiter("/")
-            .startAfter(resolveKey(startKey))
+            .startAfter(startAfter)
             .build();
     int rootLength = resolvePrefix("").length();
-    return sendRequest(
-        "list",
-        directory,
-        client ->
-            client.listObjectsV2Paginator(request).contents().stream()
-                .map(object ->
-                    new DatedObject(
-                        object.key().substring(rootLength), object.size(), object.lastModified()))
-                .toList());
+    return client.listObjectsV2Paginator(request).contents().stream()
+        .map(object ->
+            new DatedObject(object.key().substring(rootLength), object.size(), object.lastModified()))
+        .toList();
   }
 
   @Override
@@ -421,7 +433,7 @@ final class S3Store implements PagedStore, FencingStore {
   }
 
   /** Returns the response, or empty if the server answers with one of {@code expectedStatuses}. */
-  private <T> Optional<T> trySendRequest(
+  <T> Optional<T> trySendRequest(
       String operation, String key, Function<S3Client, T> request, int... expectedStatuses) {
     try (var _ = BlockingListener.startCurrentWait()) {
       return Optional.of(request.apply(S3Clients.getClient()));

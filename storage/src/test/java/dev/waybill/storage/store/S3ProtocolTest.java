@@ -1,5 +1,6 @@
 package dev.waybill.storage.store;
 
+import com.sun.net.httpserver.Headers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -208,6 +209,60 @@ class S3ProtocolTest {
         .containsExactly("a", "b", "c", "d");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {400, 501})
+  void listsLaterKeysOnAServerThatRefusesAStartKey(int status) {
+    serve(exchange -> {
+      if (String.valueOf(exchange.getRequestURI().getQuery()).contains("start-after")) {
+        sendText(exchange, status, "<Error><Code>NotImplemented</Code></Error>");
+      } else {
+        sendPage(exchange, List.of("log/3", "log/1", "log/2"), false);
+      }
+    });
+
+    assertThat(((DatedStore) ObjectStores.open("s3://bucket")).listDatedObjects("log", "log/1"))
+        .map(object -> object.key())
+        .containsExactlyInAnyOrder("log/2", "log/3");
+  }
+
+  /** Unless the upload was applied, it was aborted, and the object is another writer's. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsOnlyItsOwnUploadAfterAFailedResponse(boolean isApplied) {
+    var metadata = new CompletableFuture<Headers>();
+    serve(exchange -> {
+      exchange.getRequestBody().readAllBytes();
+      exchange.getResponseHeaders().add("ETag", "\"tag\"");
+      if (exchange.getRequestMethod().equals("HEAD")) {
+        metadata.join().forEach((name, values) -> {
+          if (name.startsWith("X-amz-meta-")) {
+            exchange.getResponseHeaders().put(name, isApplied ? values : List.of("other"));
+          }
+        });
+        exchange.sendResponseHeaders(200, -1);
+        exchange.close();
+      } else if (!exchange.getRequestMethod().equals("POST")) {
+        sendText(exchange, 200, "");
+      } else if (metadata.complete(exchange.getRequestHeaders())) {
+        sendText(exchange, 200, "<Result><UploadId>upload</UploadId></Result>");
+      } else if (requestCount.incrementAndGet() == 1) {
+        sendText(exchange, 500, "<Error><Code>InternalError</Code></Error>");
+      } else {
+        sendText(exchange, 404, "<Error><Code>NoSuchUpload</Code></Error>");
+      }
+    });
+
+    try (ObjectWriter writer =
+        ((FencingStore) ObjectStores.open("s3://bucket")).createAbortableObject("key", _ -> {})) {
+      writer.write(FILE, 0, FILE.length);
+      if (isApplied) {
+        assertThat(writer.commit()).isEqualTo(new ObjectInfo("key", FILE.length, "tag"));
+      } else {
+        assertThatThrownBy(writer::commit).hasMessageContaining("Cannot commit s3://bucket/key");
+      }
+    }
+  }
+
   /** The SDK's default credentials chain loads these classes by name. */
   @ParameterizedTest
   @ValueSource(
@@ -245,8 +300,8 @@ class S3ProtocolTest {
     sendText(
         exchange,
         200,
-        "<ListBucketResult><IsTruncated>%b</IsTruncated><NextContinuationToken>next</NextContinuationToken>%s</ListBucketResult>"
-            .formatted(isTruncated, contents));
+        "<ListBucketResult><IsTruncated>%b</IsTruncated>%s%s</ListBucketResult>"
+            .formatted(isTruncated, isTruncated ? "<NextContinuationToken>next</NextContinuationToken>" : "", contents));
   }
 
   private static void sendFile(HttpExchange exchange) throws IOException {
