@@ -179,6 +179,15 @@ final class RepetitionRules {
         || isDroppedStagingTable(attempted)
         || (hasOnlyRecoveredTable(attempted) && canRepeat(attempted))) {
       return repeatWrite(attempted);
+    } else if (LogRepair.isRecoveredCreation(attempted) && target.lacksCreation(attempted)) {
+      return target.isRemovedByStatement() && !target.exists() && canRepeat(attempted)
+          ? repeatWrite(attempted)
+          : new Refuse(
+              ErrorCode.COMMIT_STATE_UNKNOWN,
+              "A repair kept the statement's table as %s, and it lacks the name that the run leaves it with. Rename it and use --keep-writes. If it is dropped, use --rerun %s or another run id"
+                  .formatted(
+                      LogRepair.deriveRecoveredName(target.getName(), attempt.getQueryId()),
+                      record.getName()));
     }
     return keepsWrites()
         ? new Reuse(attempted.toBuilder().clearFailure().build(), List.of())

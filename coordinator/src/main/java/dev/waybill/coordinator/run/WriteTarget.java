@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.run;
 
+import java.util.Comparator;
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
@@ -79,6 +80,27 @@ final class WriteTarget {
   /** Returns whether the entry is, or was computed from, the table of {@code write}. */
   boolean containsWrite(QuerySummary write) {
     return entry != null && Catalog.listVersions(entry).contains(Catalog.getCreatorId(write));
+  }
+
+  /**
+   * Returns whether the name with which the run leaves the table of {@code creation} is absent, or
+   * still has an older table.
+   */
+  boolean lacksCreation(QuerySummary creation) {
+    if (containsWrite(creation)) {
+      return false;
+    }
+    return statement
+        .run
+        .streamChanges(getName())
+        .filter(later -> later.index > statement.index && removesName(later) && !later.record.getKeepsExisting())
+        .min(Comparator.comparingInt(later -> later.index))
+        .map(removal ->
+            removal.record.getSourceName().equals(getName())
+                && new WriteTarget(removal, catalog).lacksCreation(creation))
+        .orElse(
+            entry == null
+                || entry.getCreationTimeMillis() < creation.getSubmission().getTimeMillis());
   }
 
   boolean isCreatedOutsideRun(QuerySummary write) {

@@ -629,7 +629,7 @@ public final class LogRepair {
 
   /**
    * Returns the unresolved writes that must not repeat after a rename of {@code table}: those that
-   * it contains, its run's renames of it, and that run's preceding writes to the new names.
+   * it contains, its run's renames of it, and that run's preceding writes to each of its names.
    */
   private List<Submission> listRecoveredWrites(CatalogEntry table) {
     Set<String> writeIds = new HashSet<>(Set.of(table.getQueryId()));
@@ -643,8 +643,9 @@ public final class LogRepair {
               .sorted(Comparator.comparingInt(query -> query.submission().getStatementIndex()))
               .toList();
       String name = creation.submission().getWrite().getName();
-      for (int index = runQueries.indexOf(creation) + 1; index < runQueries.size(); index++) {
-        if (!name.isEmpty() && runQueries.get(index).sourceName().equals(name)) {
+      int creationIndex = runQueries.indexOf(creation);
+      for (int index = creationIndex; index < runQueries.size() && !name.isEmpty(); index++) {
+        if (index == creationIndex || runQueries.get(index).sourceName().equals(name)) {
           String newName = runQueries.get(index).submission().getWrite().getName();
           runQueries.subList(0, index + 1).stream()
               .filter(query -> query.changesName(newName))
@@ -676,6 +677,15 @@ public final class LogRepair {
         .clearRecords()
         .addAllRecords(otherRecords)
         .addRecords(LogRecord.newBuilder().setQueryFinished(describeUnknownCommit(write, finding)));
+  }
+
+  /** Returns whether a repair kept the table of {@code write} under its recovered name. */
+  public static boolean isRecoveredCreation(QuerySummary write) {
+    Submission submission = write.getSubmission();
+    return write
+        .getFailure()
+        .getMessage()
+        .contains(deriveRecoveredName(submission.getWrite().getName(), submission.getQueryId()));
   }
 
   /** Returns the name under which a repair keeps the table {@code name} of {@code queryId}. */

@@ -364,16 +364,7 @@ class LogRepairTest extends RunFixture {
   void appliesEachWriteOfARecoveredTableOnce(
       boolean renamesTable, String tableName, String expectedRows, String script)
       throws IOException {
-    RunInfo run = runForDay("monday", 1, "load: " + script);
-    cluster.runQuery("SELECT 1", Map.of());
-    stopAndLoseCommits(run.statements());
-    repairAndRestart();
-    String recoveredName =
-        service.listTables().stream()
-            .map(table -> table.name())
-            .filter(name -> name.contains("_recovered_"))
-            .findAny()
-            .orElseThrow();
+    String recoveredName = recoverTableOfRun(script);
     if (renamesTable) {
       cluster.runQuery("DROP TABLE IF EXISTS " + tableName, Map.of());
       cluster.runQuery("ALTER TABLE %s RENAME TO %s".formatted(recoveredName, tableName), Map.of());
@@ -386,6 +377,71 @@ class LogRepairTest extends RunFixture {
         .hasToString(expectedRows);
     assertThat(TestRuns.describeOutcomes(repetition))
         .allMatch(outcome -> outcome.endsWith(renamesTable ? "reused" : "executed"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE IF EXISTS events; CREATE TABLE events AS SELECT 1 AS v",
+        "CREATE TABLE IF NOT EXISTS events (v INTEGER); INSERT INTO events SELECT 1; CREATE OR REPLACE TABLE events AS SELECT DISTINCT v FROM events"
+      })
+  void repeatsNoWriteThatPrecedesARecoveredTable(String script) throws IOException {
+    int firstIndex = listEntries().size();
+    RunInfo run = runForDay("monday", 1, "load: FROM feed; " + script);
+    List<Path> runEntries = listEntries().stream().skip(firstIndex).toList();
+    cluster.runQuery("SELECT 1", Map.of());
+    stopAndLoseCommits(run.statements().subList(0, 1));
+    for (Path entry : runEntries.stream().dropWhile(Files::exists).toList()) {
+      Files.deleteIfExists(entry);
+    }
+    repairAndRestart();
+    String recoveredName =
+        LogRepair.deriveRecoveredName("events", run.statements().getLast().queryId().value());
+    cluster.runQuery("ALTER TABLE %s RENAME TO events".formatted(recoveredName), Map.of());
+
+    assertThat(runKeepingWrites("monday", "load: FROM feed; " + script).state())
+        .isEqualTo(QueryState.SUCCEEDED);
+    assertThat(cluster.queryRows("FROM events", Map.of())).hasToString("[[1]]");
+  }
+
+  @Test
+  void repeatsTheWritesOfADroppedRecoveredTable() throws IOException {
+    String script = "CREATE TABLE IF NOT EXISTS events AS SELECT 1 AS v; INSERT INTO events SELECT 2";
+    String recoveredName = recoverTableOfRun(script);
+    cluster.runQuery("DROP TABLE " + recoveredName, Map.of());
+
+    assertThat(TestRuns.describeOutcomes(runKeepingWrites("monday", "load: " + script)))
+        .allMatch(outcome -> outcome.endsWith("executed"));
+    assertThat(cluster.queryRows("FROM events ORDER BY v", Map.of())).hasToString("[[1], [2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToKeepARecoveredTableThatWasNotRenamed(boolean dropsTable) throws IOException {
+    String script = "CREATE TABLE fresh AS SELECT 1 AS v; ALTER TABLE history RENAME TO rotated; ALTER TABLE fresh RENAME TO history";
+    String recoveredName = recoverTableOfRun(script);
+    if (dropsTable) {
+      cluster.runQuery("DROP TABLE " + recoveredName, Map.of());
+    }
+
+    assertThat(TestRuns.describeOutcomes(runKeepingWrites("monday", "load: " + script)))
+        .map(outcome -> outcome.substring(outcome.indexOf(' ') + 1))
+        .startsWith("COMMIT_STATE_UNKNOWN")
+        .endsWith("DEPENDENCY_FAILED");
+    assertThat(cluster.queryRows("FROM history", Map.of())).hasToString("[[0]]");
+  }
+
+  /** Runs {@code script}, loses its outcomes, and returns the name of the recovered table. */
+  private String recoverTableOfRun(String script) throws IOException {
+    RunInfo run = runForDay("monday", 1, "load: " + script);
+    cluster.runQuery("SELECT 1", Map.of());
+    stopAndLoseCommits(run.statements());
+    repairAndRestart();
+    return service.listTables().stream()
+        .map(table -> table.name())
+        .filter(name -> name.contains("_recovered_"))
+        .findAny()
+        .orElseThrow();
   }
 
   /** Adds what a write leaves if it fails after staging: a later snapshot without its files. */
