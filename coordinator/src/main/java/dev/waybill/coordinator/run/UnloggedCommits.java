@@ -2,6 +2,7 @@ package dev.waybill.coordinator.run;
 
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.state.TemporaryNames;
 import dev.waybill.coordinator.write.PendingWrites;
 import java.util.HashSet;
@@ -62,6 +63,11 @@ public final class UnloggedCommits {
         .filter(runMillis ->
             statement.run.getWriters(tableName).stream()
                 .noneMatch(writer -> hasVerifiedTable(writer, runMillis)));
+  }
+
+  /** Returns whether the user requests the write even if it has committed before. */
+  public boolean isNamedForRerun() {
+    return statement.record.getRerun() == RunStatement.Rerun.NAMED;
   }
 
   /** A write that had not committed has no successor that had. */

@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.run;
 
-import java.util.Comparator;
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
@@ -13,6 +12,7 @@ import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryRecords;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -93,7 +93,8 @@ final class WriteTarget {
     return statement
         .run
         .streamChanges(getName())
-        .filter(later -> later.index > statement.index && removesName(later) && !later.record.getKeepsExisting())
+        .filter(later ->
+            later.index > statement.index && removesName(later) && !later.record.getKeepsExisting())
         .min(Comparator.comparingInt(later -> later.index))
         .map(removal ->
             removal.record.getSourceName().equals(getName())

@@ -220,6 +220,7 @@ final class ChangeStager {
   private void commitSnapshot(SnapshotUpdate<?> update) {
     CommitIds.markSnapshot(update, request.submission(), affectedRowCount);
     LaterWrites.recordOwner(update, request.submission());
+    HistoryGaps.recordCluster(update, request);
     summary.forEach(update::set);
     update.commit();
   }

@@ -22,7 +22,7 @@ import org.apache.iceberg.util.SnapshotUtil;
 
 /** Marks each snapshot with its statement, so that no later execution commits it again. */
 final class CommitIds {
-  private static final String QUERY_ID_PROPERTY = "waybill.query-id";
+  static final String QUERY_ID_PROPERTY = "waybill.query-id";
   static final String COMMIT_ID_PROPERTY = "waybill.commit-id";
   private static final String ROW_COUNT_PROPERTY = "waybill.row-count";
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param entry the table's current entry in the built-in catalog
  * @param inheritedRun null unless an earlier leader logged the run, or a submission that it
  *     continues
+ * @param acceptsHistoryGap whether the preparation omits the check of {@link HistoryGaps}
  * @param pinnedSnapshotIds supplies the snapshots that unfinished statements need; it may block
  * @param creationResult supplies, for an expiry, the saved result of the CREATE of a built-in
  *     table; it may block
@@ -29,6 +30,8 @@ public record CommitRequest(
     long timeMillis,
     @Nullable InheritedRun inheritedRun,
     PendingWrites laterWrites,
+    String clusterId,
+    boolean acceptsHistoryGap,
     Supplier<Set<Long>> pinnedSnapshotIds,
     Supplier<SavedResult> creationResult) {
   /** The pinned id that keeps every snapshot. */

@@ -185,6 +185,14 @@ public final class IcebergCommitter implements TableCommitter {
       } else if (!(change instanceof TableChange.Compact)) {
         request.laterWrites().verifyWrite(table, catalogChange.getName());
       }
+      // The maintenance of an inherited run continues, because it changes no rows.
+      if (!request.acceptsHistoryGap()
+          && (request.inheritedRun() == null || request.requiresHistory())) {
+        Optional<Unverified> commit = HistoryGaps.findCommitAfterGap(table, request, change);
+        if (commit.isPresent()) {
+          return commit.get();
+        }
+      }
     }
     TargetTable base = current;
     if (change instanceof TableChange.Create creation) {

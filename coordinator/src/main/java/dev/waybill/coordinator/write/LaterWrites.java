@@ -462,7 +462,7 @@ final class LaterWrites {
         .orElse(null);
   }
 
-  private static boolean reachesSnapshot(Table table, List<Snapshot> history, long snapshotId) {
+  static boolean reachesSnapshot(Table table, List<Snapshot> history, long snapshotId) {
     if (history.isEmpty()) {
       return table.currentSnapshot() != null;
     } else if (history.getLast().parentId() != null) {
@@ -472,7 +472,7 @@ final class LaterWrites {
     return replaced != null && replaced.snapshotId() == snapshotId;
   }
 
-  private static boolean reachesCreation(List<Snapshot> history) {
+  static boolean reachesCreation(List<Snapshot> history) {
     return !history.isEmpty()
         && history.getLast().parentId() == null
         && history.getLast().sequenceNumber() <= 1;

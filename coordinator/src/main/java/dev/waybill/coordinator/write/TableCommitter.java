@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.write;
 
+import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CommitAttempt;
 import dev.waybill.coordinator.record.PlanRecord;
@@ -18,6 +19,11 @@ public interface TableCommitter {
 
   /** {@code attempt} must be durable in the log before {@link #applyAttempt} receives it. */
   record Pending(CommitAttempt attempt) implements Preparation {}
+
+  /**
+   * The statement may have committed before, unless the store has a record of this other commit.
+   */
+  record Unverified(QueryId queryId, String commitId) implements Preparation {}
 
   /** Why the written files cannot be committed to the current version of the table. */
   enum Conflict implements Preparation {

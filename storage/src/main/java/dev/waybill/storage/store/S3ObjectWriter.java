@@ -1,14 +1,15 @@
 package dev.waybill.storage.store;
 
-import java.util.Optional;
-import java.util.Map;
-import java.util.UUID;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteOutput;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -69,11 +70,15 @@ final class S3ObjectWriter extends ObjectWriter {
                             .bucket(bucket)
                             .key(store.resolveKey(key))
                             .uploadId(uploadId)
-                            .multipartUpload(upload -> upload.parts(parts))), HTTP_NOT_FOUND)
+                            .multipartUpload(upload -> upload.parts(parts))),
+                HTTP_NOT_FOUND)
             .map(response -> response.eTag())
             .or(this::findCommittedTag)
-            .orElseThrow(() -> new WaybillException(ErrorCode.IO_ERROR,
-                "Cannot commit %s: its upload %s does not exist".formatted(store.resolveUri(key), uploadId)));
+            .orElseThrow(() ->
+                new WaybillException(
+                    ErrorCode.IO_ERROR,
+                    "Cannot commit %s: its upload %s does not exist"
+                        .formatted(store.resolveUri(key), uploadId)));
     uploadId = null;
     return S3Store.describeObject(key, size, tag);
   }
@@ -92,7 +97,8 @@ final class S3ObjectWriter extends ObjectWriter {
         .trySendRequest(
             "access",
             key,
-            client -> client.headObject(request -> request.bucket(bucket).key(store.resolveKey(key))),
+            client ->
+                client.headObject(request -> request.bucket(bucket).key(store.resolveKey(key))),
             HTTP_NOT_FOUND)
         .filter(response -> response.metadata().containsValue(writerId))
         .map(response -> response.eTag());
@@ -112,8 +118,11 @@ final class S3ObjectWriter extends ObjectWriter {
                   "create",
                   key,
                   client ->
-                      client.createMultipartUpload(
-                          request -> request.bucket(bucket).key(store.resolveKey(key)).metadata(Map.of("waybill-writer-id", writerId))))
+                      client.createMultipartUpload(request ->
+                          request
+                              .bucket(bucket)
+                              .key(store.resolveKey(key))
+                              .metadata(Map.of("waybill-writer-id", writerId))))
               .uploadId();
       if (uploadIdListener != null) {
         uploadIdListener.accept(uploadId);

@@ -260,8 +260,8 @@ final class S3Store implements PagedStore, FencingStore {
             client -> listDatedObjects(client, directory, resolveKey(startKey)),
             HTTP_BAD_REQUEST,
             HTTP_NOT_IMPLEMENTED)
-        .orElseGet(
-            () -> sendRequest("list", directory, client -> listDatedObjects(client, directory, null)))
+        .orElseGet(() ->
+            sendRequest("list", directory, client -> listDatedObjects(client, directory, null)))
         .stream()
         .filter(object -> ObjectStores.compareKeys(object.key(), startKey) > 0)
         .toList();
@@ -279,7 +279,8 @@ final class S3Store implements PagedStore, FencingStore {
     int rootLength = resolvePrefix("").length();
     return client.listObjectsV2Paginator(request).contents().stream()
         .map(object ->
-            new DatedObject(object.key().substring(rootLength), object.size(), object.lastModified()))
+            new DatedObject(
+                object.key().substring(rootLength), object.size(), object.lastModified()))
         .toList();
   }
 

@@ -1,10 +1,10 @@
 package dev.waybill.storage.store;
 
-import com.sun.net.httpserver.Headers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -234,11 +234,13 @@ class S3ProtocolTest {
       exchange.getRequestBody().readAllBytes();
       exchange.getResponseHeaders().add("ETag", "\"tag\"");
       if (exchange.getRequestMethod().equals("HEAD")) {
-        metadata.join().forEach((name, values) -> {
-          if (name.startsWith("X-amz-meta-")) {
-            exchange.getResponseHeaders().put(name, isApplied ? values : List.of("other"));
-          }
-        });
+        metadata
+            .join()
+            .forEach((name, values) -> {
+              if (name.startsWith("X-amz-meta-")) {
+                exchange.getResponseHeaders().put(name, isApplied ? values : List.of("other"));
+              }
+            });
         exchange.sendResponseHeaders(200, -1);
         exchange.close();
       } else if (!exchange.getRequestMethod().equals("POST")) {
@@ -301,7 +303,10 @@ class S3ProtocolTest {
         exchange,
         200,
         "<ListBucketResult><IsTruncated>%b</IsTruncated>%s%s</ListBucketResult>"
-            .formatted(isTruncated, isTruncated ? "<NextContinuationToken>next</NextContinuationToken>" : "", contents));
+            .formatted(
+                isTruncated,
+                isTruncated ? "<NextContinuationToken>next</NextContinuationToken>" : "",
+                contents));
   }
 
   private static void sendFile(HttpExchange exchange) throws IOException {

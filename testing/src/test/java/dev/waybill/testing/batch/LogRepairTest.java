@@ -406,7 +406,8 @@ class LogRepairTest extends RunFixture {
 
   @Test
   void repeatsTheWritesOfADroppedRecoveredTable() throws IOException {
-    String script = "CREATE TABLE IF NOT EXISTS events AS SELECT 1 AS v; INSERT INTO events SELECT 2";
+    String script =
+        "CREATE TABLE IF NOT EXISTS events AS SELECT 1 AS v; INSERT INTO events SELECT 2";
     String recoveredName = recoverTableOfRun(script);
     cluster.runQuery("DROP TABLE " + recoveredName, Map.of());
 
@@ -418,7 +419,8 @@ class LogRepairTest extends RunFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesToKeepARecoveredTableThatWasNotRenamed(boolean dropsTable) throws IOException {
-    String script = "CREATE TABLE fresh AS SELECT 1 AS v; ALTER TABLE history RENAME TO rotated; ALTER TABLE fresh RENAME TO history";
+    String script =
+        "CREATE TABLE fresh AS SELECT 1 AS v; ALTER TABLE history RENAME TO rotated; ALTER TABLE fresh RENAME TO history";
     String recoveredName = recoverTableOfRun(script);
     if (dropsTable) {
       cluster.runQuery("DROP TABLE " + recoveredName, Map.of());

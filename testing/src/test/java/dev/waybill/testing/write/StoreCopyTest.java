@@ -258,6 +258,80 @@ class StoreCopyTest extends CommitFixture {
     assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[1], [2]]");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | INSERT INTO $t VALUES (2) | INSERT INTO $t VALUES (3); VACUUM $t RETAIN 0 DAYS
+          true  | INSERT OVERWRITE $t VALUES (2) | DROP TABLE $t; CREATE TABLE $t AS SELECT 3 AS v
+          false | CREATE OR REPLACE TABLE $t AS SELECT 2 AS v | INSERT INTO $t VALUES (3); VACUUM $t RETAIN 0 DAYS
+          false | DROP TABLE IF EXISTS $t; CREATE TABLE $t AS SELECT 2 AS v | DROP TABLE $t; CREATE TABLE $t AS SELECT 3 AS v
+          """)
+  void refusesARunThatBothTheBackupAndTheHistoryLack(
+      boolean hasTable, String script, String laterScript) throws IOException {
+    if (hasTable) {
+      runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    }
+    String expectedRows = restoreBackupBeforeRun(script, laterScript);
+
+    List<ErrorCode> errorCodes = awaitErrorCodes(submitScript(script, false));
+
+    assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo(expectedRows);
+    assertThat(errorCodes).startsWith(ErrorCode.COMMIT_STATE_UNKNOWN);
+  }
+
+  @Test
+  void repeatsNoRunAfterAnotherEngineExpiredAllItsClustersSnapshots() throws IOException {
+    String script = "INSERT INTO $t VALUES (2)";
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    restoreBackupBeforeRun(script, "SELECT 1");
+    loadTable("t").newAppend().commit();
+    loadTable("t").expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+
+    awaitErrorCodes(submitScript(script, false));
+
+    ExpectedFailure.verifyOutcome(
+        runSql("FROM lake.db.t ORDER BY v"), "[[1], [2]]", "[[1], [2], [2]]");
+  }
+
+  /** With {@code VACUUM}, the table's history cannot show that a run id is new. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          OPTIMIZE $t                          | SELECT 1                          | false
+          OPTIMIZE $t; VACUUM $t RETAIN 0 DAYS | SELECT 1                          | true
+          OPTIMIZE $t; VACUUM $t RETAIN 0 DAYS | DELETE FROM lake.db.t WHERE false | false
+          """)
+  void acceptsNewRunsAfterARestore(String laterScript, String sqlAfterRestore, boolean usesRerun)
+      throws IOException {
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    restoreBackupBeforeRun("INSERT INTO $t VALUES (2)", laterScript);
+    runSql(sqlAfterRestore);
+
+    assertThat(appendValue(3, usesRerun ? List.of("load") : List.of())).isEmpty();
+    assertThat(appendValue(4, List.of())).isEmpty();
+    assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[1], [2], [3], [4]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsANewRunAfterARollbackToALoggedSnapshot(boolean deletesQuery) {
+    QueryId creationId = submitStatement("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    awaitRows(creationId);
+    long snapshotId = loadTable("t").currentSnapshot().snapshotId();
+    runSql("INSERT INTO lake.db.t VALUES (2)");
+    loadTable("t").manageSnapshots().rollbackTo(snapshotId).commit();
+    if (deletesQuery) {
+      cluster.getService().deleteQuery(creationId);
+    }
+
+    assertThat(appendValue(3, List.of())).isEmpty();
+    assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[1], [3]]");
+  }
+
   @Test
   void readsTheVersionBeforeARestoredRunsLaterWriteAfterItsVacuum() throws IOException {
     runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v", "CREATE TABLE moved (v INTEGER)");
@@ -451,14 +525,35 @@ class StoreCopyTest extends CommitFixture {
     return run;
   }
 
+  /** Restores an idle store after both scripts, and returns the rows that they left. */
+  private String restoreBackupBeforeRun(String script, String laterScript) throws IOException {
+    cluster.close();
+    Path backup = backUpStore();
+    startCluster();
+    assertThat(awaitErrorCodes(submitScript(script, false))).isEmpty();
+    runSql(laterScript.replace("$t", "lake.db.t").split(";", -1));
+    restoreStore(backup);
+    return runSql("FROM lake.db.t ORDER BY v");
+  }
+
+  /** Appends {@code value} under a run id of its own. */
+  private List<ErrorCode> appendValue(int value, List<String> rerunNames) {
+    return awaitErrorCodes(
+        submitScript(
+            "night-" + value,
+            "INSERT INTO $t VALUES (%d)".formatted(value),
+            new RunRequest.Repetition(false, rerunNames)));
+  }
+
   private RunInfo submitScript(String script, boolean keepsWrites) {
+    return submitScript("night-1", script, new RunRequest.Repetition(keepsWrites, List.of()));
+  }
+
+  private RunInfo submitScript(String runId, String script, RunRequest.Repetition repetition) {
     RunRequest request =
         addExtraTables(
-            TestRuns.createRequest(
-                "night-1", Map.of(), "load: " + script.replace("$t", "lake.db.t")));
-    return cluster
-        .getService()
-        .submitRun(request.withRepetition(new RunRequest.Repetition(keepsWrites, List.of())));
+            TestRuns.createRequest(runId, Map.of(), "load: " + script.replace("$t", "lake.db.t")));
+    return cluster.getService().submitRun(request.withRepetition(repetition));
   }
 
   private List<ErrorCode> awaitErrorCodes(RunInfo run) {

@@ -90,6 +90,9 @@ final class TableCommit {
   private boolean mayHaveBeenSent;
   private boolean isDropApplied;
 
+  /** Whether the store is known to have this cluster's latest commit to the table. */
+  private boolean isLatestCommitLogged;
+
   /** The latest logged attempt. */
   private CommitAttempt attempt;
 
@@ -179,6 +182,11 @@ final class TableCommit {
             context.getWallClockMillis(),
             inheritedRun,
             unlogged.findPendingWrites(tableName),
+            context.environment.clusterId(),
+            isLatestCommitLogged
+                || query.submission.getRunOwnerId().isEmpty()
+                || query.submission.hasRepeatedWrite()
+                || unlogged.isNamedForRerun(),
             findPinnedSnapshots(),
             findCreationResult()::join);
     runStep(
@@ -197,8 +205,35 @@ final class TableCommit {
                         .setOutcome(
                             query.addCleanup(inheritedRuns.addUnverifiedRuns(prepared, request)))
                         .build());
+            case TableCommitter.Unverified commit -> verifyLatestCommit(commit);
             case Conflict.NEW_SNAPSHOT -> compareWithNewPlan();
             case Conflict.INVALID_FILES -> restartQuery();
+          }
+        });
+  }
+
+  /** Prepares again if the store has a record of {@code commit}. A tombstone has no commit id. */
+  private void verifyLatestCommit(TableCommitter.Unverified commit) {
+    boolean isUnfinished =
+        queries.getQueries().stream()
+            .anyMatch(other -> other.submission.getCommitId().equals(commit.commitId()));
+    addCallback(
+        queries.history.findSummary(commit.queryId()),
+        summary -> {
+          isLatestCommitLogged =
+              isUnfinished
+                  || summary
+                      .map(found -> found.getSubmission().getCommitId())
+                      .filter(commitId -> commitId.isEmpty() || commitId.equals(commit.commitId()))
+                      .isPresent();
+          if (isLatestCommitLogged) {
+            prepareCommit();
+          } else {
+            failCommit(
+                new WaybillException(
+                    ErrorCode.COMMIT_STATE_UNKNOWN,
+                    "The store lacks writes of this cluster to %1$s, as after a restore, and the table's history does not show whether this statement is among them. Use --keep-writes if it is, or --rerun %2$s if it is not. To accept all run ids as new, execute DELETE FROM %1$s WHERE false without a run id"
+                        .formatted(tableName, query.submission.getName())));
           }
         });
   }
