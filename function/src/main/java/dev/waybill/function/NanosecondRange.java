@@ -122,7 +122,8 @@ public final class NanosecondRange {
         NANOS_PER_MICROSECOND);
   }
 
-  private static Expression convertToTimestampNs(Expression epochNanoseconds) {
+  /** Returns NULL if {@code epochNanoseconds} is beyond the range of TIMESTAMP_NS. */
+  public static Expression convertToTimestampNs(Expression epochNanoseconds) {
     return resolveCall(
         "make_timestamp_ns", SpecialForms.createTryCast(epochNanoseconds, Type.BIGINT));
   }

@@ -1,5 +1,6 @@
 package dev.waybill.function.spark;
 
+import dev.waybill.plan.expression.Expressions;
 import static dev.waybill.common.type.Type.BOOLEAN;
 import static dev.waybill.common.type.Type.DOUBLE;
 import static dev.waybill.common.type.Type.INTERVAL;
@@ -128,6 +129,13 @@ final class ComparisonCalls {
     return call.dialect().resolveCommonType(call.arguments());
   }
 
+  /** A TIMESTAMP_NTZ that is no constant can be the implicit truncation of the other operand. */
+  private static boolean preservesNanoseconds(List<Expression> operands) {
+    return operands.stream().anyMatch(NanosecondRange::dropsNanoseconds)
+        || (operands.stream().anyMatch(NanosecondRange::hasNanoseconds)
+            && operands.stream().filter(operand -> operand.type().equals(Type.TIMESTAMP)).allMatch(operand -> Expressions.findColumns(operand).isEmpty()));
+  }
+
   private static boolean isLocalDateTime(Type type) {
     return SparkTypes.isDateTime(type) && !type.equals(Type.TIMESTAMPTZ);
   }
@@ -141,8 +149,7 @@ final class ComparisonCalls {
         !type.containsType(child -> child instanceof MapType || child.equals(INTERVAL)));
     boolean comparesNanoseconds =
         type.equals(Type.TIMESTAMP_NS)
-            || (type.equals(Type.TIMESTAMP)
-                && call.arguments().stream().anyMatch(NanosecondRange::dropsNanoseconds));
+            || (type.equals(Type.TIMESTAMP) && preservesNanoseconds(call.arguments()));
     return call.convertParameters().arguments().stream()
         .map(operand ->
             (SparkTypes.isExact(type)

@@ -1,5 +1,6 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.NumericParameters;
@@ -214,6 +215,9 @@ record SparkExpressionRules(Dialect dialect) implements ExpressionRules {
     List<Expression> arguments = new ArrayList<>();
     for (WhenClauseContext clause : syntax.whenClause()) {
       Expression condition = binder.bindExpression(clause.expression(0));
+      if (operand != null && NanosecondRange.hasNanoseconds(operand)) {
+        condition = SparkLiterals.restoreNanoseconds(clause.expression(0), condition, dialect);
+      }
       arguments.add(
           operand == null
               ? condition

@@ -1,5 +1,10 @@
 package dev.waybill.sql.frontend.binder;
 
+import org.antlr.v4.runtime.ParserRuleContext;
+import dev.waybill.function.NanosecondRange;
+import com.google.common.base.Strings;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.IntervalType;
@@ -29,6 +34,8 @@ import java.util.function.Supplier;
 
 /** Reads the numeric and typed literals of the Spark dialect. */
 final class SparkLiterals {
+  private static final Pattern SUBMICROSECOND_DIGITS = Pattern.compile(":\\d+\\.\\d{6}(\\d{1,3})");
+
   private SparkLiterals() {}
 
   /** {@code literalText} may have a minus sign and a type suffix. */
@@ -82,6 +89,25 @@ final class SparkLiterals {
       throw SqlException.createInvalid(syntax, "Invalid literal " + Syntax.getSourceText(syntax));
     }
     return result;
+  }
+
+  /**
+   * Returns the TIMESTAMP_NS of a string or a TIMESTAMP_NTZ literal with more than six fractional
+   * digits. Returns any other {@code value} of {@code syntax} unchanged.
+   */
+  static Expression restoreNanoseconds(ParserRuleContext syntax, Expression value, Dialect dialect) {
+    if (!(value instanceof Literal literal) || !Set.of(Type.VARCHAR, Type.TIMESTAMP).contains(value.type())) {
+      return value;
+    }
+    Matcher digits = SUBMICROSECOND_DIGITS.matcher(Syntax.unwrapExpression(syntax) instanceof TypedLiteralContext typed ? Syntax.getStringValue(typed.string()) : literal.text());
+    if (!digits.find()) {
+      return value;
+    }
+    Expression epochNanoseconds = FunctionRegistry.resolveCall(CoreFunction.ADD,
+        NanosecondRange.convertToEpochNanoseconds(dialect.createTryCast(value, Type.TIMESTAMP)),
+        Literal.of(Type.INTEGER, Long.parseLong(Strings.padEnd(digits.group(1), 3, '0'))));
+    Literal result = ConstantFolder.evaluateConstant(NanosecondRange.convertToTimestampNs(epochNanoseconds));
+    return result.isNull() ? value : result;
   }
 
   static Literal bindInterval(MultiUnitIntervalContext syntax) {

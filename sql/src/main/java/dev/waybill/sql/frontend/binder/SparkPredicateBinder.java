@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.function.NanosecondRange;
+import com.google.common.collect.Streams;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 
 import dev.waybill.function.SpecialForms;
@@ -27,8 +29,8 @@ record SparkPredicateBinder(ExpressionBinder binder, Dialect dialect) {
         switch (syntax) {
           case ComparisonContext comparison -> bindComparison(comparison);
           case DistinctFromContext _ ->
-              dialect.resolveCall("not", padComparison(bindCall("<=>", syntax)));
-          case BetweenContext _ -> bindCall("between", syntax);
+              dialect.resolveCall("not", padComparison(bindComparisonCall("<=>", syntax)));
+          case BetweenContext _ -> bindComparisonCall("between", syntax);
           case LikeContext like when like.RLIKE() != null -> bindCall("rlike", like);
           case LikeContext like -> bindCall(like.ILIKE() != null ? "ilike" : "like", like);
           case QuantifiedLikeContext like -> bindQuantifiedLike(like);
@@ -57,7 +59,19 @@ record SparkPredicateBinder(ExpressionBinder binder, Dialect dialect) {
     }
     return padComparison(
         dialect.resolveCall(
-            syntax.comparator().getText(), Lists.map(syntax.predicate(), binder::bindExpression)));
+            syntax.comparator().getText(), bindOperands(syntax.predicate())));
+  }
+
+  private Expression bindComparisonCall(String name, PredicateContext syntax) {
+    return dialect.resolveCall(name, bindOperands(syntax.getRuleContexts(ParserRuleContext.class)));
+  }
+
+  /** Beside a value with nanoseconds, a literal retains its own. */
+  private List<Expression> bindOperands(List<? extends ParserRuleContext> syntaxes) {
+    List<Expression> operands = Lists.map(syntaxes, binder::bindExpression);
+    return operands.stream().noneMatch(NanosecondRange::hasNanoseconds)
+        ? operands
+        : Streams.zip(syntaxes.stream(), operands.stream(), (syntax, operand) -> SparkLiterals.restoreNanoseconds(syntax, operand, dialect)).toList();
   }
 
   private Expression padComparison(Expression comparison) {
@@ -66,9 +80,7 @@ record SparkPredicateBinder(ExpressionBinder binder, Dialect dialect) {
 
   private Expression bindInList(InContext syntax) {
     List<Expression> operands =
-        concatenate(
-            List.of(binder.bindExpression(syntax.predicate())),
-            binder.bindExpressions(syntax.expressions()));
+        bindOperands(concatenate(List.<ParserRuleContext>of(syntax.predicate()), syntax.expressions().expression()));
     CharColumns charColumns = binder.getState().getCharColumns();
     return dialect.resolveCall(
         "in",
