@@ -1,5 +1,6 @@
 package dev.waybill.testing.batch;
 
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.id.QueryId;
@@ -121,6 +122,29 @@ class ViewScopeTest extends RunFixture {
     }
     assertThat(cluster.queryRows("FROM unpivoted", Map.of())).hasToString("[[dock]]");
     assertThat(cluster.queryRows("FROM mixed", Map.of())).hasToString("[[1, 2], [1, 2]]");
+  }
+
+  @Test
+  void naturalJoinBelowAColumnListComparesAnAddedColumn() {
+    cluster.runQuery("CREATE TABLE parcels AS FROM (VALUES (1), (2)) t(id)", Map.of());
+    cluster.runQuery("CREATE TABLE docks AS FROM (VALUES (1, 7, 'north'), (2, 8, 'south')) t(id, dock, area)", Map.of());
+    Map<String, String> rowsByJoin = new TreeMap<>(Map.of(
+        "parcels NATURAL JOIN docks", "[[1, 7, north]]",
+        "docks NATURAL JOIN parcels", "[[1, 7, north]]",
+        "parcels NATURAL LEFT JOIN docks", "[[1, 7, north], [2, null, north]]",
+        "docks NATURAL FULL JOIN parcels", "[[1, 7, north], [2, 8, south], [2, null, north]]"));
+    Map<String, String> rowsByView = new TreeMap<>();
+    for (String dialect : List.of("default", "spark")) {
+      rowsByJoin.forEach((join, rows) -> {
+        String view = dialect + "_" + join.replace(' ', '_');
+        cluster.runQuery("CREATE VIEW %s (a, b, c) AS SELECT * FROM %s".formatted(view, join), Map.of("sql.dialect", dialect));
+        rowsByView.put(view, rows);
+      });
+    }
+    cluster.runQuery("ALTER TABLE parcels ADD COLUMN area VARCHAR", Map.of());
+    cluster.runQuery("UPDATE parcels SET area = 'north'", Map.of());
+
+    rowsByView.forEach((view, rows) -> assertThat(cluster.queryRows("FROM %s ORDER BY ALL".formatted(view), Map.of())).as(view).hasToString(rows));
   }
 
   @Test

@@ -38,10 +38,7 @@ class KnownSqlBugsTest {
     cluster = new EmbeddedCluster(directory, directory.resolve("data"), 1, 2, 512L << 20);
     cluster.runQuery("CREATE TABLE base AS SELECT 1 AS id", Map.of());
 
-    // Releases before log format 4 store only this text for a view with the column list (a, b).
-    cluster.runQuery(
-        "CREATE VIEW pairs AS SELECT * FROM (SELECT * FROM base x, base y) AS v(a,b)", Map.of());
-    cluster.runQuery("ALTER TABLE base ADD COLUMN added INTEGER", Map.of());
+    
   }
 
   @AfterAll
@@ -55,7 +52,6 @@ class KnownSqlBugsTest {
       quoteCharacter = '`',
       textBlock =
           """
-          SELECT b FROM pairs | [[1]] | [[null]]
           SELECT max(day) FROM days JOIN base USING (id) | [[2026-01-01]] | UNSUPPORTED_FEATURE
           SELECT max(text) FROM texts JOIN base USING (id) | [[a]] | CORRUPT_FILE
           SELECT sum(amount) FROM footed | CORRUPT_FILE | [[6]]

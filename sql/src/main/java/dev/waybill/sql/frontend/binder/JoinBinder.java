@@ -1,5 +1,6 @@
 package dev.waybill.sql.frontend.binder;
 
+import java.util.Optional;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
@@ -84,7 +85,7 @@ final class JoinBinder {
     }
     List<NamedColumn> commonColumns = findCommonColumns();
     state.getQueryRules().checkNaturalJoin(commonColumns, syntax);
-    return bindUsing(type, Lists.map(commonColumns, NamedColumn::name));
+    return joinColumns(type, Lists.map(commonColumns, NamedColumn::name), Lists.map(commonColumns, column -> findRightName(column).orElseThrow()));
   }
 
   PlanNode bindOn(JoinType type, ExpressionContext syntax) {
@@ -216,13 +217,19 @@ final class JoinBinder {
   }
 
   Relation bindUsing(JoinType type, List<String> names) {
+    return joinColumns(type, names, names);
+  }
+
+  /** The names at one index differ only if one of them is that of an {@link AddedColumns added} column. */
+  private Relation joinColumns(JoinType type, List<String> names, List<String> rightNames) {
     List<Expression> conjuncts = new ArrayList<>();
     Map<NamedColumn, List<NamedColumn>> replacements = new HashMap<>();
-    List<NamedColumn> mergedColumns = new ArrayList<>();
+    Map<NamedColumn, List<NamedColumn>> addedKeyReplacements = new HashMap<>();
+List<NamedColumn> mergedColumns = new ArrayList<>();
     List<NamedColumn> hiddenColumns = new ArrayList<>();
     for (String name : names) {
       NamedColumn leftColumn = findUsingColumn(left, name, "left");
-      NamedColumn rightColumn = findUsingColumn(right, name, "right");
+      NamedColumn rightColumn = findUsingColumn(right, rightNames.get(conjuncts.size()), "right");
       List<Expression> values = List.of(leftColumn.getValue(), rightColumn.getValue());
       conjuncts.add(
           state
@@ -236,6 +243,15 @@ final class JoinBinder {
             case RIGHT -> values.getLast();
             default -> values.getFirst();
           };
+      if (AddedColumns.isAdded(leftColumn) != AddedColumns.isAdded(rightColumn)) {
+        // The column that the view's list has named retains its name and its index.
+        boolean isLeftAdded = AddedColumns.isAdded(leftColumn);
+        NamedColumn added = isLeftAdded ? leftColumn : rightColumn;
+        NamedColumn original = isLeftAdded ? rightColumn : leftColumn;
+        addedKeyReplacements.put(added, List.of(added.withRequiredQualifier()));
+        addedKeyReplacements.put(original, List.of(NamedColumn.of(original.name(), mergedValue), original.withRequiredQualifier()));
+        continue;
+      }
       NamedColumn merged = NamedColumn.of(leftColumn.name(), mergedValue);
       mergedColumns.add(
           type == JoinType.FULL ? merged : type == JoinType.RIGHT ? rightColumn : leftColumn);
@@ -248,7 +264,7 @@ final class JoinBinder {
       replacements.put(leftColumn, List.of(merged, leftColumn.withRequiredQualifier()));
       replacements.put(rightColumn, List.of(rightColumn.withRequiredQualifier()));
     }
-    Relation joined = createResult(type, createJoin(type, left.plan(), right.plan(), conjuncts));
+    Relation joined = replaceColumns(createResult(type, createJoin(type, left.plan(), right.plan(), conjuncts)), addedKeyReplacements);
     if (state.getQueryRules().listsUsingColumnsFirst()) {
       // For table.*, Spark lists the columns that require a qualifier first, those of the last join
       // before the others.
@@ -265,8 +281,11 @@ final class JoinBinder {
               .toList(),
           List.of());
     }
-    List<NamedColumn> columns =
-        joined.columns().stream()
+    return replaceColumns(joined, replacements);
+  }
+
+  private static Relation replaceColumns(Relation joined, Map<NamedColumn, List<NamedColumn>> replacements) {
+    List<NamedColumn> columns = joined.columns().stream()
             .flatMap(column -> replacements.getOrDefault(column, List.of(column)).stream())
             .toList();
     return new Relation(joined.plan(), columns, List.of());
@@ -284,10 +303,17 @@ final class JoinBinder {
   private List<NamedColumn> findCommonColumns() {
     return left.columns().stream()
         .filter(column -> !column.requiresQualifier())
-        .filter(leftColumn ->
-            right.columns().stream()
-                .anyMatch(column -> column.matchesName(List.of(leftColumn.name()))))
-        .toList();
+        .filter(column -> findRightName(column).isPresent()).toList();
+  }
+
+  /** Returns the name of the right column whose declared name is that of {@code leftColumn}. */
+  private Optional<String> findRightName(NamedColumn leftColumn) {
+    String name = AddedColumns.getDeclaredName(leftColumn);
+    return right.columns().stream()
+        .filter(column -> !column.requiresQualifier())
+        .filter(column -> AddedColumns.getDeclaredName(column).equalsIgnoreCase(name))
+        .map(NamedColumn::name)
+        .findFirst();
   }
 
   private PlanNode createJoin(

@@ -87,6 +87,9 @@ public final class RootQueryBinder {
           view.getNames().stream()
               .map(this::quoteName)
               .collect(Collectors.joining(",", "SELECT * FROM (" + text + ") AS v(", ")"));
+    } else if (PositionalViews.findColumnList(syntax.query()).isPresent()) {
+      // The parentheses distinguish the user's query from the stored form of a column list.
+      text = "(" + text + ")";
     }
     return new BoundView(
         text,
