@@ -78,6 +78,7 @@ class SparkDifferenceTest {
           SELECT count(*) FROM periods WHERE started BETWEEN '1969-12-31 23:59:59.9999999' AND '1970-01-01 00:00:00.000000002' | [[1]]
           SELECT count(CASE started WHEN TIMESTAMP_NTZ '1970-01-01 00:00:00.000000003' THEN 1 END) FROM periods | [[1]]
           SELECT count(*) FROM periods WHERE started < TIMESTAMP_NTZ '9999-12-31 23:59:59.999999999' | [[2]]
+          SELECT count(nullif(started, '1970-01-01 00:00:00.000000002')), count_if(equal_null(started, TIMESTAMP_NTZ '1970-01-01 00:00:00.000000002')) FROM periods | [[1, 1]]
           SELECT count(*) FROM periods WHERE started < DATE '9999-12-31' | [[2]]
           SELECT count(*) FROM periods WHERE started <= TIMESTAMP_NTZ '1970-01-01 00:00:00.000000003' | [[2]]
           """)

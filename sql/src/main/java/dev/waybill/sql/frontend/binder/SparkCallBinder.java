@@ -170,7 +170,9 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
           binder
               .getState()
               .getCharColumns()
-              .padOperands(Lists.map(arguments, binder::bindExpression)));
+              .padOperands(new SparkPredicateBinder(binder, dialect).bindOperands(arguments)));
+    } else if (name.equals("nullif")) {
+      return dialect.resolveCall(name, new SparkPredicateBinder(binder, dialect).bindOperands(arguments));
     } else if (name.equals("decode") && arguments.size() > 2) {
       return bindSearchedDecode(Lists.map(arguments, binder::bindExpression));
     } else if (name.equals("arrays_zip")) {

@@ -67,7 +67,7 @@ record SparkPredicateBinder(ExpressionBinder binder, Dialect dialect) {
   }
 
   /** Beside a value with nanoseconds, a literal retains its own. */
-  private List<Expression> bindOperands(List<? extends ParserRuleContext> syntaxes) {
+  List<Expression> bindOperands(List<? extends ParserRuleContext> syntaxes) {
     List<Expression> operands = Lists.map(syntaxes, binder::bindExpression);
     return operands.stream().noneMatch(NanosecondRange::hasNanoseconds)
         ? operands
