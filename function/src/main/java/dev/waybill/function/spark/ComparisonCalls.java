@@ -1,6 +1,5 @@
 package dev.waybill.function.spark;
 
-import dev.waybill.plan.expression.Expressions;
 import static dev.waybill.common.type.Type.BOOLEAN;
 import static dev.waybill.common.type.Type.DOUBLE;
 import static dev.waybill.common.type.Type.INTERVAL;
@@ -18,6 +17,7 @@ import dev.waybill.plan.expression.Closure;
 import dev.waybill.plan.expression.ComparisonOperator;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -133,7 +133,9 @@ final class ComparisonCalls {
   private static boolean preservesNanoseconds(List<Expression> operands) {
     return operands.stream().anyMatch(NanosecondRange::dropsNanoseconds)
         || (operands.stream().anyMatch(NanosecondRange::hasNanoseconds)
-            && operands.stream().filter(operand -> operand.type().equals(Type.TIMESTAMP)).allMatch(operand -> Expressions.findColumns(operand).isEmpty()));
+            && operands.stream()
+                .filter(operand -> operand.type().equals(Type.TIMESTAMP))
+                .allMatch(operand -> Expressions.findColumns(operand).isEmpty()));
   }
 
   private static boolean isLocalDateTime(Type type) {

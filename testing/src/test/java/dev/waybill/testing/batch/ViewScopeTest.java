@@ -1,6 +1,5 @@
 package dev.waybill.testing.batch;
 
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.id.QueryId;
@@ -11,6 +10,7 @@ import dev.waybill.testing.ResultFiles;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** What the names in a view's query, and the name of a view, refer to. */
@@ -127,24 +127,34 @@ class ViewScopeTest extends RunFixture {
   @Test
   void naturalJoinBelowAColumnListComparesAnAddedColumn() {
     cluster.runQuery("CREATE TABLE parcels AS FROM (VALUES (1), (2)) t(id)", Map.of());
-    cluster.runQuery("CREATE TABLE docks AS FROM (VALUES (1, 7, 'north'), (2, 8, 'south')) t(id, dock, area)", Map.of());
-    Map<String, String> rowsByJoin = new TreeMap<>(Map.of(
-        "parcels NATURAL JOIN docks", "[[1, 7, north]]",
-        "docks NATURAL JOIN parcels", "[[1, 7, north]]",
-        "parcels NATURAL LEFT JOIN docks", "[[1, 7, north], [2, null, north]]",
-        "docks NATURAL FULL JOIN parcels", "[[1, 7, north], [2, 8, south], [2, null, north]]"));
+    cluster.runQuery(
+        "CREATE TABLE docks AS FROM (VALUES (1, 7, 'north'), (2, 8, 'south')) t(id, dock, area)",
+        Map.of());
+    Map<String, String> rowsByJoin =
+        new TreeMap<>(
+            Map.of(
+                "parcels NATURAL JOIN docks", "[[1, 7, north]]",
+                "docks NATURAL JOIN parcels", "[[1, 7, north]]",
+                "parcels NATURAL LEFT JOIN docks", "[[1, 7, north], [2, null, north]]",
+                "docks NATURAL FULL JOIN parcels",
+                    "[[1, 7, north], [2, 8, south], [2, null, north]]"));
     Map<String, String> rowsByView = new TreeMap<>();
     for (String dialect : List.of("default", "spark")) {
       rowsByJoin.forEach((join, rows) -> {
         String view = dialect + "_" + join.replace(' ', '_');
-        cluster.runQuery("CREATE VIEW %s (a, b, c) AS SELECT * FROM %s".formatted(view, join), Map.of("sql.dialect", dialect));
+        cluster.runQuery(
+            "CREATE VIEW %s (a, b, c) AS SELECT * FROM %s".formatted(view, join),
+            Map.of("sql.dialect", dialect));
         rowsByView.put(view, rows);
       });
     }
     cluster.runQuery("ALTER TABLE parcels ADD COLUMN area VARCHAR", Map.of());
     cluster.runQuery("UPDATE parcels SET area = 'north'", Map.of());
 
-    rowsByView.forEach((view, rows) -> assertThat(cluster.queryRows("FROM %s ORDER BY ALL".formatted(view), Map.of())).as(view).hasToString(rows));
+    rowsByView.forEach((view, rows) ->
+        assertThat(cluster.queryRows("FROM %s ORDER BY ALL".formatted(view), Map.of()))
+            .as(view)
+            .hasToString(rows));
   }
 
   @Test

@@ -37,8 +37,6 @@ class KnownSqlBugsTest {
     Files.writeString(directory.resolve("data/years.csv"), "region,2023,2024,null\nnorth,1,2,3\n");
     cluster = new EmbeddedCluster(directory, directory.resolve("data"), 1, 2, 512L << 20);
     cluster.runQuery("CREATE TABLE base AS SELECT 1 AS id", Map.of());
-
-    
   }
 
   @AfterAll

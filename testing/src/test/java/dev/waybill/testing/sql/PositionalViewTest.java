@@ -78,21 +78,30 @@ class PositionalViewTest {
 
   @Test
   void newViewMayHaveTheTextOfAStoredColumnList() {
-    var view = (AnalyzedStatement.CreateView) analyzeStatement("CREATE VIEW w AS SELECT * FROM (SELECT * FROM daily) AS v(a,b)", Map.of());
+    var view =
+        (AnalyzedStatement.CreateView)
+            analyzeStatement(
+                "CREATE VIEW w AS SELECT * FROM (SELECT * FROM daily) AS v(a,b)", Map.of());
     assertThat(resolveColumnType(view.queryText())).isEqualTo(Type.VARCHAR);
   }
 
   @Test
   void followsAColumnOfAReorderedTable() {
-    ExpectedFailure.verifyOutcome(resolveColumnType("SELECT * FROM (SELECT * FROM reordered) AS v(a,b)").toString(), "DATE", "VARCHAR");
+    ExpectedFailure.verifyOutcome(
+        resolveColumnType("SELECT * FROM (SELECT * FROM reordered) AS v(a,b)").toString(),
+        "DATE",
+        "VARCHAR");
   }
 
   private static Type resolveColumnType(String storedText) {
-    var query = (AnalyzedStatement.Query) analyzeStatement("SELECT b FROM stored_view", Map.of("stored_view", storedText));
+    var query =
+        (AnalyzedStatement.Query)
+            analyzeStatement("SELECT b FROM stored_view", Map.of("stored_view", storedText));
     return query.fields().getFirst().type();
   }
 
   private static AnalyzedStatement analyzeStatement(String sql, Map<String, String> views) {
-    return SqlFrontend.analyzeStatement(sql, new AnalysisContext(CATALOG, views, Map.of(), Instant.EPOCH));
+    return SqlFrontend.analyzeStatement(
+        sql, new AnalysisContext(CATALOG, views, Map.of(), Instant.EPOCH));
   }
 }

@@ -1,6 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import java.util.Optional;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
@@ -33,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -85,7 +85,10 @@ final class JoinBinder {
     }
     List<NamedColumn> commonColumns = findCommonColumns();
     state.getQueryRules().checkNaturalJoin(commonColumns, syntax);
-    return joinColumns(type, Lists.map(commonColumns, NamedColumn::name), Lists.map(commonColumns, column -> findRightName(column).orElseThrow()));
+    return joinColumns(
+        type,
+        Lists.map(commonColumns, NamedColumn::name),
+        Lists.map(commonColumns, column -> findRightName(column).orElseThrow()));
   }
 
   PlanNode bindOn(JoinType type, ExpressionContext syntax) {
@@ -220,12 +223,15 @@ final class JoinBinder {
     return joinColumns(type, names, names);
   }
 
-  /** The names at one index differ only if one of them is that of an {@link AddedColumns added} column. */
+  /**
+   * The names at one index differ only if one of them is that of an {@link AddedColumns added}
+   * column.
+   */
   private Relation joinColumns(JoinType type, List<String> names, List<String> rightNames) {
     List<Expression> conjuncts = new ArrayList<>();
     Map<NamedColumn, List<NamedColumn>> replacements = new HashMap<>();
     Map<NamedColumn, List<NamedColumn>> addedKeyReplacements = new HashMap<>();
-List<NamedColumn> mergedColumns = new ArrayList<>();
+    List<NamedColumn> mergedColumns = new ArrayList<>();
     List<NamedColumn> hiddenColumns = new ArrayList<>();
     for (String name : names) {
       NamedColumn leftColumn = findUsingColumn(left, name, "left");
@@ -249,7 +255,10 @@ List<NamedColumn> mergedColumns = new ArrayList<>();
         NamedColumn added = isLeftAdded ? leftColumn : rightColumn;
         NamedColumn original = isLeftAdded ? rightColumn : leftColumn;
         addedKeyReplacements.put(added, List.of(added.withRequiredQualifier()));
-        addedKeyReplacements.put(original, List.of(NamedColumn.of(original.name(), mergedValue), original.withRequiredQualifier()));
+        addedKeyReplacements.put(
+            original,
+            List.of(
+                NamedColumn.of(original.name(), mergedValue), original.withRequiredQualifier()));
         continue;
       }
       NamedColumn merged = NamedColumn.of(leftColumn.name(), mergedValue);
@@ -264,7 +273,10 @@ List<NamedColumn> mergedColumns = new ArrayList<>();
       replacements.put(leftColumn, List.of(merged, leftColumn.withRequiredQualifier()));
       replacements.put(rightColumn, List.of(rightColumn.withRequiredQualifier()));
     }
-    Relation joined = replaceColumns(createResult(type, createJoin(type, left.plan(), right.plan(), conjuncts)), addedKeyReplacements);
+    Relation joined =
+        replaceColumns(
+            createResult(type, createJoin(type, left.plan(), right.plan(), conjuncts)),
+            addedKeyReplacements);
     if (state.getQueryRules().listsUsingColumnsFirst()) {
       // For table.*, Spark lists the columns that require a qualifier first, those of the last join
       // before the others.
@@ -284,8 +296,10 @@ List<NamedColumn> mergedColumns = new ArrayList<>();
     return replaceColumns(joined, replacements);
   }
 
-  private static Relation replaceColumns(Relation joined, Map<NamedColumn, List<NamedColumn>> replacements) {
-    List<NamedColumn> columns = joined.columns().stream()
+  private static Relation replaceColumns(
+      Relation joined, Map<NamedColumn, List<NamedColumn>> replacements) {
+    List<NamedColumn> columns =
+        joined.columns().stream()
             .flatMap(column -> replacements.getOrDefault(column, List.of(column)).stream())
             .toList();
     return new Relation(joined.plan(), columns, List.of());
@@ -303,7 +317,8 @@ List<NamedColumn> mergedColumns = new ArrayList<>();
   private List<NamedColumn> findCommonColumns() {
     return left.columns().stream()
         .filter(column -> !column.requiresQualifier())
-        .filter(column -> findRightName(column).isPresent()).toList();
+        .filter(column -> findRightName(column).isPresent())
+        .toList();
   }
 
   /** Returns the name of the right column whose declared name is that of {@code leftColumn}. */

@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
 
 /**
  * Binds a view with a column list over {@code *} that was stored before log format 4. Its text is
- * {@code SELECT * FROM (query) AS v(names)}, without the columns that {@code *} had at its creation.
+ * {@code SELECT * FROM (query) AS v(names)}, without the columns that {@code *} had at its
+ * creation.
  */
 final class PositionalViews {
   private PositionalViews() {}
@@ -33,7 +34,12 @@ final class PositionalViews {
             && table.tableAlias() != null
             && table.tableAlias().columnNames() != null
             && selectsStar(table.query())
-            && Syntax.getSourceText(view).equals("SELECT * FROM (%s) AS v%s".formatted(Syntax.getSourceText(table.query()), table.tableAlias().columnNames().getText()))
+            && Syntax.getSourceText(view)
+                .equals(
+                    "SELECT * FROM (%s) AS v%s"
+                        .formatted(
+                            Syntax.getSourceText(table.query()),
+                            table.tableAlias().columnNames().getText()))
         ? Optional.of(table)
         : Optional.empty();
   }
@@ -77,7 +83,10 @@ final class PositionalViews {
       IntStream.range(1, schema.fields().size())
           .filter(index -> !schema.isPartitionField(index))
           .max()
-          .ifPresent(index -> namesByLastColumn.put(scan.outputs().get(index), scan.tableName() + "." + schema.getField(index).name()));
+          .ifPresent(index ->
+              namesByLastColumn.put(
+                  scan.outputs().get(index),
+                  scan.tableName() + "." + schema.getField(index).name()));
     }
     return Lists.filter(source.columns(), NamedColumn::isReadable).reversed().stream()
         .skip(1)

@@ -117,7 +117,13 @@ final class QueryBinder {
       ViewDefinition view = ViewDefinition.decodeText(queryText);
       var statement =
           (QueryStatementContext) StatementParser.parseStatement(view.queryText(), view.dialect());
-      return state.bindInView(view, () -> PositionalViews.findColumnList(statement.query()).filter(_ -> view.sourceColumns().isEmpty()).map(table -> PositionalViews.bindColumnList(this, table)).orElseGet(() -> bindQuery(statement.query(), Scope.createEmpty(null))));
+      return state.bindInView(
+          view,
+          () ->
+              PositionalViews.findColumnList(statement.query())
+                  .filter(_ -> view.sourceColumns().isEmpty())
+                  .map(table -> PositionalViews.bindColumnList(this, table))
+                  .orElseGet(() -> bindQuery(statement.query(), Scope.createEmpty(null))));
     } catch (SqlException e) {
       throw new SqlException(
           e.getCode(), reference.getStart(), "In view \"%s\", %s".formatted(name, e.getMessage()));

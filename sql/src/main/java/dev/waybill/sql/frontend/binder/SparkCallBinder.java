@@ -172,7 +172,8 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
               .getCharColumns()
               .padOperands(new SparkPredicateBinder(binder, dialect).bindOperands(arguments)));
     } else if (name.equals("nullif")) {
-      return dialect.resolveCall(name, new SparkPredicateBinder(binder, dialect).bindOperands(arguments));
+      return dialect.resolveCall(
+          name, new SparkPredicateBinder(binder, dialect).bindOperands(arguments));
     } else if (name.equals("decode") && arguments.size() > 2) {
       return bindSearchedDecode(Lists.map(arguments, binder::bindExpression));
     } else if (name.equals("arrays_zip")) {

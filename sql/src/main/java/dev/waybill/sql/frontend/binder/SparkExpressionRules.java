@@ -1,8 +1,8 @@
 package dev.waybill.sql.frontend.binder;
 
-import dev.waybill.function.NanosecondRange;
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.function.NumericParameters;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.dialect.Dialect;

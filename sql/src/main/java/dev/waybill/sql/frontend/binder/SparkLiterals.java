@@ -1,16 +1,13 @@
 package dev.waybill.sql.frontend.binder;
 
-import org.antlr.v4.runtime.ParserRuleContext;
-import dev.waybill.function.NanosecondRange;
 import com.google.common.base.Strings;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.IntervalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.FunctionRegistry;
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.function.dialect.Dialect;
 import dev.waybill.function.spark.SparkIntervals;
 import dev.waybill.plan.expression.CoreFunction;
@@ -31,6 +28,9 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.antlr.v4.runtime.ParserRuleContext;
 
 /** Reads the numeric and typed literals of the Spark dialect. */
 final class SparkLiterals {
@@ -95,18 +95,27 @@ final class SparkLiterals {
    * Returns the TIMESTAMP_NS of a string or a TIMESTAMP_NTZ literal with more than six fractional
    * digits. Returns any other {@code value} of {@code syntax} unchanged.
    */
-  static Expression restoreNanoseconds(ParserRuleContext syntax, Expression value, Dialect dialect) {
-    if (!(value instanceof Literal literal) || !Set.of(Type.VARCHAR, Type.TIMESTAMP).contains(value.type())) {
+  static Expression restoreNanoseconds(
+      ParserRuleContext syntax, Expression value, Dialect dialect) {
+    if (!(value instanceof Literal literal)
+        || !Set.of(Type.VARCHAR, Type.TIMESTAMP).contains(value.type())) {
       return value;
     }
-    Matcher digits = SUBMICROSECOND_DIGITS.matcher(Syntax.unwrapExpression(syntax) instanceof TypedLiteralContext typed ? Syntax.getStringValue(typed.string()) : literal.text());
+    Matcher digits =
+        SUBMICROSECOND_DIGITS.matcher(
+            Syntax.unwrapExpression(syntax) instanceof TypedLiteralContext typed
+                ? Syntax.getStringValue(typed.string())
+                : literal.text());
     if (!digits.find()) {
       return value;
     }
-    Expression epochNanoseconds = FunctionRegistry.resolveCall(CoreFunction.ADD,
-        NanosecondRange.convertToEpochNanoseconds(dialect.createTryCast(value, Type.TIMESTAMP)),
-        Literal.of(Type.INTEGER, Long.parseLong(Strings.padEnd(digits.group(1), 3, '0'))));
-    Literal result = ConstantFolder.evaluateConstant(NanosecondRange.convertToTimestampNs(epochNanoseconds));
+    Expression epochNanoseconds =
+        FunctionRegistry.resolveCall(
+            CoreFunction.ADD,
+            NanosecondRange.convertToEpochNanoseconds(dialect.createTryCast(value, Type.TIMESTAMP)),
+            Literal.of(Type.INTEGER, Long.parseLong(Strings.padEnd(digits.group(1), 3, '0'))));
+    Literal result =
+        ConstantFolder.evaluateConstant(NanosecondRange.convertToTimestampNs(epochNanoseconds));
     return result.isNull() ? value : result;
   }
 

@@ -1,9 +1,9 @@
 package dev.waybill.sql.frontend.binder;
 
-import dev.waybill.function.NanosecondRange;
-import com.google.common.collect.Streams;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 
+import com.google.common.collect.Streams;
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.dialect.Dialect;
 import dev.waybill.plan.expression.Expression;
@@ -58,8 +58,7 @@ record SparkPredicateBinder(ExpressionBinder binder, Dialect dialect) {
       throw SqlException.createUnsupported(syntax, "Comparing a predicate without parentheses");
     }
     return padComparison(
-        dialect.resolveCall(
-            syntax.comparator().getText(), bindOperands(syntax.predicate())));
+        dialect.resolveCall(syntax.comparator().getText(), bindOperands(syntax.predicate())));
   }
 
   private Expression bindComparisonCall(String name, PredicateContext syntax) {
@@ -71,7 +70,11 @@ record SparkPredicateBinder(ExpressionBinder binder, Dialect dialect) {
     List<Expression> operands = Lists.map(syntaxes, binder::bindExpression);
     return operands.stream().noneMatch(NanosecondRange::hasNanoseconds)
         ? operands
-        : Streams.zip(syntaxes.stream(), operands.stream(), (syntax, operand) -> SparkLiterals.restoreNanoseconds(syntax, operand, dialect)).toList();
+        : Streams.zip(
+                syntaxes.stream(),
+                operands.stream(),
+                (syntax, operand) -> SparkLiterals.restoreNanoseconds(syntax, operand, dialect))
+            .toList();
   }
 
   private Expression padComparison(Expression comparison) {
@@ -80,7 +83,9 @@ record SparkPredicateBinder(ExpressionBinder binder, Dialect dialect) {
 
   private Expression bindInList(InContext syntax) {
     List<Expression> operands =
-        bindOperands(concatenate(List.<ParserRuleContext>of(syntax.predicate()), syntax.expressions().expression()));
+        bindOperands(
+            concatenate(
+                List.<ParserRuleContext>of(syntax.predicate()), syntax.expressions().expression()));
     CharColumns charColumns = binder.getState().getCharColumns();
     return dialect.resolveCall(
         "in",

@@ -1,0 +1,13 @@
+# The Spark dialect dropped nanoseconds in a comparison with a constant
+
+- **Found by:** the independent tester of the SQL fixes (a model).
+- **Symptom:** For a TIMESTAMP_NS `t` one nanosecond after midnight, `t > TIMESTAMP_NTZ '2024-01-01'` was false. So was
+  `t = '2024-01-01 00:00:00.000000001'`.
+- **Cause:** The first comparison truncated the column, and the second one only the string.
+- **Fix:** Beside a constant, the column is not truncated. A literal in a comparison, `IN`, `BETWEEN` or a simple `CASE`
+  retains nine fractional digits if another operand has nanoseconds.
+- **Failed attempts:** `5373a526` compared every `TIMESTAMP_NTZ` exactly. Then `t = coalesce(t, u)` lost rows, because
+  the common type of `t` and `u` has microseconds. Two columns are therefore still compared in their common type, as the
+  manual states. Making TIMESTAMP_NS the common type would fail for a stored year 9999.
+- **Cost:** None.
+- **Test:** `SparkDifferenceTest.preservesNanoseconds`.

@@ -1,0 +1,10 @@
+# A view's column list changed the keys of its NATURAL JOIN
+
+- **Found by:** the developer of the [fix for column lists](bug-view-column-list-changes-rows.md) (a model), as a lead.
+- **Symptom:** After one table gained a column that the other has, a view with a column list did not join on it. The
+  same view without a list did.
+- **Cause:** The added column has a reserved name inside such a view, which matched no other column.
+- **Fix:** `JoinBinder` matches the declared names. The original column retains its name and its index.
+- **Failed attempts:** None.
+- **Cost:** None.
+- **Test:** `ViewScopeTest.naturalJoinBelowAColumnListComparesAnAddedColumn`.
