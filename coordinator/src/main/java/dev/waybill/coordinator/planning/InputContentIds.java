@@ -163,7 +163,12 @@ public final class InputContentIds {
   private static String computeTableId(CatalogEntry entry, Submission submission) {
     return isIdentifiedByWrites(entry, submission)
         ? Catalog.getContentId(entry)
-        : computeDigest(entry.getQueryId() + " " + entry.getState().getSnapshotId());
+        : computeVersionId(entry, entry.getState().getSnapshotId());
+  }
+
+  /** Returns the {@link InputIdentity#tableId} of a snapshot that another run wrote. */
+  public static String computeVersionId(CatalogEntry entry, long snapshotId) {
+    return computeDigest(entry.getQueryId() + " " + snapshotId);
   }
 
   /**

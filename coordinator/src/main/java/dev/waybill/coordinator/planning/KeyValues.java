@@ -59,15 +59,7 @@ final class KeyValues {
                   .allMatch(bound -> bound.map(Origin::formatBound).equals(Optional.of(value))));
     }
 
-    /** Returns a lower bound of the keys, if a scanned table has one. */
-    Optional<Literal> findMinimum(Map<String, TableSnapshot> tables) {
-      return Optional.ofNullable(computeBounds(tables).minimum())
-          .filter(_ -> isKeyType(column.type()))
-          .map(bound ->
-              Literal.of(column.type(), bound instanceof byte[] ? formatBound(bound) : bound));
-    }
-
-    private ColumnBounds computeBounds(Map<String, TableSnapshot> tables) {
+    ColumnBounds computeBounds(Map<String, TableSnapshot> tables) {
       if (!(node instanceof Scan scan)) {
         return ColumnBounds.UNKNOWN;
       }

@@ -2,6 +2,7 @@ package dev.waybill.coordinator.planning;
 
 import com.google.protobuf.ByteString;
 import dev.waybill.coordinator.access.Rights;
+import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.write.TableCommitter;
@@ -46,6 +47,11 @@ public interface Planner {
   /** Returns the committer of the plans that have a write. */
   default TableCommitter getCommitter() {
     throw new UnsupportedOperationException("This planner creates no table writes");
+  }
+
+  /** Returns the earlier snapshots of the table of {@code entry} that are known to have its rows. */
+  default List<Long> listEquivalentSnapshotIds(Submission submission, CatalogEntry entry) {
+    return List.of();
   }
 
   /** Returns the input whose stored form is {@code content}. */

@@ -10,10 +10,12 @@ import dev.waybill.common.type.ParameterValue;
 import dev.waybill.coordinator.access.Privilege;
 import dev.waybill.coordinator.access.Rights;
 import dev.waybill.coordinator.query.TableInfo;
+import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.write.IcebergCommitter;
 import dev.waybill.coordinator.write.TableCommitter;
+import dev.waybill.coordinator.write.MaintenanceSnapshots;
 import dev.waybill.coordinator.write.TableLoader;
 import dev.waybill.coordinator.write.WritePlanner;
 import dev.waybill.plan.PlanPrinter;
@@ -155,6 +157,16 @@ public final class SqlPlanner implements Planner {
   @Override
   public TableCommitter getCommitter() {
     return new IcebergCommitter(loader);
+  }
+
+  @Override
+  public List<Long> listEquivalentSnapshotIds(Submission submission, CatalogEntry entry) {
+    long snapshotId = entry.getState().getSnapshotId();
+    return loader
+        .addCatalogs(submission)
+        .loadTable(entry.getName(), entry)
+        .map(table -> MaintenanceSnapshots.listEquivalentAncestors(table, snapshotId))
+        .orElse(List.of());
   }
 
   public TableLoader getTableLoader() {

@@ -13,6 +13,7 @@ import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.write.Compaction;
 import dev.waybill.coordinator.write.TableDefinitions;
 import dev.waybill.coordinator.write.WritePlanner;
+import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.sql.frontend.AnalyzedStatement;
@@ -161,13 +162,27 @@ final class StatementEffect {
     if (target != null && (isAppend || isOverwrite || writePlan.hasRowCopy())) {
       boundChange.setKeepsAllRows(isAppend || writePlan.getRowCopy() == WritePlan.RowCopy.ALL_ROWS);
     }
-    if (target != null && (isOverwrite || writePlan.hasRowCopy())) {
-      boundChange.setAppendsRows(
-          AppendedRows.isAppend(Objects.requireNonNull(write.input()).query(), write.name()));
+    if (target != null && !submission.getRunKey().isEmpty()) {
+      AnalyzedStatement.Query query = Objects.requireNonNull(write.input()).query();
+      boundChange.setIsIdempotent(
+          (isOverwrite || writePlan.hasRowCopy())
+              && new RewriteIdempotence(query, write.name(), readsClock).isProven());
     }
+    writePlan.setSelectsNoRows(
+        write.change() instanceof TableChange.ChangeRows && scansNoFile(plan, write.name()));
     return plan.withCatalogChange(
             boundChange.setIsBlindOverwrite(isOverwrite && target == null).build())
         .withWrite(writePlan.build());
+  }
+
+  private static boolean scansNoFile(ExecutablePlan plan, String tableName) {
+    return plan.stages().stream()
+        .allMatch(stage -> {
+          List<Scan> scans = stage.stage().root().findNodes(Scan.class);
+          ScanLayout layout = stage.scanLayout();
+          return scans.stream().noneMatch(scan -> scan.tableName().equals(tableName))
+              || (!stage.readsBuckets() && layout != null && layout.inputBytes() == 0);
+        });
   }
 
   /**

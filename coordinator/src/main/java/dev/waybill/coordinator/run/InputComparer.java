@@ -7,6 +7,7 @@ import dev.waybill.common.thread.Cancellation;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.InputContentIds;
 import dev.waybill.coordinator.record.CatalogChange;
+import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.state.Catalog;
@@ -153,11 +154,24 @@ final class InputComparer {
         change.getIsExternal() ? catalog.applyChange(write) : catalog.withEntry(name, null));
   }
 
+  /** Plans {@code writer}, which may have finished, on the current version of its table. */
+  CompletableFuture<PlanRecord> planPrecedingWriter(
+      ActiveStatement writer, InputVersions writerVersions) {
+    return CompletableFuture.completedFuture(context.state())
+        .thenApply(writerVersions::createCatalog)
+        .thenCompose(catalog -> planStatement(writer, catalog))
+        .thenApply(ExecutablePlan::record);
+  }
+
   private CompletableFuture<ExecutablePlan> planStatement(Catalog catalog) {
+    return planStatement(statement, catalog);
+  }
+
+  private CompletableFuture<ExecutablePlan> planStatement(ActiveStatement planned, Catalog catalog) {
     SourceSnapshots sources = statement.run.planner.getSnapshots();
     ClusterShape shape = queries.getClusterShape();
     return sources
-        .resolveTables(statement.record.getReadNamesList())
+        .resolveTables(planned.record.getReadNamesList())
         .thenApplyAsync(
             _ ->
                 Cancellation.runCancelable(
@@ -166,7 +180,7 @@ final class InputComparer {
                         context
                             .planner()
                             .planQuery(
-                                statement.submission,
+                                planned.submission,
                                 sources.snapshotSet,
                                 catalog,
                                 shape,
@@ -198,7 +212,7 @@ final class InputComparer {
         committedQueries.stream()
             .flatMap(query -> query.getContentIdsByInputMap().keySet().stream())
             .filter(
-                name -> plan == null || !plan.containsContentIdsByInput(name) || lacksTableId(name))
+                name -> plan == null || !plan.containsContentIdsByInput(name) || lacksTableId(name) || mayBeMaintained(name, plan))
             .filter(name -> !superseded.missingNames().contains(name))
             .distinct()
             .toList();
@@ -215,6 +229,20 @@ final class InputComparer {
         .thenApply(tableIds -> new InputComparison(versions, superseded, plan, error, tableIds));
   }
 
+  /** Returns whether a modification reads another version of a table that Waybill has written. */
+  private boolean mayBeMaintained(String name, PlanRecord plan) {
+    return isCommittedModification()
+        && context.state().getCatalog().entries().containsKey(name)
+        && !InputIdentity.areEquivalent(
+            committedQueries.getFirst().getContentIdsByInputOrDefault(name, ""),
+            plan.getContentIdsByInputOrThrow(name));
+  }
+
+  private boolean isCommittedModification() {
+    CatalogChange change = committedQueries.getFirst().getCatalogChange();
+    return !change.getBaseQueryId().isEmpty() && !change.getIsBlindOverwrite();
+  }
+
   private boolean lacksTableId(String name) {
     return statement.record.hasWrite()
         && committedQueries.getFirst().getSubmission().getRunOwnerId().isEmpty()
@@ -228,6 +256,7 @@ final class InputComparer {
     for (String name : names) {
       try {
         InputContentIds.findTableId(name, statement.submission, catalog, sources.snapshotSet)
+            .map(tableId -> ignoreMaintenance(catalog.entries().get(name), tableId))
             .ifPresent(tableId -> tableIds.put(name, translateTableId(name, tableId)));
       } catch (WaybillException e) {
         if (e.getCode().isRetryable()) {
@@ -236,6 +265,27 @@ final class InputComparer {
       }
     }
     return tableIds;
+  }
+
+  /**
+   * Returns the id of the version that a modification read if {@code entry} still has its rows, and
+   * otherwise {@code tableId}.
+   */
+  private String ignoreMaintenance(@Nullable CatalogEntry entry, String tableId) {
+    if (entry == null
+        || !isCommittedModification()
+        || !tableId.equals(
+            InputContentIds.computeVersionId(entry, entry.getState().getSnapshotId()))) {
+      return tableId;
+    }
+    InputIdentity earlier =
+        InputIdentity.parseText(
+            committedQueries.getFirst().getContentIdsByInputOrDefault(entry.getName(), ""));
+    return context.planner().listEquivalentSnapshotIds(statement.submission, entry).stream()
+        .map(snapshotId -> InputContentIds.computeVersionId(entry, snapshotId))
+        .filter(earlier::hasTableId)
+        .findFirst()
+        .orElse(tableId);
   }
 
   /**

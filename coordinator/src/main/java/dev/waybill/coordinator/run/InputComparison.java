@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param plan null if planning failed or was unnecessary
  * @param tableIds the {@link InputIdentity#tableId} of each earlier input that {@code plan} lacks,
- *     or that a write before format version 4 read
+ *     that a write before format version 4 read, or that maintenance may have changed
  */
 record InputComparison(
     InputVersions versions,

@@ -2,6 +2,7 @@ package dev.waybill.coordinator.run;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CatalogVersion;
 import dev.waybill.coordinator.record.PlanRecord;
@@ -17,6 +18,7 @@ import dev.waybill.coordinator.state.ClockKeys;
 import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.state.QueryRecords;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -258,14 +261,19 @@ final class RepetitionPreview {
               statement,
               isChanged,
               ClockKeys.advanceKey(Catalog.findWrittenContentId(committed.getFirst()), clockKey));
+          List<ActiveStatement> removals = new ArrayList<>();
           if (statement.record.getWrite().getKind() == TableWrite.Kind.CREATE) {
             repeatedCreations.putIfAbsent(target.getName(), statement);
           } else if (!repetition.getIsTableRecreated() && isNamed(statement)) {
-            checkNamedModification(statement, target, committed.getFirst());
+            recordNamedModification(statement, target, committed.getFirst());
+            removals.addAll(listSkippedRemovals(statement, target, committed.getFirst()));
           }
-          if (hasCurrentTable) {
+          if (hasCurrentTable || !removals.isEmpty()) {
             return planWrite(statement, inputs, committed)
                 .thenCompose(planned -> planOverwrite(statement, planned, committed))
+                .thenCompose(plan ->
+                    verifySkippedRemovals(statement, plan.orElse(null), removals)
+                        .thenApply(_ -> plan.filter(_ -> hasCurrentTable)))
                 .thenCompose(
                     plan -> verifyCommit(statement, repetition, plan.orElse(null), followsRewrite));
           }
@@ -275,7 +283,7 @@ final class RepetitionPreview {
     return CompletableFuture.completedFuture(null);
   }
 
-  private void checkNamedModification(
+  private void recordNamedModification(
       ActiveStatement statement, WriteTarget target, QuerySummary committed) {
     // After an overwrite, a named DELETE, UPDATE or MERGE repeats although it is unchanged.
     if (!committed.getCatalogChange().getIsBlindOverwrite()
@@ -285,13 +293,68 @@ final class RepetitionPreview {
     if (WriteTarget.removesRows(statement, committed)) {
       repeatedRemovals.putIfAbsent(target.getName(), statement);
     }
-    target
-        .streamRemovalsBeforeAppend(committed)
+  }
+
+  /** Returns the removals that do not repeat, although {@code statement} may rely on them. */
+  private List<ActiveStatement> listSkippedRemovals(
+      ActiveStatement statement, WriteTarget target, QuerySummary committed) {
+    TableWrite write = statement.record.getWrite();
+    if (write.getChangesSelectedRows()
+        || write.getKeepsRows()
+        || write.getKind() == TableWrite.Kind.DROP
+        || (RunRecords.hasSameText(committed.getSubmission(), statement)
+            && replacesOwnRows(committed.getCatalogChange()))) {
+      return List.of();
+    }
+    return target
+        .streamPrecedingRemovals(committed)
         .filter(removal -> isNamed(removal) || Scripts.isSameFile(removal.record, statement.record))
         .filter(
             removal -> findExpectedVersion(removal).filter(PendingVersions::isPending).isEmpty())
-        .findFirst()
-        .ifPresent(removal -> refuseBesideUnchanged(statement, removal));
+        .toList();
+  }
+
+  private static boolean replacesOwnRows(CatalogChange change) {
+    return change.getIsBlindOverwrite() || change.getIsIdempotent();
+  }
+
+  /**
+   * Refuses {@code statement} unless its {@code plan} is known to replace its earlier rows, or each
+   * of {@code removals} to remove none.
+   */
+  private CompletableFuture<Void> verifySkippedRemovals(
+      ActiveStatement statement, @Nullable PlanRecord plan, List<ActiveStatement> removals) {
+    if (removals.isEmpty() || (plan != null && replacesOwnRows(plan.getCatalogChange()))) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return selectsNoRows(statement, removals.getFirst())
+        .thenCompose(isEmpty -> {
+          if (isEmpty) {
+            return verifySkippedRemovals(statement, plan, removals.subList(1, removals.size()));
+          }
+          refuseBesideUnchanged(statement, removals.getFirst());
+          return CompletableFuture.completedFuture(null);
+        });
+  }
+
+  /** Completes with true only if the committed {@code removal} would now select no row. */
+  private CompletableFuture<Boolean> selectsNoRows(
+      ActiveStatement statement, ActiveStatement removal) {
+    InputVersions versions = InputVersions.of(removal, this::findExpectedVersion);
+    Submission earlier = Objects.requireNonNull(removal.lastCommit).getSubmission();
+    if (!removal.record.getWrite().getChangesSelectedRows()
+        || !RunRecords.hasSameText(earlier, removal)
+        || versions.versionsByName().values().stream()
+            .anyMatch(version -> PendingVersions.isPending(version) || version.getIsSuperseded())) {
+      return CompletableFuture.completedFuture(false);
+    }
+    var comparer = new InputComparer(context, queries, statement, versions, List.of());
+    // With another now(), its condition is not the one that preceded the earlier write.
+    return planIfPossible(statement, () -> comparer.planPrecedingWriter(removal, versions))
+        .thenApply(plan ->
+            plan.map(PlanRecord::getWrite)
+                .filter(write -> write.getSelectsNoRows() && !write.getReadsClock())
+                .isPresent());
   }
 
   /**
@@ -303,7 +366,7 @@ final class RepetitionPreview {
         unchanged.index < write.index && Scripts.isSameFile(unchanged.record, write.record);
     String message =
         precedesInFile
-            ? "%3$s would append to %2$s again, because the preceding %1$s does not repeat while it is unchanged or --rerun omits it. Use another run id to run both"
+            ? "%3$s may add its rows to %2$s a second time, because the preceding %1$s does not repeat while it is unchanged or --rerun omits it. Use another run id to run both"
             : "--rerun also names %1$s, which writes %2$s too, but would not repeat, because its text and inputs are unchanged. Use another run id to run both, or omit --rerun %1$s to repeat only %3$s";
     refusals.putIfAbsent(
         write,
@@ -349,10 +412,16 @@ final class RepetitionPreview {
             .toList();
     var comparer = new InputComparer(context, queries, statement, inputs.versions(), committed);
     // The statement reports a remaining error when it executes.
+    return planIfPossible(statement, () -> comparer.planAfterWriters(writers));
+  }
+
+  /** Completes with nothing if {@code planning} fails, or {@code statement} finishes meanwhile. */
+  private CompletableFuture<Optional<PlanRecord>> planIfPossible(
+      ActiveStatement statement, Supplier<CompletableFuture<PlanRecord>> planning) {
     return statement
         .run
         .planner
-        .planWithPermit(statement, () -> comparer.planAfterWriters(writers))
+        .planWithPermit(statement, planning)
         .handleAsync((plan, _) -> Optional.ofNullable(plan), context.eventLoop())
         .applyToEither(statement.started.thenApply(_ -> Optional.empty()), plan -> plan);
   }

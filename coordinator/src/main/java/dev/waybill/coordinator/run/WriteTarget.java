@@ -244,16 +244,12 @@ final class WriteTarget {
   }
 
   /**
-   * If {@code write} is an append, returns the preceding overwrites and row changes that have not
-   * executed again since.
+   * Returns the preceding overwrites and row changes that have not executed again since {@code
+   * write}.
    */
-  Stream<ActiveStatement> streamRemovalsBeforeAppend(QuerySummary write) {
+  Stream<ActiveStatement> streamPrecedingRemovals(QuerySummary write) {
     return statement.run.getWriters(getName()).stream()
-        .takeWhile(writer ->
-            writer.index < statement.index
-                && (isAppend(statement, write)
-                    || write.getCatalogChange().getKeepsAllRows()
-                    || write.getCatalogChange().getAppendsRows()))
+        .takeWhile(writer -> writer.index < statement.index)
         .filter(writer ->
             writer.lastCommit != null
                 && getOrderKey(writer.lastCommit) <= getOrderKey(write)
@@ -371,9 +367,15 @@ final class WriteTarget {
         || write.getCatalogChange().getIsBlindOverwrite();
   }
 
+  /** Before format version 4, a CREATE that read its table did not record which rows it kept. */
   private static boolean mayOmitRows(QuerySummary write) {
-    return write.getCatalogChange().hasKeepsAllRows()
-        && !write.getCatalogChange().getKeepsAllRows();
+    CatalogChange change = write.getCatalogChange();
+    return change.hasKeepsAllRows()
+        ? !change.getKeepsAllRows()
+        : !change.getIsInPlace()
+            && !change.getIsDrop()
+            && !change.getBaseQueryId().isEmpty()
+            && change.getSourceName().isEmpty();
   }
 
   static boolean isAppend(ActiveStatement writer, QuerySummary write) {

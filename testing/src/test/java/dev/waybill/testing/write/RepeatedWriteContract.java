@@ -45,6 +45,21 @@ abstract class RepeatedWriteContract extends WriteFixture {
   }
 
   @Test
+  void repeatsNoAppendAfterTheMaintenanceOfItsInput() {
+    runSql("CREATE TABLE @s AS SELECT 1 AS v", "INSERT INTO @s VALUES (2)");
+    runSql("CREATE TABLE @t (v INTEGER)");
+    String append = "a: INSERT INTO @t SELECT v FROM @s";
+    runNight(1, append);
+
+    for (String maintenance : List.of("OPTIMIZE @s", "ALTER TABLE @s ADD COLUMN w INTEGER")) {
+      runSql(maintenance);
+      assertThat(describeOutcomes(runNight(1, List.of("a"), append))).containsExactly("a reused");
+    }
+    runSql("INSERT INTO @s VALUES (3, 0)", "OPTIMIZE @s");
+    assertThat(runNight(1, append)).containsExactly("a WRITE_ALREADY_COMMITTED");
+  }
+
+  @Test
   void appliesEachModificationOnce() {
     String[] night = {TOTAL, INSERT, "update: UPDATE @t SET v = v * 10 WHERE day = :day", CREATE};
     writeFeed(1, 1);

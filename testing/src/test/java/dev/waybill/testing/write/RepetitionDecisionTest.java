@@ -321,7 +321,28 @@ class RepetitionDecisionTest extends WriteFixture {
 
     runNight(1, List.of("a#2", "a"), script);
 
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2]]");
+  }
+
+  @Test
+  void rerunsAnUpsertAfterADeletionThatBoundsDoNotExclude() {
+    runSql(PARTITIONED);
+
+    rerunWithLateRow(
+        "a: DELETE FROM t WHERE v % 10 = 0; INSERT INTO t FROM feed ANTI JOIN t USING (v)");
+
     ExpectedFailure.verifyOutcome(runSql("SELECT v FROM t ORDER BY v"), "[[1], [2]]", "[[1]]");
+  }
+
+  @Test
+  void refusesARewriteThatAnEditHasTurnedIntoAnAppend() {
+    runSql(PARTITIONED);
+    String script = "a: TRUNCATE t; CREATE OR REPLACE TABLE t AS FROM t UNION FROM feed";
+    writeFeed(1, 1);
+    runNight(1, script);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a"), script.replace("UNION", "UNION ALL"))))
+        .containsExactly("a#1 reused", "a WRITE_ALREADY_COMMITTED");
   }
 
   @Test
@@ -458,7 +479,7 @@ class RepetitionDecisionTest extends WriteFixture {
     rerunWithLateRow(
         "a: DELETE FROM t WHERE p = 1; CREATE OR REPLACE TABLE t AS FROM t WHERE v % 10 <> 0 UNION ALL FROM feed");
 
-    ExpectedFailure.verifyOutcome(runSql("SELECT v FROM t ORDER BY v"), "[[1]]", "[[1], [1], [2]]");
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1]]");
   }
 
   @Test

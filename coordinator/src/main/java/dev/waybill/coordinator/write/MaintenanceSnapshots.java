@@ -1,0 +1,34 @@
+package dev.waybill.coordinator.write;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+
+/** Recognizes the snapshots of OPTIMIZE and ADD COLUMN, which add and remove no row. */
+public final class MaintenanceSnapshots {
+  private MaintenanceSnapshots() {}
+
+  /** Returns the ancestors of {@code snapshotId} that are known to have its rows. */
+  public static List<Long> listEquivalentAncestors(TargetTable table, long snapshotId) {
+    List<Long> ancestorIds = new ArrayList<>();
+    Snapshot snapshot = table.metadata().snapshot(snapshotId);
+    while (snapshot != null
+        && snapshot.parentId() != null
+        && keepsRows(snapshot)
+        && !ancestorIds.contains(snapshot.parentId())) {
+      ancestorIds.add(snapshot.parentId());
+      snapshot = table.metadata().snapshot(snapshot.parentId());
+    }
+    return ancestorIds;
+  }
+
+  /** Other engines may omit the counts from the summary of an append. */
+  private static boolean keepsRows(Snapshot snapshot) {
+    return DataOperations.REPLACE.equals(snapshot.operation())
+        || (DataOperations.APPEND.equals(snapshot.operation())
+            && LaterWrites.getSummary(snapshot).containsKey(SnapshotSummary.TOTAL_DATA_FILES_PROP)
+            && !LaterWrites.getSummary(snapshot).containsKey(SnapshotSummary.ADDED_FILES_PROP));
+  }
+}

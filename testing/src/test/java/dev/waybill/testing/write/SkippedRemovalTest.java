@@ -1,0 +1,114 @@
+package dev.waybill.testing.write;
+
+import static dev.waybill.testing.TestRuns.describeOutcomes;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Reruns of a write whose file begins with a removal that does not repeat. */
+class SkippedRemovalTest extends WriteFixture {
+  private static final String DELETION = "DELETE FROM $t WHERE p = 1; ";
+  private static final String CREATION = "CREATE OR REPLACE TABLE $t AS ";
+  private static final String OVERWRITE = "INSERT OVERWRITE $t ";
+  private static final String REFUSED = "WRITE_ALREADY_COMMITTED [[1]]";
+  private static final String REPAIRED = "executed [[1], [2]]";
+
+  @Test
+  void refusesARewriteThatReadsItsEarlierRows() {
+    verifyReruns(
+        DELETION,
+        REFUSED,
+        CREATION + "FROM $t WHERE v % 10 <> 0 UNION ALL FROM feed",
+        CREATION + "FROM $t WHERE p <> 2 UNION ALL FROM feed",
+        CREATION + "FROM $t WHERE p <> 1 OR v > 0 UNION ALL FROM feed",
+        CREATION + "FROM $t WHERE p <> 1 UNION ALL FROM $t WHERE p = 1 UNION ALL FROM feed",
+        CREATION + "SELECT $t.* FROM $t JOIN (SELECT 1 AS p) USING (p) UNION ALL FROM feed",
+        CREATION + "FROM $t WHERE v NOT IN (SELECT v FROM feed WHERE v > 1) UNION ALL FROM feed",
+        CREATION + "FROM $t WHERE v NOT IN (SELECT v + 5 FROM feed) UNION ALL FROM feed",
+        CREATION + "FROM $t WHERE v IN (SELECT v FROM feed) UNION ALL FROM feed",
+        CREATION + "SELECT sum(v)::BIGINT AS v, p FROM (FROM $t UNION ALL FROM feed) GROUP BY p",
+        CREATION + "FROM $t UNION SELECT v, day + (year(now()) < 0)::INTEGER FROM feed",
+        CREATION + "SELECT v + 1 AS v, p FROM (FROM $t UNION SELECT v - 1, day FROM feed)",
+        CREATION + "SELECT coalesce(o.v, 0) + feed.v AS v, day AS p FROM $t o FULL JOIN feed ON p = day",
+        CREATION + "FROM $t ANTI JOIN feed ON nullif(p, 1) = nullif(day, 1) UNION ALL FROM feed",
+        OVERWRITE + "FROM $t WHERE v < 10 UNION ALL FROM feed",
+        OVERWRITE + "FROM feed WHERE v NOT IN (SELECT v FROM $t)");
+  }
+
+  @Test
+  void repeatsARewriteThatReplacesItsEarlierRows() {
+    verifyReruns(
+        DELETION,
+        REPAIRED,
+        CREATION + "FROM $t WHERE p <> 1 UNION ALL FROM feed",
+        CREATION + "FROM $t WHERE p > 1 UNION ALL FROM feed",
+        CREATION + "FROM $t WHERE p <> :day OR p IS NULL UNION ALL FROM feed WHERE day = :day",
+        CREATION + "FROM $t WHERE p IS DISTINCT FROM :day UNION ALL SELECT v, :day FROM feed",
+        CREATION + "FROM $t WHERE p NOT BETWEEN 0 AND 3 UNION ALL FROM feed WHERE day BETWEEN 0 AND 3",
+        CREATION + "FROM $t WHERE p NOT IN (1, 5) UNION ALL FROM feed WHERE day IN (1, 5)",
+        CREATION + "SELECT v, day AS p FROM feed UNION ALL FROM $t WHERE p <> 1",
+        CREATION + "FROM $t WHERE v NOT IN (SELECT v FROM feed) UNION ALL FROM feed",
+        CREATION + "FROM $t WHERE p NOT IN (SELECT DISTINCT day FROM feed) UNION ALL FROM feed",
+        CREATION + "FROM $t WHERE NOT EXISTS (FROM feed WHERE feed.v = $t.v) UNION ALL FROM feed",
+        CREATION + "FROM $t ANTI JOIN feed USING (v) UNION ALL FROM feed",
+        CREATION + "SELECT $t.* FROM $t LEFT JOIN feed f ON f.v = $t.v WHERE f.v IS NULL UNION ALL FROM feed",
+        CREATION + "WITH s AS (FROM feed WHERE day = :day) FROM $t WHERE v NOT IN (SELECT v FROM s) UNION ALL FROM s",
+        CREATION + "FROM $t UNION FROM feed",
+        CREATION + "SELECT DISTINCT ON (v) * FROM (FROM $t UNION ALL FROM feed)",
+        CREATION + "FROM (FROM $t UNION ALL FROM feed) QUALIFY row_number() OVER (PARTITION BY v ORDER BY p) = 1",
+        OVERWRITE + "FROM $t UNION FROM feed",
+        OVERWRITE + "FROM $t WHERE p <> 1 UNION ALL FROM feed",
+        OVERWRITE + "FROM $t WHERE p <> :day UNION ALL FROM feed WHERE day = :day",
+        OVERWRITE + "PARTITION (p = 1) SELECT v FROM feed WHERE v NOT IN (SELECT v FROM $t WHERE p < 1)",
+        OVERWRITE + "PARTITION (p = 1) SELECT v FROM (FROM $t WHERE p = 0) FULL JOIN feed USING (v)");
+  }
+
+  @Test
+  void repeatsAWriteAfterARemovalThatSelectsNoRow() {
+    verifyReruns(
+        "DELETE FROM $t WHERE p < :day - 30; UPDATE $t SET v = 0 WHERE v < 0; ",
+        REPAIRED,
+        "INSERT INTO $t FROM feed WHERE v NOT IN (SELECT v FROM $t)",
+        CREATION + "SELECT v, coalesce(day, p) AS p FROM $t FULL JOIN feed USING (v)");
+  }
+
+  @Test
+  void refusesAnAppendIfAnyRemovalMaySelectItsRows() {
+    verifyReruns(
+        "DELETE FROM $t WHERE p < 0; ",
+        REFUSED,
+        DELETION + "INSERT INTO $t FROM feed",
+        "DELETE FROM $t WHERE v % 2 = 1; INSERT INTO $t FROM feed",
+        "DELETE FROM $t; INSERT INTO $t FROM feed",
+        "DELETE FROM $t WHERE v = epoch_us(now()); INSERT INTO $t FROM feed");
+  }
+
+  /** Runs each of {@code scripts} after {@code prefix} on its own table, and reruns it with a late row. */
+  private void verifyReruns(String prefix, String expected, String... scripts) {
+    List<String> names = IntStream.range(0, scripts.length).mapToObj(index -> "t" + index).toList();
+    String[] files = new String[scripts.length];
+    for (int index = 0; index < scripts.length; index++) {
+      String name = names.get(index);
+      runSql("CREATE TABLE %s (v BIGINT, p INTEGER) PARTITIONED BY (p)".formatted(name));
+      files[index] = ("$t: " + prefix + scripts[index]).replace("$t", name);
+    }
+    writeFeed(1, 1);
+    runNight(1, files);
+    writeFeed(1, 2);
+
+    List<String> outcomes = describeOutcomes(runNight(1, names, files));
+
+    assertSoftly(softly -> {
+      List<String> lastOutcomes = outcomes.stream().filter(text -> !text.contains("#")).toList();
+      for (int index = 0; index < scripts.length; index++) {
+        String rows = runSql("SELECT v FROM %s ORDER BY v".formatted(names.get(index)));
+        softly
+            .assertThat(lastOutcomes.get(index) + " " + rows)
+            .as(files[index])
+            .isEqualTo(names.get(index) + " " + expected);
+      }
+    });
+  }
+}
