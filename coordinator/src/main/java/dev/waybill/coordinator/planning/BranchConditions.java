@@ -3,6 +3,7 @@ package dev.waybill.coordinator.planning;
 import dev.waybill.common.type.Type;
 import dev.waybill.coordinator.planning.PlanBranches.Branch;
 import dev.waybill.function.ConstantFolder;
+import dev.waybill.function.SpecialForms;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.ComparisonOperator;
@@ -33,7 +34,7 @@ final class BranchConditions {
   BranchConditions(Branch branch, Map<String, TableSnapshot> tables) {
     this.branch = branch;
     this.tables = tables;
-    facts = Lists.map(branch.conditions(), ConstantFolder::foldConstants);
+    facts = Lists.map(branch.conditions(), BranchConditions::normalizeCondition);
     for (Expression fact : facts) {
       constants.put(fact, Literal.TRUE);
       Comparison comparison = Comparison.match(fact);
@@ -65,10 +66,7 @@ final class BranchConditions {
   private boolean isNeverNull(Expression value) {
     return value instanceof Column column
         && (facts.stream().anyMatch(fact -> ExpressionProperties.rejectsNulls(fact, List.of(column)))
-            || branch.scans().stream()
-                .filter(scan -> scan.outputs().contains(column))
-                .anyMatch(
-                    scan -> !new KeyValues.Origin(scan, column).computeBounds(tables).mayHaveNull()));
+            || streamOrigins(column).anyMatch(origin -> !origin.computeBounds(tables).mayHaveNull()));
   }
 
   /** Includes a cast to a narrower integer, which fails instead of changing a value. */
@@ -84,7 +82,40 @@ final class BranchConditions {
 
   private Expression foldCondition(Expression condition) {
     return ConstantFolder.foldConstants(
-        Expressions.substitute(ConstantFolder.foldConstants(condition), constants));
+        Expressions.substitute(normalizeCondition(condition), constants));
+  }
+
+  private static Expression normalizeCondition(Expression condition) {
+    return removeRedundantCasts(ConstantFolder.foldConstants(condition));
+  }
+
+  /** Equal conditions on a source and its target may differ in the widths of their integers. */
+  private static Expression removeRedundantCasts(Expression expression) {
+    Expression rewritten =
+        Expressions.mapArguments(expression, BranchConditions::removeRedundantCasts);
+    Comparison comparison = Comparison.match(rewritten);
+    if (comparison != null && comparison.value().type().isInteger()) {
+      Expression value = removeLosslessCasts(comparison.value());
+      Expression bound = SpecialForms.createCast(comparison.literal(), value.type());
+      return value.type().isInteger() && ConstantFolder.foldConstants(bound) instanceof Literal literal
+          ? new Comparison(comparison.operator(), value, literal).toExpression()
+          : rewritten;
+    }
+    Expression operand = removeLosslessCasts(rewritten);
+    return operand.type().equals(rewritten.type()) ? operand : rewritten;
+  }
+
+  private Stream<KeyValues.Origin> streamOrigins(Column column) {
+    return branch.scans().stream()
+        .filter(scan -> scan.outputs().contains(column))
+        .map(scan -> new KeyValues.Origin(scan, column));
+  }
+
+  private Expression replaceConstantColumn(Column column) {
+    return streamOrigins(column)
+        .<Expression>flatMap(origin -> origin.findOnlyValue(tables).stream())
+        .findFirst()
+        .orElse(column);
   }
 
   private boolean excludesResult(Expression condition, boolean result) {
@@ -97,6 +128,10 @@ final class BranchConditions {
       return arguments.stream().anyMatch(argument -> excludesResult(argument, result));
     } else if (Expressions.isForm(condition, result ? Form.OR : Form.AND)) {
       return arguments.stream().allMatch(argument -> excludesResult(argument, result));
+    } else if (ConstantFolder.foldConstants(
+            Expressions.mapColumns(condition, this::replaceConstantColumn))
+        instanceof Literal literal) {
+      return excludesResult(literal, result);
     }
     Expression negation = negateCondition(condition);
     return facts.contains(result ? negation : condition)

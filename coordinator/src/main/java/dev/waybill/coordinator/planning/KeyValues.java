@@ -59,6 +59,14 @@ final class KeyValues {
                   .allMatch(bound -> bound.map(Origin::formatBound).equals(Optional.of(value))));
     }
 
+    /** Returns the key of all rows, if the bounds of a scanned table prove that they have one. */
+    Optional<Literal> findOnlyValue(Map<String, TableSnapshot> tables) {
+      return Optional.ofNullable(computeBounds(tables).minimum())
+          .filter(bound -> isKeyType(column.type()) && hasOnlyValue(formatBound(bound), tables))
+          .map(bound ->
+              Literal.of(column.type(), bound instanceof byte[] ? formatBound(bound) : bound));
+    }
+
     ColumnBounds computeBounds(Map<String, TableSnapshot> tables) {
       if (!(node instanceof Scan scan)) {
         return ColumnBounds.UNKNOWN;

@@ -335,6 +335,16 @@ class RepetitionDecisionTest extends WriteFixture {
   }
 
   @Test
+  void refusesTheRerunOfAMergeThatDoesNotMatchItsInsertedRows() {
+    runSql(PARTITIONED);
+
+    rerunWithLateRow(
+        "a: DELETE FROM t WHERE p = 1; MERGE INTO t USING feed ON t.v = feed.v AND p < 1 WHEN NOT MATCHED THEN INSERT VALUES (feed.v, day)");
+
+    ExpectedFailure.verifyOutcome(runSql("SELECT v FROM t ORDER BY v"), "[[1]]", "[[1], [1], [2]]");
+  }
+
+  @Test
   void refusesARewriteThatAnEditHasTurnedIntoAnAppend() {
     runSql(PARTITIONED);
     String script = "a: TRUNCATE t; CREATE OR REPLACE TABLE t AS FROM t UNION FROM feed";

@@ -55,6 +55,8 @@ class SkippedRemovalTest extends WriteFixture {
         CREATION + "FROM $t ANTI JOIN feed USING (v) UNION ALL FROM feed",
         CREATION + "SELECT $t.* FROM $t LEFT JOIN feed f ON f.v = $t.v WHERE f.v IS NULL UNION ALL FROM feed",
         CREATION + "WITH s AS (FROM feed WHERE day = :day) FROM $t WHERE v NOT IN (SELECT v FROM s) UNION ALL FROM s",
+        CREATION + "FROM $t WHERE v % 10 < 1 OR v >= 9 UNION ALL FROM feed WHERE v::BIGINT % 10 >= 1",
+        "CREATE TEMPORARY TABLE $t_new AS FROM feed; " + CREATION + "FROM $t WHERE p <> 1 UNION ALL FROM $t_new",
         CREATION + "FROM $t UNION FROM feed",
         CREATION + "SELECT DISTINCT ON (v) * FROM (FROM $t UNION ALL FROM feed)",
         CREATION + "FROM (FROM $t UNION ALL FROM feed) QUALIFY row_number() OVER (PARTITION BY v ORDER BY p) = 1",
