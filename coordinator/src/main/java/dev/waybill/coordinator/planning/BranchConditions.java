@@ -12,11 +12,11 @@ import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.expression.SpecialForm.Form;
+import dev.waybill.sql.cost.FilePruner;
 import dev.waybill.sql.rewrite.Comparison;
 import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
-import dev.waybill.sql.cost.FilePruner;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.HashMap;
 import java.util.List;
@@ -51,7 +51,9 @@ final class BranchConditions {
     return excludesResult(foldCondition(condition), true);
   }
 
-  /** Returns true only if {@code condition} is TRUE for every row, or NULL if {@code allowsNull}. */
+  /**
+   * Returns true only if {@code condition} is TRUE for every row, or NULL if {@code allowsNull}.
+   */
   boolean isAlwaysTrue(Expression condition, boolean allowsNull) {
     Expression folded = foldCondition(condition);
     boolean isNullSafe = Expressions.isCall(folded, CoreFunction.IS_NOT_DISTINCT_FROM);
@@ -65,8 +67,10 @@ final class BranchConditions {
 
   private boolean isNeverNull(Expression value) {
     return value instanceof Column column
-        && (facts.stream().anyMatch(fact -> ExpressionProperties.rejectsNulls(fact, List.of(column)))
-            || streamOrigins(column).anyMatch(origin -> !origin.computeBounds(tables).mayHaveNull()));
+        && (facts.stream()
+                .anyMatch(fact -> ExpressionProperties.rejectsNulls(fact, List.of(column)))
+            || streamOrigins(column)
+                .anyMatch(origin -> !origin.computeBounds(tables).mayHaveNull()));
   }
 
   /** Includes a cast to a narrower integer, which fails instead of changing a value. */
@@ -76,7 +80,9 @@ final class BranchConditions {
             && expression.type().isInteger()
             && expression.arguments().getFirst().type().isInteger();
     Expression operand =
-        isIntegerCast ? expression.arguments().getFirst() : CopiedRows.removeLosslessCast(expression);
+        isIntegerCast
+            ? expression.arguments().getFirst()
+            : CopiedRows.removeLosslessCast(expression);
     return operand.equals(expression) ? expression : removeLosslessCasts(operand);
   }
 
@@ -97,7 +103,8 @@ final class BranchConditions {
     if (comparison != null && comparison.value().type().isInteger()) {
       Expression value = removeLosslessCasts(comparison.value());
       Expression bound = SpecialForms.createCast(comparison.literal(), value.type());
-      return value.type().isInteger() && ConstantFolder.foldConstants(bound) instanceof Literal literal
+      return value.type().isInteger()
+              && ConstantFolder.foldConstants(bound) instanceof Literal literal
           ? new Comparison(comparison.operator(), value, literal).toExpression()
           : rewritten;
     }

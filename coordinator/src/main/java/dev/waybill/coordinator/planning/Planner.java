@@ -49,7 +49,9 @@ public interface Planner {
     throw new UnsupportedOperationException("This planner creates no table writes");
   }
 
-  /** Returns the earlier snapshots of the table of {@code entry} that are known to have its rows. */
+  /**
+   * Returns the earlier snapshots of the table of {@code entry} that are known to have its rows.
+   */
   default List<Long> listEquivalentSnapshotIds(Submission submission, CatalogEntry entry) {
     return List.of();
   }

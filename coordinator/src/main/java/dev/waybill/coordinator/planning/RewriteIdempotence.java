@@ -6,11 +6,11 @@ import dev.waybill.coordinator.planning.PlanBranches.Branch;
 import dev.waybill.coordinator.planning.PlanBranches.JoinedInput;
 import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.SpecialForms;
-import dev.waybill.plan.expression.WindowFunctionKind;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.ComparisonOperator;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.expression.WindowFunctionKind;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
@@ -86,8 +86,8 @@ final class RewriteIdempotence {
     var conditions = new BranchConditions(added, query.tables());
     return reader.conditions().stream()
             .filter(condition -> Joins.readsOnly(condition, storedValues.keySet()))
-            .anyMatch(
-                condition -> conditions.isNeverTrue(Expressions.substitute(condition, storedValues)))
+            .anyMatch(condition ->
+                conditions.isNeverTrue(Expressions.substitute(condition, storedValues)))
         || reader.joins().stream()
             .filter(input -> rejectsMatches(reader, input))
             .anyMatch(input -> matchesSourceRow(input, storedValues, added, conditions));
@@ -180,7 +180,8 @@ final class RewriteIdempotence {
     return switch (node) {
       case Project _, Filter _, Sort _, GroupTopN _ ->
           isDeduplicated(node.inputs().getFirst(), copy);
-      case Aggregate aggregate -> aggregate.calls().isEmpty() && isStableKey(aggregate.keys(), aggregate.input());
+      case Aggregate aggregate ->
+          aggregate.calls().isEmpty() && isStableKey(aggregate.keys(), aggregate.input());
       case Window window ->
           window.calls().stream()
                   .anyMatch(call ->
@@ -196,7 +197,8 @@ final class RewriteIdempotence {
         .flatMap(term -> Stream.ofNullable(Comparison.match(ConstantFolder.foldConstants(term))))
         .anyMatch(comparison ->
             comparison.value().equals(rowNumber)
-                && (comparison.operator() == ComparisonOperator.EQUAL || comparison.operator().isUpperBound())
+                && (comparison.operator() == ComparisonOperator.EQUAL
+                    || comparison.operator().isUpperBound())
                 && KeyValues.formatValue(comparison.literal()).equals(Optional.of("1")));
   }
 
@@ -225,7 +227,8 @@ final class RewriteIdempotence {
                 ? stored != null && BranchConditions.removeLosslessCasts(stored).equals(key)
                 : (readsTableOnce && !readsClock)
                     || (key instanceof Column column
-                        && branch.scans().stream().anyMatch(scan -> scan.outputs().contains(column)));
+                        && branch.scans().stream()
+                            .anyMatch(scan -> scan.outputs().contains(column)));
         if (!isStable) {
           return false;
         }

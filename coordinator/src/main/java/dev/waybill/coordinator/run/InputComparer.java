@@ -167,7 +167,8 @@ final class InputComparer {
     return planStatement(statement, catalog);
   }
 
-  private CompletableFuture<ExecutablePlan> planStatement(ActiveStatement planned, Catalog catalog) {
+  private CompletableFuture<ExecutablePlan> planStatement(
+      ActiveStatement planned, Catalog catalog) {
     SourceSnapshots sources = statement.run.planner.getSnapshots();
     ClusterShape shape = queries.getClusterShape();
     return sources
@@ -211,8 +212,11 @@ final class InputComparer {
     List<String> names =
         committedQueries.stream()
             .flatMap(query -> query.getContentIdsByInputMap().keySet().stream())
-            .filter(
-                name -> plan == null || !plan.containsContentIdsByInput(name) || lacksTableId(name) || mayBeMaintained(name, plan))
+            .filter(name ->
+                plan == null
+                    || !plan.containsContentIdsByInput(name)
+                    || lacksTableId(name)
+                    || mayBeMaintained(name, plan))
             .filter(name -> !superseded.missingNames().contains(name))
             .distinct()
             .toList();

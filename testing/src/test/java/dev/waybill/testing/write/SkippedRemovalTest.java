@@ -31,7 +31,8 @@ class SkippedRemovalTest extends WriteFixture {
         CREATION + "SELECT sum(v)::BIGINT AS v, p FROM (FROM $t UNION ALL FROM feed) GROUP BY p",
         CREATION + "FROM $t UNION SELECT v, day + (year(now()) < 0)::INTEGER FROM feed",
         CREATION + "SELECT v + 1 AS v, p FROM (FROM $t UNION SELECT v - 1, day FROM feed)",
-        CREATION + "SELECT coalesce(o.v, 0) + feed.v AS v, day AS p FROM $t o FULL JOIN feed ON p = day",
+        CREATION
+            + "SELECT coalesce(o.v, 0) + feed.v AS v, day AS p FROM $t o FULL JOIN feed ON p = day",
         CREATION + "FROM $t ANTI JOIN feed ON nullif(p, 1) = nullif(day, 1) UNION ALL FROM feed",
         OVERWRITE + "FROM $t WHERE v < 10 UNION ALL FROM feed",
         OVERWRITE + "FROM feed WHERE v NOT IN (SELECT v FROM $t)");
@@ -46,25 +47,34 @@ class SkippedRemovalTest extends WriteFixture {
         CREATION + "FROM $t WHERE p > 1 UNION ALL FROM feed",
         CREATION + "FROM $t WHERE p <> :day OR p IS NULL UNION ALL FROM feed WHERE day = :day",
         CREATION + "FROM $t WHERE p IS DISTINCT FROM :day UNION ALL SELECT v, :day FROM feed",
-        CREATION + "FROM $t WHERE p NOT BETWEEN 0 AND 3 UNION ALL FROM feed WHERE day BETWEEN 0 AND 3",
+        CREATION
+            + "FROM $t WHERE p NOT BETWEEN 0 AND 3 UNION ALL FROM feed WHERE day BETWEEN 0 AND 3",
         CREATION + "FROM $t WHERE p NOT IN (1, 5) UNION ALL FROM feed WHERE day IN (1, 5)",
         CREATION + "SELECT v, day AS p FROM feed UNION ALL FROM $t WHERE p <> 1",
         CREATION + "FROM $t WHERE v NOT IN (SELECT v FROM feed) UNION ALL FROM feed",
         CREATION + "FROM $t WHERE p NOT IN (SELECT DISTINCT day FROM feed) UNION ALL FROM feed",
         CREATION + "FROM $t WHERE NOT EXISTS (FROM feed WHERE feed.v = $t.v) UNION ALL FROM feed",
         CREATION + "FROM $t ANTI JOIN feed USING (v) UNION ALL FROM feed",
-        CREATION + "SELECT $t.* FROM $t LEFT JOIN feed f ON f.v = $t.v WHERE f.v IS NULL UNION ALL FROM feed",
-        CREATION + "WITH s AS (FROM feed WHERE day = :day) FROM $t WHERE v NOT IN (SELECT v FROM s) UNION ALL FROM s",
-        CREATION + "FROM $t WHERE v % 10 < 1 OR v >= 9 UNION ALL FROM feed WHERE v::BIGINT % 10 >= 1",
-        "CREATE TEMPORARY TABLE $t_new AS FROM feed; " + CREATION + "FROM $t WHERE p <> 1 UNION ALL FROM $t_new",
+        CREATION
+            + "SELECT $t.* FROM $t LEFT JOIN feed f ON f.v = $t.v WHERE f.v IS NULL UNION ALL FROM feed",
+        CREATION
+            + "WITH s AS (FROM feed WHERE day = :day) FROM $t WHERE v NOT IN (SELECT v FROM s) UNION ALL FROM s",
+        CREATION
+            + "FROM $t WHERE v % 10 < 1 OR v >= 9 UNION ALL FROM feed WHERE v::BIGINT % 10 >= 1",
+        "CREATE TEMPORARY TABLE $t_new AS FROM feed; "
+            + CREATION
+            + "FROM $t WHERE p <> 1 UNION ALL FROM $t_new",
         CREATION + "FROM $t UNION FROM feed",
         CREATION + "SELECT DISTINCT ON (v) * FROM (FROM $t UNION ALL FROM feed)",
-        CREATION + "FROM (FROM $t UNION ALL FROM feed) QUALIFY row_number() OVER (PARTITION BY v ORDER BY p) = 1",
+        CREATION
+            + "FROM (FROM $t UNION ALL FROM feed) QUALIFY row_number() OVER (PARTITION BY v ORDER BY p) = 1",
         OVERWRITE + "FROM $t UNION FROM feed",
         OVERWRITE + "FROM $t WHERE p <> 1 UNION ALL FROM feed",
         OVERWRITE + "FROM $t WHERE p <> :day UNION ALL FROM feed WHERE day = :day",
-        OVERWRITE + "PARTITION (p = 1) SELECT v FROM feed WHERE v NOT IN (SELECT v FROM $t WHERE p < 1)",
-        OVERWRITE + "PARTITION (p = 1) SELECT v FROM (FROM $t WHERE p = 0) FULL JOIN feed USING (v)");
+        OVERWRITE
+            + "PARTITION (p = 1) SELECT v FROM feed WHERE v NOT IN (SELECT v FROM $t WHERE p < 1)",
+        OVERWRITE
+            + "PARTITION (p = 1) SELECT v FROM (FROM $t WHERE p = 0) FULL JOIN feed USING (v)");
   }
 
   @Test
@@ -87,7 +97,10 @@ class SkippedRemovalTest extends WriteFixture {
         "DELETE FROM $t WHERE v = epoch_us(now()); INSERT INTO $t FROM feed");
   }
 
-  /** Runs each of {@code scripts} after {@code prefix} on its own table, and reruns it with a late row. */
+  /**
+   * Runs each of {@code scripts} after {@code prefix} on its own table, and reruns it with a late
+   * row.
+   */
   private void verifyReruns(String prefix, String expected, String... scripts) {
     List<String> names = IntStream.range(0, scripts.length).mapToObj(index -> "t" + index).toList();
     String[] files = new String[scripts.length];
