@@ -69,6 +69,9 @@ public final class LogRepair {
   /** The unresolved writes after which another write changed one of their names. */
   private final Set<String> supersededQueryIds = new HashSet<>();
 
+  /** The names that writes have changed since the first loss. */
+  private final Set<String> changedNames = new HashSet<>();
+
   private final Set<String> restoredRenameIds = new HashSet<>();
 
   /** The tables that are known to be dropped, whatever the lost entries contain. */
@@ -127,6 +130,7 @@ public final class LogRepair {
     segments.getLast().forEach(this::salvageRecord);
     restoreReplacements();
     new TreeMap<>(state.getCatalog().entries()).values().forEach(this::restoreVacuum);
+    List.copyOf(unresolvedQueries.values()).reversed().forEach(this::restoreModification);
     endUnresolvedQueries();
     unresolved.getSubmissions().forEach(this::fillEarlierGenerations);
     unarchivedRuns.values().stream()
@@ -191,6 +195,8 @@ public final class LogRepair {
   }
 
   private void applySummary(QuerySummary summary) {
+    changedNames.add(summary.getCatalogChange().getName());
+    changedNames.add(summary.getCatalogChange().getSourceName());
     state.applyRecord(
         LogRecord.newBuilder()
             .setQuerySubmitted(
@@ -311,14 +317,36 @@ public final class LogRepair {
     if (!tables.hasHistorySince(entry.toBuilder().setState(vacuumed).build(), entry.getState())) {
       markWritesSuperseded(entry.getName());
     }
+    applyVersion("VACUUM " + entry.getName(), entry, vacuumed);
+  }
+
+  /** A successful write whose input has since changed cannot repeat, so its files are kept. */
+  private void restoreModification(UnresolvedQueries.Query query) {
+    CatalogEntry entry = state.getCatalog().entries().get(query.submission().getWrite().getName());
+    if (entry != null
+        && query.hasSucceeded()
+        && query.inputNames().stream().anyMatch(this::isChanged)) {
+      tables
+          .findWrittenState(entry, query.submission().getQueryId())
+          .ifPresent(written ->
+              applyVersion("-- The lost modifications of " + entry.getName(), entry, written));
+    }
+  }
+
+  private boolean isChanged(String name) {
+    CatalogEntry entry = state.getCatalog().entries().get(name);
+    return changedNames.contains(name) || (entry != null && tables.countMissingFiles(entry) > 0);
+  }
+
+  private void applyVersion(String sql, CatalogEntry entry, TableState version) {
     applySummary(
         describeChange(
-            "VACUUM " + entry.getName(),
+            sql,
             CatalogChange.newBuilder()
                 .setName(entry.getName())
                 .setIsInPlace(true)
                 .setBaseQueryId(entry.getQueryId())
-                .setState(vacuumed)
+                .setState(version)
                 .build()));
   }
 

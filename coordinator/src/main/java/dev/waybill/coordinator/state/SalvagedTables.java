@@ -115,10 +115,32 @@ record SalvagedTables(ObjectStore store) {
                 .thenComparingLong(TableState::getSequenceNumber))
         .filter(state -> countMissingSnapshots(entry.toBuilder().setState(state).build()) == 0)
         .findFirst()
-        .map(state ->
-            state.toBuilder()
-                .setContentId(IdDigests.deriveId(List.of(state.getMetadataPath())))
-                .build());
+        .map(SalvagedTables::addContentId);
+  }
+
+  /**
+   * Returns the version after {@code entry} that the successful {@code writeId} committed, or empty
+   * if several of its attempts have left one.
+   */
+  Optional<TableState> findWrittenState(CatalogEntry entry, String writeId) {
+    List<TableState> states =
+        streamVersions(entry.getQueryId())
+            .filter(version -> version.getLastWrite().getQueryId().equals(writeId))
+            .map(version -> describeState(version.path(), version.metadata()))
+            .toList();
+    if (states.stream().map(TableState::getSnapshotId).distinct().count() > 1) {
+      return Optional.empty();
+    }
+    return states.stream()
+        .filter(state ->
+            state.getSequenceNumber() > entry.getState().getSequenceNumber()
+                && countMissingSnapshots(entry.toBuilder().setState(state).build()) == 0)
+        .findFirst()
+        .map(SalvagedTables::addContentId);
+  }
+
+  private static TableState addContentId(TableState state) {
+    return state.toBuilder().setContentId(IdDigests.deriveId(List.of(state.getMetadataPath()))).build();
   }
 
   private Stream<TableState> streamStates(String queryId, Predicate<String> isFailed) {

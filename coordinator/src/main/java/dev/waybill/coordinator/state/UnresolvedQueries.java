@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.state;
 
+import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
@@ -31,6 +32,7 @@ final class UnresolvedQueries {
    * A query without a readable outcome.
    *
    * @param sourceName the former name, if the query is known to be a RENAME
+   * @param inputNames the other tables and views that its repetition is known to need
    * @param segmentIndex the last segment at whose end the query cannot have finished
    * @param hasSucceeded whether its archived run or a dependent statement proves its success
    */
@@ -38,6 +40,7 @@ final class UnresolvedQueries {
       Submission submission,
       @Nullable PlanRecord plan,
       String sourceName,
+      Set<String> inputNames,
       int segmentIndex,
       boolean hasStarted,
       boolean hasSucceeded) {
@@ -88,6 +91,7 @@ final class UnresolvedQueries {
                   submission,
                   plan,
                   plan == null ? "" : plan.getCatalogChange().getSourceName(),
+Set.of(),
                   lastSegmentIndexes.getOrDefault(new StatementId(submission), 0),
                   /* hasStarted= */ true,
                   /* hasSucceeded= */ false));
@@ -242,9 +246,25 @@ final class UnresolvedQueries {
             submission,
             plansByQueryId.get(queryId),
             run.getStatements(index).getSourceName(),
+findInputNames(run, index),
             segmentIndex,
             hasStarted,
             isProven || (archivedOutcome != null && !archivedOutcome.hasFailure())));
+  }
+
+  /** A repetition creates the run's staging tables again, so it needs their inputs instead. */
+  private static Set<String> findInputNames(RunRecord run, int index) {
+    Set<String> names = new HashSet<>(run.getStatements(index).getReadNamesList());
+    names.remove(run.getStatements(index).getWrite().getName());
+    for (RunStatement earlier : run.getStatementsList().subList(0, index).reversed()) {
+      if (names.contains(earlier.getWrite().getName()) && earlier.getSourceName().isEmpty()) {
+        names.addAll(earlier.getReadNamesList());
+        if (earlier.getWrite().getKind() == TableWrite.Kind.CREATE && !earlier.getKeepsExisting()) {
+          names.remove(earlier.getWrite().getName());
+        }
+      }
+    }
+    return names;
   }
 
   private String deriveNextQueryId(RunRecord run, int index) {

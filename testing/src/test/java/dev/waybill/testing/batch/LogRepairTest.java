@@ -525,6 +525,20 @@ class LogRepairTest extends RunFixture {
     assertThat(service.listTables()).noneMatch(table -> table.name().equals("staging"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE OR REPLACE TABLE inbox (v INTEGER)", "DROP TABLE inbox"})
+  void keepsALostInsertionWhoseSourceIsGone(String removal) throws IOException {
+    String script = "load: INSERT INTO history FROM inbox; " + removal;
+    cluster.runQuery("CREATE TABLE inbox AS SELECT 42 AS v", Map.of());
+    RunInfo run = runForDay("monday", 1, script);
+    stopAndLoseCommits(run.statements().subList(0, 1));
+    repairAndRestart();
+
+    assertThat(cluster.queryRows("FROM history ORDER BY v", Map.of())).hasToString("[[0], [42]]");
+    assertThat(runKeepingWrites("monday", script).state()).isEqualTo(QueryState.SUCCEEDED);
+    assertThat(countHistoryRows()).isEqualTo(2L);
+  }
+
   @Test
   void readsNoStagingTableOfAnotherRunForALostOne() throws IOException {
     String staging = "stage: CREATE OR REPLACE TABLE staging AS SELECT CAST(:day AS INTEGER) AS v";
