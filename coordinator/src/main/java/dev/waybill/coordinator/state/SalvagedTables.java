@@ -140,7 +140,9 @@ record SalvagedTables(ObjectStore store) {
   }
 
   private static TableState addContentId(TableState state) {
-    return state.toBuilder().setContentId(IdDigests.deriveId(List.of(state.getMetadataPath()))).build();
+    return state.toBuilder()
+        .setContentId(IdDigests.deriveId(List.of(state.getMetadataPath())))
+        .build();
   }
 
   private Stream<TableState> streamStates(String queryId, Predicate<String> isFailed) {

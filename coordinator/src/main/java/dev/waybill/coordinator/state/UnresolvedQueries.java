@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.state;
 
-import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
@@ -9,6 +8,7 @@ import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RunRecord;
+import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.record.StatementOutcome;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
@@ -91,7 +91,7 @@ final class UnresolvedQueries {
                   submission,
                   plan,
                   plan == null ? "" : plan.getCatalogChange().getSourceName(),
-Set.of(),
+                  Set.of(),
                   lastSegmentIndexes.getOrDefault(new StatementId(submission), 0),
                   /* hasStarted= */ true,
                   /* hasSucceeded= */ false));
@@ -246,7 +246,7 @@ Set.of(),
             submission,
             plansByQueryId.get(queryId),
             run.getStatements(index).getSourceName(),
-findInputNames(run, index),
+            findInputNames(run, index),
             segmentIndex,
             hasStarted,
             isProven || (archivedOutcome != null && !archivedOutcome.hasFailure())));
