@@ -1,6 +1,6 @@
 # `store` or `bind` in `coordinator.properties` made `cluster start` fail or hang
 
-- **Found by** a tester (a model). Script: none.
+- **Found by** the developer of commits (a model), from a tester's lead. Script: none.
 - **Symptom.** The workers were refused, or the command waited until its timeout.
 - **Cause.** The file overrode the coordinators' arguments, whereas the workers and the command kept the store of `cluster.json` and `127.0.0.1`.
 - **Fix.** A new cluster takes its store from that file. `ClusterProperties.verifyFiles` refuses stores that differ between the roles,

@@ -23,6 +23,4 @@ None of these loses data or changes rows.
 | Lead | Result |
 |---|---|
 | `UPDATE` of a file that was added twice | [Fixed without a source](bug-update-of-file-that-was-added-twice-fails.md) |
-| `store` in a local cluster's `coordinator.properties` | Reproduced. `cluster start` fails, because the worker has another store |
-| `bind=127.0.0.2` in that file | Reproduced. `cluster start` had not ended after 180 s |
 | A script of 990 self-reading `CREATE`s is slow; the systemd units | Not run |

@@ -96,6 +96,7 @@ final class LeaderTerm implements ConnectionListener {
   private volatile Exit unrecordedExit = Exit.NORMAL;
   private volatile boolean isStoreFull;
   private volatile @Nullable String conflictingHost;
+  private volatile boolean isStoreUnconfirmed;
 
   private LeaderTerm(Resources resources, BooleanSupplier hasStandby) {
     schedulerThread =
@@ -130,6 +131,11 @@ final class LeaderTerm implements ConnectionListener {
   /** See {@link Scheduler#findConflictingHost}. */
   @Nullable String findConflictingHost() {
     return conflictingHost;
+  }
+
+  /** Returns whether the recovered store has never had a worker, or a worker has an older one. */
+  boolean isStoreUnconfirmed() {
+    return isStoreUnconfirmed;
   }
 
   /** Returns whether recovery is complete and the term has not ended. */
@@ -361,6 +367,7 @@ final class LeaderTerm implements ConnectionListener {
     long batchStartNanos = System.nanoTime();
     while (!isEnded()) {
       conflictingHost = scheduler.findConflictingHost().orElse(null);
+      isStoreUnconfirmed = conflictingHost != null || !scheduler.hasAcceptedWorker();
       scheduler.finishEvents();
       int otherQueryCount =
           Math.clamp(scheduler.getRunningQueryCount() - 1L, 0, MAX_PACING_QUERY_COUNT);

@@ -196,7 +196,8 @@ final class Leadership implements ConnectionListener, AutoCloseable {
   private void pollLease() {
     try {
       long startNanos = System.nanoTime();
-      if (hasCreatedStore) {
+      // An earlier process may have created the store below the mount point.
+      if (hasCreatedStore || (latestTerm != null && latestTerm.isStoreUnconfirmed())) {
         detectOlderStore();
       }
       freeSpaceIfStoreIsFull();

@@ -237,6 +237,10 @@ public final class Scheduler implements ConnectionListener {
     return workers.findConflictingHost();
   }
 
+  public boolean hasAcceptedWorker() {
+    return workers.hasAcceptedWorker();
+  }
+
   public int getRunningQueryCount() {
     return queries.getAdmittedCount();
   }

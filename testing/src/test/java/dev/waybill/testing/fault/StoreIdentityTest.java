@@ -226,7 +226,19 @@ class StoreIdentityTest {
   }
 
   @Test
+  void requestsARestartIfItsExistingStoreNeverHadAWorker() throws IOException {
+    coordinator.close();
+    startCoordinator();
+
+    mountOlderStore();
+
+    Polling.waitUntil(
+        "the coordinator requests a restart", coordinator.getStoreReplacement()::isDone);
+  }
+
+  @Test
   void waitsForAnExistingStoreWhoseUnmountExposesAnOlderOne() throws IOException {
+    startWorker("store");
     coordinator.close();
     startCoordinator();
 

@@ -119,7 +119,12 @@ public final class WorkerRegistry {
 
   /** See {@link StoreConflicts}. */
   public Optional<String> findConflictingHost() {
-    return storeConflicts.findConflictingHost(context.state.getDirectory().getLastWorkerId() > 0);
+    return storeConflicts.findConflictingHost(hasAcceptedWorker());
+  }
+
+  /** Returns whether any leader of this store has admitted a worker. */
+  public boolean hasAcceptedWorker() {
+    return context.state.getDirectory().getLastWorkerId() > 0;
   }
 
   public boolean isAnyDiskLow() {
