@@ -7,6 +7,5 @@
 - **Fix.** If such a write reads another table that has since changed or lost its files, `repair` restores the version that
   its metadata file describes. A write that can repeat still fails.
 - **Failed attempts.** None.
-- **Cost.** Its run needs `--keep-writes`. The write still fails, and is reported as lost, if two attempts left a metadata file, or
-  if the table has Iceberg format 1, whose files do not order their versions.
+- **Cost.** Its run needs `--keep-writes`. The write still fails, and is reported as lost, if two attempts left a metadata file.
 - **Test.** `LogRepairTest.keepsALostInsertionWhoseSourceIsGone`.

@@ -13,6 +13,7 @@ import dev.waybill.storage.store.ObjectStore;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -25,6 +26,12 @@ record SalvagedTables(ObjectStore store) {
   private record Version(String path, TableMetadata metadata) {
     Submission getLastWrite() {
       return describeWrite(metadata.currentSnapshot());
+    }
+
+    boolean isAfter(TableState state) {
+      return metadata.lastSequenceNumber() > state.getSequenceNumber()
+          || metadata.snapshots().stream()
+              .anyMatch(snapshot -> Objects.equals(snapshot.parentId(), state.getSnapshotId()));
     }
   }
 
@@ -70,8 +77,7 @@ record SalvagedTables(ObjectStore store) {
   /** Returns the writes that stored a version after {@code entry}, which does not contain them. */
   List<Submission> listLaterWrites(CatalogEntry entry) {
     return streamVersions(entry.getQueryId())
-        .filter(version ->
-            version.metadata().lastSequenceNumber() > entry.getState().getSequenceNumber())
+        .filter(version -> version.isAfter(entry.getState()))
         .map(Version::getLastWrite)
         .toList();
   }
@@ -94,9 +100,10 @@ record SalvagedTables(ObjectStore store) {
    */
   Optional<TableState> findLatestState(String queryId, Predicate<String> isFailed) {
     return streamStates(queryId, isFailed)
-        .max(
+        .sorted(
             Comparator.comparingLong(TableState::getSequenceNumber)
-                .thenComparingLong(TableState::getOldestSequenceNumber));
+                .thenComparingLong(TableState::getOldestSequenceNumber))
+        .reduce((_, later) -> later);
   }
 
   /**
@@ -105,17 +112,21 @@ record SalvagedTables(ObjectStore store) {
    */
   Optional<TableState> findVacuumedState(CatalogEntry entry) {
     TableState logged = entry.getState();
+    boolean lacksSnapshots = countMissingSnapshots(entry) > 0;
     return streamStates(entry.getQueryId(), _ -> false)
         .filter(state ->
-            state.getSequenceNumber() >= logged.getSequenceNumber()
-                && state.getOldestSequenceNumber() > Math.max(1, logged.getOldestSequenceNumber()))
+            state.getSequenceNumber() == 0
+                ? lacksSnapshots
+                : state.getSequenceNumber() >= logged.getSequenceNumber()
+                    && state.getOldestSequenceNumber()
+                        > Math.max(1, logged.getOldestSequenceNumber()))
         .sorted(
             Comparator.comparingLong(TableState::getOldestSequenceNumber)
                 .reversed()
                 .thenComparingLong(TableState::getSequenceNumber))
         .filter(state -> countMissingSnapshots(entry.toBuilder().setState(state).build()) == 0)
         .findFirst()
-        .map(SalvagedTables::addContentId);
+        .map(state -> describeSuccessor(entry, state));
   }
 
   /**
@@ -126,30 +137,35 @@ record SalvagedTables(ObjectStore store) {
     List<TableState> states =
         streamVersions(entry.getQueryId())
             .filter(version -> version.getLastWrite().getQueryId().equals(writeId))
+            .filter(version -> version.isAfter(entry.getState()))
             .map(version -> describeState(version.path(), version.metadata()))
             .toList();
     if (states.stream().map(TableState::getSnapshotId).distinct().count() > 1) {
       return Optional.empty();
     }
     return states.stream()
-        .filter(state ->
-            state.getSequenceNumber() > entry.getState().getSequenceNumber()
-                && countMissingSnapshots(entry.toBuilder().setState(state).build()) == 0)
+        .filter(state -> countMissingSnapshots(entry.toBuilder().setState(state).build()) == 0)
         .findFirst()
-        .map(SalvagedTables::addContentId);
+        .map(state -> describeSuccessor(entry, state));
   }
 
-  private static TableState addContentId(TableState state) {
+  private static TableState describeSuccessor(CatalogEntry entry, TableState state) {
     return state.toBuilder()
         .setContentId(IdDigests.deriveId(List.of(state.getMetadataPath())))
+        .setSequenceNumber(
+            state.getSequenceNumber() > 0
+                ? state.getSequenceNumber()
+                : entry.getState().getSequenceNumber() + 1)
         .build();
   }
 
+  /** Orders the versions by time, because all sequence numbers of format version 1 are 0. */
   private Stream<TableState> streamStates(String queryId, Predicate<String> isFailed) {
     return streamVersions(queryId)
         .filter(version ->
             version.getLastWrite().getQueryId().isEmpty()
                 || !isFailed.test(version.getLastWrite().getQueryId()))
+        .sorted(Comparator.comparingLong(version -> version.metadata().lastUpdatedMillis()))
         .map(version -> describeState(version.path(), version.metadata()));
   }
 

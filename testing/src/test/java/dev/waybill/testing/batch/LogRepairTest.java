@@ -539,6 +539,42 @@ class LogRepairTest extends RunFixture {
     assertThat(countHistoryRows()).isEqualTo(2L);
   }
 
+  /** Format version 1 has no sequence numbers that order the metadata files. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 | DROP TABLE inbox
+          3 | OPTIMIZE t; VACUUM t RETAIN 0 HOURS
+          """)
+  void restoresALostVersionOfIcebergFormat1(int lostCount, String laterScript) throws IOException {
+    String script = "load: INSERT INTO t FROM inbox; " + laterScript;
+    cluster.runQuery("CREATE TABLE inbox AS SELECT 2 AS v", Map.of());
+    cluster.runQuery("CREATE TABLE t WITH ('format-version' = 1) AS SELECT 1 AS v", Map.of());
+    List<Path> manifestLists = listManifestLists();
+    RunInfo run = runForDay("monday", 1, script);
+    Polling.waitUntil(
+        "a snapshot is deleted", () -> manifestLists.stream().anyMatch(Files::notExists));
+    cluster.runQuery("SELECT 1", Map.of());
+    stopAndLoseCommits(run.statements().subList(0, lostCount));
+    repairAndRestart();
+
+    assertThat(runKeepingWrites("monday", script).state()).isEqualTo(QueryState.SUCCEEDED);
+    assertThat(cluster.queryRows("FROM t ORDER BY v", Map.of())).hasToString("[[1], [2]]");
+  }
+
+  @Test
+  void recoversTheLatestVersionOfIcebergFormat1() throws IOException {
+    String recoveredName =
+        recoverTableOfRun(
+            "CREATE TABLE t WITH ('format-version' = 1) AS SELECT 1 AS v"
+                + "; INSERT INTO t SELECT 1".repeat(7));
+
+    assertThat(cluster.queryRows("SELECT count(*) FROM " + recoveredName, Map.of()))
+        .hasToString("[[8]]");
+  }
+
   @Test
   void readsNoStagingTableOfAnotherRunForALostOne() throws IOException {
     String staging = "stage: CREATE OR REPLACE TABLE staging AS SELECT CAST(:day AS INTEGER) AS v";
