@@ -43,6 +43,8 @@ class Request:
     request_id: str = field(default_factory=generate_request_id)
     settings: dict[str, str] = field(default_factory=dict)
     sql_prefix: str = ""
+    # A succeeded query whose result is returned instead of executing the statement.
+    replayed_query_id: str | None = None
 
 
 @dataclass
@@ -69,6 +71,8 @@ class Client:
     def run_query(self, sql: str) -> dict[str, Any]:
         """Returns the succeeded query."""
         request, self.next_request = self.next_request or Request(), None
+        if request.replayed_query_id is not None:
+            return self.load_query(request.replayed_query_id)
         while True:
             try:
                 return self.run_request(sql, request)
@@ -116,6 +120,9 @@ class Client:
             "settings": self.settings | request.settings,
         }
         return self.send_request("POST", "/v1/queries", body).json()
+
+    def load_query(self, query_id: str) -> dict[str, Any]:
+        return self.send_request("GET", f"/v1/queries/{query_id}").json()
 
     def wait_for_query(self, query: dict[str, Any]) -> dict[str, Any]:
         while query["state"] not in TERMINAL_STATES:

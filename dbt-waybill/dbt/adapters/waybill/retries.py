@@ -3,55 +3,42 @@
 Their request ids derive from the invocation id of the first command, which each retry passes on in run_results.json.
 """
 
-import hashlib
 import itertools
 import json
 import os
-import re
 import uuid
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Collection, Mapping
+from typing import Any, Callable
 
 import click
-from dbt.adapters.waybill.client import Client, QueryNotFoundError, Request, WaybillError
+from dbt.adapters.waybill.client import Client, QueryNotFoundError, Request, UnansweredError, WaybillError
+from dbt.adapters.waybill.compilation import CompilationRecord
 from dbt_common.events.functions import reset_metadata_vars
 
-METADATA_KEY = "WAYBILL_FIRST_INVOCATION_ID"
+FIRST_INVOCATION_KEY = "WAYBILL_FIRST_INVOCATION_ID"
+VARIABLES_INVOCATION_KEY = "WAYBILL_VARIABLES_INVOCATION_ID"
 # dbt saves the variables with this prefix as `metadata.env`.
-METADATA_VARIABLE = "DBT_ENV_CUSTOM_ENV_" + METADATA_KEY
+METADATA_PREFIX = "DBT_ENV_CUSTOM_ENV_"
+# Distinguishes the statements of a node's compilation, which precedes its rows, from those of its hooks.
+COMPILATION_PREFIX = "/* dbt compilation */ "
 UNKNOWN_OUTCOME_ADVICE = (
     "of the retried command may have committed. Check the table; any other command than `dbt retry` executes the model again"
 )
 
 
-def inherit_first_invocation_id(project_root: str, target_path: str) -> str | None:
-    """Returns the invocation id of the command that `dbt retry` continues, or None in any other command."""
-    os.environ.pop(METADATA_VARIABLE, None)
+def inherit_invocation_id(key: str, project_root: str, target_path: str, overriding_option: str = "") -> str | None:
+    """Returns the invocation id that `dbt retry` passes on as `key`, or None in another command or with `overriding_option`."""
+    variable_name = METADATA_PREFIX + key
+    os.environ.pop(variable_name, None)
     context = click.get_current_context(silent=True)
-    if context is not None and context.command.name == "retry":
+    if context is not None and context.command.name == "retry" and not context.params.get(overriding_option):
         path = Path(project_root, context.params.get("state") or target_path, "run_results.json")
         if path.exists():
             metadata = json.loads(path.read_bytes())["metadata"]
-            os.environ[METADATA_VARIABLE] = metadata["env"].get(METADATA_KEY) or metadata["invocation_id"]
+            os.environ[variable_name] = metadata["env"].get(key) or metadata["invocation_id"]
     reset_metadata_vars()
-    return os.environ.get(METADATA_VARIABLE)
-
-
-def describe_source(texts: list[str], macros: Collection[Any], variables: Mapping[str, Any]) -> str:
-    """Returns `texts` with the macros, variables and environment variables that they name, also indirectly."""
-    macro_texts: list[str] = []
-    while True:
-        source = "\n".join(texts + macro_texts)
-        words = set(re.findall(r"\w+", source))
-        # adapter.dispatch("name") selects a macro such as default__name.
-        named_texts = sorted(macro.macro_sql for macro in macros if {macro.name, macro.name.partition("__")[2]} & words)
-        if named_texts == macro_texts:
-            break
-        macro_texts = named_texts
-    values = {name: variables[name] for name in sorted(words & variables.keys())}
-    environment = [os.environ.get(name) for name in re.findall(r"env_var\W+(\w+)", source)]
-    return repr([source, values, environment])
+    return os.environ.get(variable_name)
 
 
 def check_rows_remain(client: Client, query: dict[str, Any]) -> None:
@@ -66,8 +53,10 @@ def check_rows_remain(client: Client, query: dict[str, Any]) -> None:
             removes_rows = summary["operation"] in ("delete", "overwrite") and (
                 summary.get("waybill.row-count") != "0" or "deleted-records" in summary
             )
-            if removes_rows and client.send_request("GET", f"/v1/queries/{query_id}").json()["name"] != client.query_name:
-                break
+            if removes_rows:
+                removal = client.load_query(query_id)
+                if removal["name"] != client.query_name or removal["sql"].startswith(COMPILATION_PREFIX):
+                    break
     except WaybillError as error:
         # A dropped table, and a query that is deleted or another user's, are refused.
         if isinstance(error, UnansweredError) and not isinstance(error, QueryNotFoundError):
@@ -84,12 +73,13 @@ class ModelAttempts:
 
     first_invocation_id: str
     node_id: str
-    # The model is unchanged if one of these texts is.
-    definitions: list[str]
+    record: CompilationRecord
+    # Returns whether the current model is the one that an earlier attempt compiled.
+    matches_record: Callable[[CompilationRecord], bool]
 
     def create_request(self, attempt_index: int) -> Request:
         request_id = uuid.uuid5(uuid.UUID(self.first_invocation_id), f"{self.node_id} {attempt_index}")
-        return Request(str(request_id), sql_prefix=f"/* {' '.join(self.list_digests())} */ ")
+        return Request(str(request_id), sql_prefix=self.record.format_comment())
 
     def find_next_request(self, client: Client) -> Request | None:
         """Returns None if an attempt has committed. A placeholder takes an unused id, which a delayed request may have."""
@@ -103,15 +93,14 @@ class ModelAttempts:
             if query["sql"] == placeholder_sql:
                 return self.create_request(attempt_index + 1)
             if query["state"] == "SUCCEEDED" and query["sql"].startswith("/*"):
-                if not any(digest in query["sql"] for digest in self.list_digests()):
+                record = CompilationRecord.parse_comment(query["sql"])
+                if record is None or not self.matches_record(record):
                     raise WaybillError(
                         f"The model has changed since query {query['query_id']} of the retried command committed its"
-                        " rows. To execute it again, use another command than `dbt retry`"
+                        " rows: its relation, incremental configuration or compiled SQL differs. Check the table; any"
+                        " other command than `dbt retry` executes the model again"
                     )
                 check_rows_remain(client, query)
                 return None
             if (query.get("error") or {}).get("code") == "COMMIT_STATE_UNKNOWN":
                 raise WaybillError(f"COMMIT_STATE_UNKNOWN: query {query['query_id']} {UNKNOWN_OUTCOME_ADVICE}")
-
-    def list_digests(self) -> list[str]:
-        return [hashlib.sha256(text.encode()).hexdigest()[:16] for text in self.definitions]

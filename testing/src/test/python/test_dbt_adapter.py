@@ -90,7 +90,7 @@ class AdapterTest(unittest.TestCase):
                   "retry_timeout_seconds": 0, "settings": {"sql.ansi": False}}
         self.write_files({"profiles.yml": json.dumps({"freight": {"target": "t", "outputs": {"t": output}}})})
         return [*command.split(), "--quiet", f"--project-dir={self.directory}", f"--profiles-dir={self.directory}",
-                f"--vars=night: {night}"]
+                *([] if night is None else [f"--vars=night: {night}"])]
 
     def run_dbt(self, command="build", night=1):
         """Returns the error of each failed node."""
@@ -252,6 +252,76 @@ class AdapterTest(unittest.TestCase):
         self.write_files({"macros/audit.sql": macro % "1"})
         self.assertEqual(self.run_dbt("retry"), {})
         self.assertEqual(self.read_table("loads"), [(1,)])
+
+    def test_refuses_a_retry_after_a_change_of_the_relation_or_the_compiled_query(self):
+        gate = f"select * from {self.schema}.gate"
+
+        def write_project(night):
+            read_rows(f"create table {self.schema}.events_{night} as select {night} as night")
+            read_rows(f"create or replace table {self.schema}.parameters as select {night} as night")
+            os.environ["LOAD_NIGHT"] = str(night)
+            models = {
+                "changed_alias": (NIGHT, {"alias": f"loads_{night}"}),
+                "changed_schema": (NIGHT, {"schema": f"marts_{night}"}),
+                "changed_key": (NIGHT + ", 1 as id_1, 2 as id_2", {"incremental_strategy": "merge", "unique_key": f"id_{night}"}),
+                "changed_source": ("select * from {{ source('raw', 'events') }}", {}),
+                "changed_environment": ("select {{ var('environment_night') }} as night", {}),
+                "changed_variable": ("select {{ var('indirect_night') }} as night", {}),
+                "changed_result": ("select {{ run_query('select * from %s.parameters')[0][0] if execute }} as night" % self.schema, {}),
+                "added_statement": (NIGHT + "{% if not is_incremental() %}{% do run_query('drop table ' ~ this) %}{% endif %}" * (night - 1)
+                                    + " -- {{ invocation_id }}", {}),
+            }
+            variables = {"environment_night": "{{ env_var('LOAD_NIGHT') }}", "base": night, "indirect_night": "{{ var('base') }}"}
+            source = {"name": "raw", "schema": self.schema, "tables": [{"name": "events", "identifier": f"events_{night}"}]}
+            self.write_files({"dbt_project.yml": json.dumps({"name": "freight", "profile": "freight", "vars": variables}),
+                              "models/sources.yml": json.dumps({"sources": [source]})})
+            self.write_files({f"models/{name}.sql": create_model(query, post_hook=gate, **configuration)
+                              for name, (query, configuration) in models.items()})
+            return set(models)
+
+        with mock.patch.dict(os.environ):
+            names = write_project(1)
+            self.assertEqual({name for name, message in self.run_dbt().items() if "gate" in message}, names)
+            read_rows(f"create table {self.schema}.gate as select 1 as id")
+            write_project(2)
+            self.assertEqual({name for name, message in self.run_dbt("retry", None).items() if "has changed" in message}, names)
+        self.assertEqual(self.read_table("added_statement"), [(1,)])
+
+    def test_retries_unchanged_models_whose_compiled_queries_differ(self):
+        queries = {
+            "date_variable": NIGHT + " -- {{ var('day') }} {{ is_incremental() }}",
+            "typed_variables": NIGHT + " -- {{ var('time') }} {{ var('codes').get(1) }} {{ var('absent') is none }}",
+            "invocation_values": NIGHT + " -- {{ format_invocation() }} {{ thread_id }}",
+            "ephemeral_parents": "select * from {{ ref('parent') }}",
+            "target_columns": NIGHT + " -- {{ adapter.get_columns_in_relation(this) | length if dbt.is_incremental() }}",
+            "watermark": NIGHT + " -- {{ run_query('select max(night) from ' ~ this)[0][0] if is_incremental() }}",
+        }
+        self.write_files({f"models/{name}.sql": create_model(query, post_hook=f"select * from {self.schema}.gate")
+                          for name, query in queries.items()})
+        self.write_files({
+            "macros/invocation.sql": "{% macro format_invocation() %}{{ invocation_id }} {{ run_started_at }}{% endmacro %}",
+            "models/ancestor.sql": create_model(NIGHT + ", '{{ format_invocation() }}' as invocation", "ephemeral"),
+            "models/parent.sql": create_model(
+                "select * from {{ ref('ancestor') }} limit {{ run_query('select 1')[0][0] if execute }}", "ephemeral")})
+        for night in (1, 2):
+            errors = self.run_dbt("run", f"{night}\nday: 2027-03-02\ntime: 2027-03-02 10:00:00\ncodes: {{2: b, 1: a}}\nabsent: null")
+            self.assertEqual({name for name, message in errors.items() if "gate" in message}, set(queries))
+            self.assertEqual(self.run_dbt("retry", None).keys(), errors.keys())
+            read_rows(f"create table {self.schema}.gate as select 1 as id")
+            self.assertEqual(self.run_dbt("retry", None), {})
+            read_rows(f"drop table {self.schema}.gate")
+        self.assertEqual({name: self.read_table(name) for name in queries}, dict.fromkeys(queries, [(1,), (2,)]))
+
+    def test_refuses_a_retry_after_a_drop_or_a_deletion_by_its_compilation(self):
+        deletion = "{% if is_incremental() %}{% do run_query('delete from ' ~ this) %}{% endif %}"
+        gate = f"select * from {self.schema}.gate"
+        self.write_files({"models/deleted.sql": create_model(NIGHT + deletion, post_hook=gate),
+                          "models/dropped.sql": create_model(NIGHT, post_hook=gate)})
+        self.assertEqual(set(self.run_dbt()), {"deleted", "dropped"})
+        read_rows(f"create table {self.schema}.gate as select 1 as id")
+        read_rows(f"drop table {self.schema}.dropped")
+        self.assertEqual({name for name, message in self.run_dbt("retry").items() if "modified or dropped" in message},
+                         {"deleted", "dropped"})
 
     def test_accepts_a_command_line_map_with_keys_of_several_types(self):
         self.write_files({"models/loads.sql": create_model(NIGHT)})

@@ -2,7 +2,7 @@
   {% set strategy = config.get('incremental_strategy') or 'append' %}
   {% do waybill_refuse_if(strategy not in ['append', 'insert_overwrite', 'merge'], 'the incremental strategy ' ~ strategy) %}
   {% do waybill_refuse_if(config.get('on_schema_change') == 'sync_all_columns', 'on_schema_change: sync_all_columns') %}
-  {% if adapter.is_committed_by_retried_command(model, sql, graph.nodes) %}
+  {% if adapter.is_committed_by_retried_command(builtins) %}
     {{ return(waybill_finish_model('table', none)) }}
   {% endif %}
   {% set existing = waybill_begin_node() %}
