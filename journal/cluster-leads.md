@@ -15,6 +15,9 @@ Unless a row names a run, its result is from reading the code.
 | State that cannot spill fails only with buckets | `BucketOffers.handleFailure` plans the query again without them after `OUT_OF_MEMORY` |
 | `BucketWriter` counts dictionary-encoded strings as 0 bytes | A shuffle page encodes only strings of up to 64 bytes, which bounds the error at five times a quarter of the buffer. A run wrote buckets of 400,000 repeated strings of 3,200 bytes on a worker of 512 MiB |
 | A table of 1,500 computed columns exhausts a worker's heap | Three runs on a worker of 512 MiB succeeded: 50,000 rows of distinct and of repeated integers, and 10,000 rows of text |
+| Trimming a shuffle response for another host changes rows | With two workers in separate network namespaces, four queries with 97, 1,500 and 20,000 partitions returned the rows of one partition |
+| 4,096 HTTP threads stop a coordinator | A run held 4,000 waiting requests on a coordinator of 1 GiB. Its peak RSS was 532 MiB, it kept its term and answered all of them |
+| Encoding a launch reads lake metadata, and fails without a retry | Planning the splits has loaded every selected segment, and `DeferredSegment` retains it |
 
 ## Reproduced, within the documented limits
 
