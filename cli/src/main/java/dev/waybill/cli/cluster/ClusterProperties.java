@@ -20,6 +20,7 @@ import picocli.CommandLine.TypeConversionException;
  * otherwise override, or that select JVM options.
  */
 record ClusterProperties(Path file, Properties values) {
+  private static final String WORKER_SECRET_KEY = "worker-secret-file";
   private static final List<String> ASSIGNED_KEYS =
       List.of(
           "http-port", "control-port", "flight-port", "client-secret-file", "port", "directory");
@@ -47,6 +48,10 @@ record ClusterProperties(Path file, Properties values) {
     if (!CanonicalUris.toPrefix(coordinatorStore).equals(CanonicalUris.toPrefix(workerStore))) {
       throw (coordinatorStore.equals(storeUri) ? worker : coordinator)
           .createKeyError("store", "the store of this cluster is " + storeUri);
+    }
+    if (!coordinator.readWorkerSecret().equals(worker.readWorkerSecret())) {
+      throw (coordinator.hasKey(WORKER_SECRET_KEY) ? coordinator : worker)
+          .createKeyError(WORKER_SECRET_KEY, "coordinators and workers require the same secret");
     }
     if (!coordinator.findValue("bind", ClusterProperties::acceptsLoopback).orElse(true)) {
       throw coordinator.createKeyError(
@@ -77,6 +82,14 @@ record ClusterProperties(Path file, Properties values) {
 
   Optional<Integer> findThreadCount() {
     return findValue("threads", new Converters.PositiveInteger()::convert);
+  }
+
+  /** Returns empty for a secret that the cluster has not generated yet. */
+  private Optional<String> readWorkerSecret() {
+    return findValue(WORKER_SECRET_KEY, Path::of)
+        .or(() ->
+            Optional.of(file.resolveSibling(LocalCluster.WORKER_SECRET_FILE)).filter(Files::exists))
+        .map(LocalFiles::readSecret);
   }
 
   private UsageException createKeyError(String key, String reason) {

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** A cluster of separate processes on this host, whose files are in one directory. */
 public final class LocalCluster {
   static final String DEFAULT_STORE = "store";
+  static final String WORKER_SECRET_FILE = "worker.secret";
 
   private static final String COORDINATOR = "coordinator";
   private static final String WORKER = "worker";
@@ -406,6 +407,6 @@ public final class LocalCluster {
   }
 
   private Path getWorkerSecretFile() {
-    return directory.resolve("worker.secret");
+    return directory.resolve(WORKER_SECRET_FILE);
   }
 }

@@ -105,6 +105,14 @@ class LocalClusterTest {
   }
 
   @Test
+  void refusesAWorkerSecretThatOnlyOneRoleHas(@TempDir Path clusterDirectory) throws IOException {
+    Path secretFile = Files.writeString(clusterDirectory.resolve("other.secret"), "a".repeat(32));
+
+    refusesAPropertyThatItCannotApply(
+        "worker", "worker-secret-file=" + secretFile, "the same secret", clusterDirectory);
+  }
+
+  @Test
   void upgradesTheFormatVersionAndRefusesANewerOne() throws IOException {
     Path file = directory.resolve("cluster/cluster.json");
     String current = Files.readString(file);
