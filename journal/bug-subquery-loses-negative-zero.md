@@ -15,6 +15,9 @@ by the fields, and so bypassed the representative that a nested key has. The dom
 fields, and the subquery rebuilds the struct. Not splitting such a struct also worked, but copied wide structs several
 times per row, as did the key with their text.
 
-**Open.** The struct is rebuilt only for rows with a -0.0, and not for the selection of a field. A subquery that casts
-3,000 whole structs of 13 KB to text still exhausts the heap of a worker of 384 MiB, in the key table of its aggregate;
-`908b1eba` answers it. No test shows this.
+Rebuilding every level of a struct copied its long strings several times per level, so 3,000 nested structs of 13 KB
+with a -0.0 exhausted a worker of 384 MiB. Only the outermost level is rebuilt now, because a group retains a
+representative of each deeper value. `WorkerHeapTest` has the case "outer structs with -0.0".
+
+**Open.** A worker of 256 MiB still fails for 400 such structs with -0.0 at two levels; `908b1eba` answers, with the wrong
+sign. Rebuilding every row, without the `CASE` on the signs, did not help.

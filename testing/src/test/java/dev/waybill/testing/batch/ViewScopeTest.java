@@ -125,6 +125,22 @@ class ViewScopeTest extends RunFixture {
   }
 
   @Test
+  void addedColumnShiftsNoPositionInASharedCommonTable() {
+    String view =
+        "CREATE VIEW %s (a, b, c) AS WITH w AS (%s) FROM w WHERE id >= (SELECT min(id) FROM w)";
+    List.of(
+            "CREATE TABLE scans AS FROM (VALUES (1, 10), (2, 20)) t(id, weight)",
+            view.formatted("united", "SELECT *, 0 FROM scans UNION ALL SELECT 9, * FROM scans"),
+            view.formatted("ordered", "SELECT *, -id FROM scans ORDER BY 3 LIMIT 1"),
+            "ALTER TABLE scans ADD COLUMN dock INTEGER")
+        .forEach(sql -> cluster.runQuery(sql, Map.of()));
+
+    assertThat(cluster.queryRows("FROM united WHERE a = 9 ORDER BY b", Map.of()))
+        .hasToString("[[9, 1, 10], [9, 2, 20]]");
+    assertThat(cluster.queryRows("FROM ordered", Map.of())).hasToString("[[2, 20, -2]]");
+  }
+
+  @Test
   void naturalJoinBelowAColumnListComparesAnAddedColumn() {
     cluster.runQuery("CREATE TABLE parcels AS FROM (VALUES (1), (2)) t(id)", Map.of());
     cluster.runQuery(

@@ -50,6 +50,13 @@ class WorkerHeapTest {
                   "i * 104729 %% 1000003 + %1$d AS n%1$d, 'value-' || i + %1$d AS s%1$d", 260)
               + " FROM range(6000) t(i)",
           dataDirectory.resolve("wide.parquet"));
+      database.writeParquet(
+          "SELECT "
+              + "{z: '-0.0'::DOUBLE, n: ".repeat(16)
+              + "repeat(md5(i::VARCHAR), 400)"
+              + "}".repeat(16)
+              + " AS s FROM range(50) t(i)",
+          dataDirectory.resolve("structs.parquet"));
       database.execute(
           "COPY (%s) TO '%s' (ROW_GROUP_SIZE 10000)"
               .formatted(EVENTS, dataDirectory.resolve("events.parquet")));
@@ -112,6 +119,10 @@ class WorkerHeapTest {
             "500 grouping keys",
             6000,
             "SELECT " + repeatTerm("n%1$d, s%1$d", 250) + ", count(*) FROM wide GROUP BY ALL"),
+        argumentSet(
+            "outer structs with -0.0",
+            50,
+            "SELECT 1 FROM structs WHERE (SELECT count(*) FROM range(3) t(i) WHERE i < length(s::VARCHAR)) = 3"),
         argumentSet("wide DISTINCT", 6000, "SELECT DISTINCT * FROM wide"),
         argumentSet(
             "wide deduplication",

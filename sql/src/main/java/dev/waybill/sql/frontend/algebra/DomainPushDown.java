@@ -4,7 +4,6 @@ import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.createNullSafeEqualities;
 
-import com.google.common.collect.Streams;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.StructType;
@@ -39,7 +38,6 @@ import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Decorrelates any subquery by evaluating it once for each row of the domain: the distinct values
@@ -116,37 +114,34 @@ final class DomainPushDown {
   }
 
   /**
-   * Undoes the replacement of -0.0 with 0.0, which grouping applies to numbers and to the fields of
-   * structs.
+   * Undoes the replacement of -0.0 with 0.0, which grouping applies to numbers and to the direct
+   * fields of structs. A group retains one of its deeper values, whose signs all equal {@code
+   * variant}.
    */
   private static Expression restoreSigns(Expression key, Expression variant) {
     Type type = key.type();
     if (type.isFloatingPoint()) {
       return SpecialForms.createCase(List.of(variant, Literal.of(type, -0.0), key));
-    } else if (!(type instanceof StructType) || !type.containsType(Type::isFloatingPoint)) {
+    } else if (!(type instanceof StructType)
+        || type.getChildTypes().stream().noneMatch(Type::isFloatingPoint)) {
       return key;
     }
-    List<Expression> fields =
-        Streams.zip(
-                listFields(key).stream(),
-                listFields(variant).stream(),
-                DomainPushDown::restoreSigns)
-            .toList();
-    Expression hasNegativeZero = SpecialForms.createOr(streamSigns(type, variant).toList());
+    List<Expression> fields = new ArrayList<>(listFields(key));
+    List<Expression> variants = listFields(variant);
+    List<Expression> signs = new ArrayList<>();
+    for (int index = 0; index < fields.size(); index++) {
+      if (fields.get(index).type().isFloatingPoint()) {
+        signs.add(variants.get(index));
+        fields.set(index, restoreSigns(fields.get(index), variants.get(index)));
+      }
+    }
     return new SpecialForm(
         SpecialForm.Form.CASE,
-        List.of(hasNegativeZero, new Call(CoreFunction.ROW, fields, type), key),
+        List.of(
+            SpecialForms.createOr(signs),
+            new Call(CoreFunction.ROW, List.copyOf(fields), type),
+            key),
         type);
-  }
-
-  private static Stream<Expression> streamSigns(Type type, Expression variant) {
-    return type instanceof StructType
-        ? Streams.zip(
-                type.getChildTypes().stream(),
-                listFields(variant).stream(),
-                DomainPushDown::streamSigns)
-            .flatMap(signs -> signs)
-        : Stream.of(variant).filter(_ -> type.isFloatingPoint());
   }
 
   private static List<Expression> listFields(Expression struct) {

@@ -17,6 +17,7 @@ import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +48,11 @@ final class AddedColumns {
       }
     }
     return new Relation(source.plan(), List.copyOf(columns), source.ordering());
+  }
+
+  /** Retains the indexes of the original {@code items}, which positions and set operations use. */
+  static void moveToEnd(List<NamedColumn> items) {
+    items.sort(Comparator.comparing(AddedColumns::isAdded));
   }
 
   static boolean isAdded(NamedColumn column) {

@@ -48,6 +48,7 @@ final class SelectList {
     this.scope = binder.getScope();
     if (syntax == null) {
       items.addAll(AddedColumns.selectOutputs(select, scope.listInputColumns(List.of())));
+      AddedColumns.moveToEnd(items);
       return;
     }
     for (SelectItemContext item : syntax.selectItem()) {
@@ -58,6 +59,7 @@ final class SelectList {
         items.addAll(bindColumns((ExpressionItemContext) item));
       }
     }
+    AddedColumns.moveToEnd(items);
     if (items.isEmpty()) {
       throw createInvalid(syntax, "EXCLUDE removes every column of the select list");
     }
