@@ -325,12 +325,23 @@ public final class LogRepair {
     CatalogEntry entry = state.getCatalog().entries().get(query.submission().getWrite().getName());
     if (entry != null
         && query.hasSucceeded()
-        && query.inputNames().stream().anyMatch(this::isChanged)) {
+        && query.inputNames().stream().anyMatch(this::isChanged)
+        && !hasPrecedingReader(query.submission())) {
       tables
           .findWrittenState(entry, query.submission().getQueryId())
           .ifPresent(written ->
               applyVersion("-- The lost modifications of " + entry.getName(), entry, written));
     }
+  }
+
+  /** Returns whether another lost write may need the version that precedes {@code write}. */
+  private boolean hasPrecedingReader(Submission write) {
+    return unresolvedQueries.values().stream()
+        .filter(query -> query.inputNames().contains(write.getWrite().getName()))
+        .map(UnresolvedQueries.Query::submission)
+        .anyMatch(reader ->
+            !reader.getSubmissionId().equals(write.getSubmissionId())
+                || reader.getStatementIndex() < write.getStatementIndex());
   }
 
   private boolean isChanged(String name) {
@@ -685,6 +696,7 @@ public final class LogRepair {
     return unresolvedQueries.values().stream()
         .map(UnresolvedQueries.Query::submission)
         .filter(write -> writeIds.contains(write.getQueryId()) && !write.getRunKey().isEmpty())
+        .filter(write -> !TemporaryNames.isTemporary(write.getWrite().getName()))
         .filter(write -> !hasSummary(write.getQueryId()) || hasFailed(write.getQueryId()))
         .toList();
   }

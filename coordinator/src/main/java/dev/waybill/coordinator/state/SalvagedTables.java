@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 
@@ -26,6 +27,10 @@ record SalvagedTables(ObjectStore store) {
   private record Version(String path, TableMetadata metadata) {
     Submission getLastWrite() {
       return describeWrite(metadata.currentSnapshot());
+    }
+
+    boolean addsRows() {
+      return metadata.currentSnapshot().summary().containsKey(SnapshotSummary.ADDED_RECORDS_PROP);
     }
 
     boolean isAfter(TableState state) {
@@ -131,13 +136,13 @@ record SalvagedTables(ObjectStore store) {
 
   /**
    * Returns the version after {@code entry} that the successful {@code writeId} committed, or empty
-   * if several of its attempts have left one.
+   * if it added no rows or several of its attempts have left one.
    */
   Optional<TableState> findWrittenState(CatalogEntry entry, String writeId) {
     List<TableState> states =
         streamVersions(entry.getQueryId())
             .filter(version -> version.getLastWrite().getQueryId().equals(writeId))
-            .filter(version -> version.isAfter(entry.getState()))
+            .filter(version -> version.isAfter(entry.getState()) && version.addsRows())
             .map(version -> describeState(version.path(), version.metadata()))
             .toList();
     if (states.stream().map(TableState::getSnapshotId).distinct().count() > 1) {

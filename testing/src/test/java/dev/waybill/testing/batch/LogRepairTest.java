@@ -386,15 +386,7 @@ class LogRepairTest extends RunFixture {
         "CREATE TABLE IF NOT EXISTS events (v INTEGER); INSERT INTO events SELECT 1; CREATE OR REPLACE TABLE events AS SELECT DISTINCT v FROM events"
       })
   void repeatsNoWriteThatPrecedesARecoveredTable(String script) throws IOException {
-    int firstIndex = listEntries().size();
-    RunInfo run = runForDay("monday", 1, "load: FROM feed; " + script);
-    List<Path> runEntries = listEntries().stream().skip(firstIndex).toList();
-    cluster.runQuery("SELECT 1", Map.of());
-    stopAndLoseCommits(run.statements().subList(0, 1));
-    for (Path entry : runEntries.stream().dropWhile(Files::exists).toList()) {
-      Files.deleteIfExists(entry);
-    }
-    repairAndRestart();
+    RunInfo run = loseWritesAndRepair("load: FROM feed; " + script, "SELECT 1");
     String recoveredName =
         LogRepair.deriveRecoveredName("events", run.statements().getLast().queryId().value());
     cluster.runQuery("ALTER TABLE %s RENAME TO events".formatted(recoveredName), Map.of());
@@ -537,6 +529,36 @@ class LogRepairTest extends RunFixture {
     assertThat(cluster.queryRows("FROM history ORDER BY v", Map.of())).hasToString("[[0], [42]]");
     assertThat(runKeepingWrites("monday", script).state()).isEqualTo(QueryState.SUCCEEDED);
     assertThat(countHistoryRows()).isEqualTo(2L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TABLE, DROP TABLE staging", "TEMP TABLE, SELECT 1"})
+  void restoresNoModificationThatHidesTheInputOfALostWrite(String stagingKind, String lastSql)
+      throws IOException {
+    String script =
+        "load: FROM feed; CREATE %s staging AS FROM inbox; UPDATE inbox SET v = -1 WHERE v IN (FROM closed); INSERT INTO history FROM staging; %s"
+            .formatted(stagingKind, lastSql);
+    cluster.runQuery("CREATE TABLE inbox AS SELECT 42 AS v", Map.of());
+    cluster.runQuery("CREATE TABLE closed AS SELECT 42 AS v", Map.of());
+    loseWritesAndRepair(script, "INSERT INTO closed VALUES (77)");
+
+    assertThat(runKeepingWrites("monday", script).state()).isEqualTo(QueryState.SUCCEEDED);
+    assertThat(cluster.queryRows("FROM history UNION ALL FROM inbox ORDER BY v", Map.of()))
+        .hasToString("[[-1], [0], [42]]");
+  }
+
+  /** Loses the entries of a run from the commit of its first statement on. */
+  private RunInfo loseWritesAndRepair(String script, String laterSql) throws IOException {
+    int firstIndex = listEntries().size();
+    RunInfo run = runForDay("monday", 1, script);
+    List<Path> runEntries = listEntries().stream().skip(firstIndex).toList();
+    cluster.runQuery(laterSql, Map.of());
+    stopAndLoseCommits(run.statements().subList(0, 1));
+    for (Path entry : runEntries.stream().dropWhile(Files::exists).toList()) {
+      Files.deleteIfExists(entry);
+    }
+    repairAndRestart();
+    return run;
   }
 
   /** Format version 1 has no sequence numbers that order the metadata files. */

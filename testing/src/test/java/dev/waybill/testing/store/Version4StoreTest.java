@@ -57,7 +57,6 @@ class Version4StoreTest {
 
     assertThat(fieldNames)
         .contains(
-            "CatalogChange.appends_rows",
             "CatalogChange.keeps_all_rows",
             "CommitAttempt.tombstone_namespace",
             "LogRecord.access_request_id",
@@ -138,7 +137,8 @@ class Version4StoreTest {
     if (value instanceof List<?> elements) {
       elements.forEach(element -> collectFieldNames(element, fieldNames));
     } else if (value instanceof Message message) {
-      assertThat(message.getUnknownFields().asMap()).isEmpty();
+      assertThat(message.getUnknownFields().asMap().keySet())
+          .allMatch(message.getDescriptorForType()::isReservedNumber);
       message
           .getAllFields()
           .forEach((field, child) -> {
