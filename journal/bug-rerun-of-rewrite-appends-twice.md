@@ -11,8 +11,6 @@
   committed, is judged by its new plan. `WriteTarget` counts a `CREATE` or `RENAME` as a removal if the run computed its input from the same table.
 - **Failed attempts:** The first fix refused only what it proved to be an append, so a rewrite with a join or another condition
   still added its rows twice. Refusing every rewrite was rejected, because the manual promises the repair of one day.
-- **Open:** A `MERGE` whose `ON` condition does not match its inserted rows still adds them twice. Refusing every `MERGE` would
-  refuse the usual upsert. Expected to fail: `refusesTheRerunOfAMergeThatDoesNotMatchItsInsertedRows`.
 - **Cost:** One optional field in `CatalogChange`. An idempotent rewrite without a proof, such as an upsert by `FULL JOIN`,
   needs another run id after a removal that selects files.
 - **Test:** `SkippedRemovalTest`, and in `RepetitionDecisionTest`, `refusesTheRerunOfAnAppendWithoutThePrecedingRemovalOfItsFile`,

@@ -56,13 +56,20 @@ final class BranchConditions {
    */
   boolean isAlwaysTrue(Expression condition, boolean allowsNull) {
     Expression folded = foldCondition(condition);
-    boolean isNullSafe = Expressions.isCall(folded, CoreFunction.IS_NOT_DISTINCT_FROM);
-    if (!isNullSafe && !Expressions.isCall(folded, ComparisonOperator.EQUAL)) {
-      return folded.equals(Literal.TRUE);
+    if (allowsNull) {
+      return excludesResult(folded, false);
     }
-    Expression operand = removeLosslessCasts(folded.arguments().getFirst());
-    return operand.equals(removeLosslessCasts(folded.arguments().getLast()))
-        && (isNullSafe || allowsNull || isNeverNull(operand));
+    return folded.equals(Literal.TRUE)
+        || (isReflexiveEquality(folded)
+            && (Expressions.isCall(folded, CoreFunction.IS_NOT_DISTINCT_FROM)
+                || isNeverNull(removeLosslessCasts(folded.arguments().getFirst()))));
+  }
+
+  private static boolean isReflexiveEquality(Expression condition) {
+    return (Expressions.isCall(condition, ComparisonOperator.EQUAL)
+            || Expressions.isCall(condition, CoreFunction.IS_NOT_DISTINCT_FROM))
+        && removeLosslessCasts(condition.arguments().getFirst())
+            .equals(removeLosslessCasts(condition.arguments().getLast()));
   }
 
   private boolean isNeverNull(Expression value) {
@@ -129,6 +136,8 @@ final class BranchConditions {
     List<Expression> arguments = condition.arguments();
     if (condition instanceof Literal) {
       return !condition.equals(Literal.of(Type.BOOLEAN, result));
+    } else if (isReflexiveEquality(condition)) {
+      return !result;
     } else if (Expressions.isCall(condition, CoreFunction.NOT)) {
       return excludesResult(arguments.getFirst(), !result);
     } else if (Expressions.isForm(condition, result ? Form.AND : Form.OR)) {

@@ -163,8 +163,11 @@ final class StatementEffect {
       boundChange.setKeepsAllRows(isAppend || writePlan.getRowCopy() == WritePlan.RowCopy.ALL_ROWS);
     }
     if (target != null && !submission.getRunKey().isEmpty()) {
-      AnalyzedStatement.Query query = Objects.requireNonNull(write.input()).query();
+      AnalyzedStatement.Write.Input input = Objects.requireNonNull(write.input());
+      AnalyzedStatement.Query query = input.query();
       boundChange.setIsIdempotent(
+          write.change() instanceof TableChange.ChangeRows
+              ? input.mergeInserts().stream().allMatch(inserts -> MergeIdempotence.isProven(inserts, query.tables())) :
           (isOverwrite || writePlan.hasRowCopy())
               && new RewriteIdempotence(query, write.name(), readsClock).isProven());
     }

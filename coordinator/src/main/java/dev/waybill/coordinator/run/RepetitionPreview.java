@@ -64,6 +64,9 @@ final class RepetitionPreview {
   private final Map<String, ActiveStatement> repeatedModifications = new HashMap<>();
   private final Map<String, ActiveStatement> repeatedRemovals = new HashMap<>();
 
+  /** The statements that are executing or are expected to execute. */
+  private final Set<ActiveStatement> executingStatements = new HashSet<>();
+
   /** The names that a CREATE is expected to compute from their current tables. */
   private final Set<String> rewrittenNames = new HashSet<>();
 
@@ -102,6 +105,7 @@ final class RepetitionPreview {
 
   private void startEvaluation() {
     refusals.clear();
+    executingStatements.clear();
     expectedVersions.clear();
     expectedEntries.clear();
     repeatedCreations.clear();
@@ -168,6 +172,7 @@ final class RepetitionPreview {
       }
       return false;
     } else if (statement.phase == Phase.RUNNING) {
+      executingStatements.add(statement);
       expectExecution(statement, /* isChanged= */ false, "");
       return false;
     }
@@ -248,6 +253,7 @@ final class RepetitionPreview {
         }
       }
       case RepetitionRules.Execute(var repetition, var isChanged) -> {
+        executingStatements.add(statement);
         boolean hasCurrentTable = !expectedEntries.containsKey(target.getName());
         boolean followsRewrite = rewrittenNames.contains(target.getName());
         if (repetition == null) {
@@ -299,8 +305,7 @@ final class RepetitionPreview {
   private List<ActiveStatement> listSkippedRemovals(
       ActiveStatement statement, WriteTarget target, QuerySummary committed) {
     TableWrite write = statement.record.getWrite();
-    if (write.getChangesSelectedRows()
-        || write.getKeepsRows()
+    if (write.getKeepsRows()
         || write.getKind() == TableWrite.Kind.DROP
         || (RunRecords.hasSameText(committed.getSubmission(), statement)
             && replacesOwnRows(committed.getCatalogChange()))) {
@@ -309,9 +314,19 @@ final class RepetitionPreview {
     return target
         .streamPrecedingRemovals(committed)
         .filter(removal -> isNamed(removal) || Scripts.isSameFile(removal.record, statement.record))
-        .filter(
-            removal -> findExpectedVersion(removal).filter(PendingVersions::isPending).isEmpty())
+        .filter(removal -> !executingStatements.contains(removal) && !repeatsAfterOverwrite(removal))
         .toList();
+  }
+
+  /** The rules repeat an unchanged row change only once a preceding overwrite has committed. */
+  private boolean repeatsAfterOverwrite(ActiveStatement removal) {
+    TableWrite write = removal.record.getWrite();
+    return isNamed(removal)
+        && write.getChangesSelectedRows()
+        && removal.run.getWriters(write.getName()).stream()
+            .filter(writer -> writer.index < removal.index && executingStatements.contains(writer))
+            .flatMap(writer -> Stream.ofNullable(writer.lastCommit))
+            .anyMatch(commit -> commit.getCatalogChange().getIsBlindOverwrite());
   }
 
   private static boolean replacesOwnRows(CatalogChange change) {
@@ -364,8 +379,11 @@ final class RepetitionPreview {
   private void refuseBesideUnchanged(ActiveStatement write, ActiveStatement unchanged) {
     boolean precedesInFile =
         unchanged.index < write.index && Scripts.isSameFile(unchanged.record, write.record);
+    boolean isCreation =
+        unchanged.record.getWrite().getKind() == TableWrite.Kind.CREATE
+            && unchanged.record.getSourceName().isEmpty();
     String message =
-        precedesInFile
+        isCreation ? "%3$s may add its rows to %2$s a second time, because the preceding %1$s does not replace that table again. Add --rerun %1$s, or use another run id" : precedesInFile
             ? "%3$s may add its rows to %2$s a second time, because the preceding %1$s does not repeat while it is unchanged or --rerun omits it. Use another run id to run both"
             : "--rerun also names %1$s, which writes %2$s too, but would not repeat, because its text and inputs are unchanged. Use another run id to run both, or omit --rerun %1$s to repeat only %3$s";
     refusals.putIfAbsent(

@@ -205,6 +205,22 @@ final class WriteTarget {
                         > write.getCatalogChange().getState().getSequenceNumber());
   }
 
+  /**
+   * Returns whether {@code write} may remove rows, and a preceding modification has executed again
+   * since.
+   */
+  boolean missesRepeatedRows(QuerySummary write) {
+    return (statement.record.getWrite().getChangesSelectedRows() || mayOmitRows(write))
+        && statement.run.getWriters(getName()).stream()
+            .takeWhile(writer -> writer.index < statement.index)
+            .filter(writer -> !removesName(writer) && !writer.record.getWrite().getKeepsRows())
+            .flatMap(writer -> Stream.ofNullable(writer.lastCommit))
+            .anyMatch(
+                commit ->
+                    commit.getSubmission().hasRepeatedWrite()
+                        && getOrderKey(commit) > getOrderKey(write));
+  }
+
   /** Returns whether no other statement of the run has changed the rows since {@code write}. */
   boolean isLatestWriteOfRun(QuerySummary write) {
     return listPrecedingRunKeysSince(write).isEmpty()
@@ -255,7 +271,17 @@ final class WriteTarget {
                 && getOrderKey(writer.lastCommit) <= getOrderKey(write)
                 && (removesRows(writer, writer.lastCommit)
                     || mayOmitRows(writer.lastCommit)
-                    || (writer.lastCommit.hasCatalogChange() && isStagedRewrite(writer))));
+                    || (writer.lastCommit.hasCatalogChange()
+                        && (isStagedRewrite(writer) || replacesTable(writer, writer.lastCommit)))));
+  }
+
+  /** Returns whether {@code writer} is a CREATE OR REPLACE, or creates the table after its DROP. */
+  private boolean replacesTable(ActiveStatement writer, QuerySummary write) {
+    return writer.record.getWrite().getKind() == TableWrite.Kind.CREATE
+        && (write.getCatalogChange().getReplacesExisting()
+            || statement.run.getWriters(getName()).stream()
+                .takeWhile(earlier -> earlier.index < writer.index)
+                .anyMatch(earlier -> earlier.record.getWrite().getKind() == TableWrite.Kind.DROP));
   }
 
   /**

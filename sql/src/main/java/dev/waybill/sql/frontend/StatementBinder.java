@@ -146,7 +146,7 @@ final class StatementBinder {
         write.change(),
         input == null
             ? null
-            : new AnalyzedStatement.Write.Input(createQuery(input.query()), input.rows()));
+            : new AnalyzedStatement.Write.Input(createQuery(input.query()), input.rows(), input.mergeInserts()));
   }
 
   private static Query createQuery(RootQueryBinder.BoundQuery query) {

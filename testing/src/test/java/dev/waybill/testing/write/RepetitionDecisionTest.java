@@ -341,7 +341,48 @@ class RepetitionDecisionTest extends WriteFixture {
     rerunWithLateRow(
         "a: DELETE FROM t WHERE p = 1; MERGE INTO t USING feed ON t.v = feed.v AND p < 1 WHEN NOT MATCHED THEN INSERT VALUES (feed.v, day)");
 
-    ExpectedFailure.verifyOutcome(runSql("SELECT v FROM t ORDER BY v"), "[[1]]", "[[1], [1], [2]]");
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void rerunsAnAppendWithTheCreationThatItsRefusalNames() {
+    String script = "a: DROP TABLE IF EXISTS t; " + PARTITIONED + "; INSERT INTO t FROM feed";
+    assertThat(rerunWithLateRow(script)).endsWith("a WRITE_ALREADY_COMMITTED");
+
+    runNight(1, List.of("a#2", "a"), script);
+
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2]]");
+  }
+
+  @Test
+  void requiresTheRemovalBetweenARepeatedOverwriteAndAnAppend() {
+    runSql(PARTITIONED);
+    String script =
+        "a: INSERT OVERWRITE t PARTITION (p = 0) SELECT -v FROM feed; DELETE FROM t WHERE p = 1; INSERT INTO t FROM feed";
+    writeFeed(1, 1);
+    runNight(1, script);
+    writeFeed(1, 2);
+
+    runNight(1, List.of("a#1", "a"), script);
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[-1], [1]]");
+    runNight(1, List.of("a#1", "a#2", "a"), script);
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[-2], [-1], [1], [2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        MERGE + "; DELETE FROM t WHERE v = 1",
+        "a: INSERT OVERWRITE t FROM feed; CREATE OR REPLACE TABLE t AS FROM t WHERE v <> 1"
+      })
+  void reportsTheTableOfARemovalAfterARepeatedModification(String script) {
+    runSql(PARTITIONED);
+    writeFeed(1, 1);
+    runNight(1, script);
+    writeFeed(1, 2);
+
+    assertThat(runNight(1, List.of("a#1"), script).statements().getLast().changedInputs())
+        .containsExactly("t");
   }
 
   @Test

@@ -87,6 +87,28 @@ class SkippedRemovalTest extends WriteFixture {
   }
 
   @Test
+  void refusesAnAppendWithoutTheReplacementOfItsTable() {
+    String load = "TABLE $t (v BIGINT, p INTEGER); INSERT INTO $t FROM feed";
+    verifyReruns("", REFUSED, "DROP TABLE IF EXISTS $t; CREATE " + load, "CREATE OR REPLACE " + load);
+  }
+
+  @Test
+  void repeatsAMergeThatMatchesItsEarlierRows() {
+    String source = "MERGE INTO $t t USING (SELECT v, day AS p FROM feed) s ";
+    String insertion = " WHEN NOT MATCHED THEN INSERT *";
+    verifyReruns(
+        DELETION,
+        REPAIRED,
+        source + "USING (v)" + insertion,
+        source + "ON t.v = s.v AND s.p = t.p WHEN MATCHED THEN UPDATE SET *" + insertion,
+        source + "ON t.v = s.v AND t.p = :day" + insertion,
+        source + "ON (t.v, t.p) = (s.v, s.p)" + insertion,
+        source + "ON t.v IS NOT DISTINCT FROM s.v AND t.p >= :day - 7" + insertion,
+        source + "ON t.v = s.v OR (t.v IS NULL AND s.v IS NULL)" + insertion,
+        source + "ON t.v = s.v" + insertion + " WHEN NOT MATCHED BY SOURCE THEN DELETE");
+  }
+
+  @Test
   void refusesAnAppendIfAnyRemovalMaySelectItsRows() {
     verifyReruns(
         "DELETE FROM $t WHERE p < 0; ",

@@ -2,6 +2,7 @@ package dev.waybill.sql.frontend.binder;
 
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.plan.stage.TableRows;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,5 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record BoundWrite(String tableName, TableChange change, @Nullable Input input) {
   /** The query that feeds the table writer, and the layout of its rows. */
-  public record Input(RootQueryBinder.BoundQuery query, TableRows rows) {}
+  public record Input(RootQueryBinder.BoundQuery query, TableRows rows, List<MergeInserts> mergeInserts) {
+    Input withMergeInserts(List<MergeInserts> inserts) {
+      return new Input(query, rows, inserts);
+    }
+  }
 }

@@ -72,6 +72,7 @@ final class RowChangeBinder {
   private final Column rowPosition;
   private final RowLineageBinder lineage;
   private final List<Action> actions = new ArrayList<>();
+  private final List<MergeInserts> inserts = new ArrayList<>();
   private PlanNode plan;
   private boolean hasSource = true;
 
@@ -148,6 +149,10 @@ final class RowChangeBinder {
         combineGuards(guards, Action::deletesRow));
   }
 
+  List<MergeInserts> getInserts() {
+    return inserts;
+  }
+
   boolean addsRows() {
     return actions.stream().anyMatch(action -> action.valueBinder() != null);
   }
@@ -195,6 +200,7 @@ final class RowChangeBinder {
         merge.ON() != null
             ? join.bindOn(type, merge.expression())
             : join.bindUsing(type, Syntax.getColumnNames(merge.columnNames())).plan();
+    PlanNode joinedRows = plan;
     Expression lacksTarget =
         keepsSource ? resolveCall(CoreFunction.IS_NULL, rowPosition) : Literal.FALSE;
     Expression lacksSource =
@@ -213,7 +219,13 @@ final class RowChangeBinder {
               clause.UPDATE() != null || clause.DELETE() != null,
               clause.UPDATE() == null && clause.INSERT() == null
                   ? null
-                  : binder -> bindClauseValues(clause, source, binder)));
+                  : binder -> {
+                    List<Expression> values = bindClauseValues(clause, source, binder);
+                    if (clause.INSERT() != null) {
+                      inserts.add(new MergeInserts(joinedRows, Lists.zipToMap(target.getValues(), values)));
+                    }
+                    return values;
+                  }));
     }
   }
 

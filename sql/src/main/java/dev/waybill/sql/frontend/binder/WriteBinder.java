@@ -146,7 +146,7 @@ public final class WriteBinder {
                 changes.addsRows()
                     ? table
                     : new TableDefinition(List.of(), List.of(), List.of(), false),
-                true));
+                true).withMergeInserts(changes.getInserts()));
       }
     };
   }
@@ -195,7 +195,7 @@ public final class WriteBinder {
         root.createQuery(
             new Relation(
                 plan, columns, isSorted ? Lists.union(ordering, rows.ordering()) : List.of())),
-        new TableRows(keyIndexes, hasConstantKeys, isSorted, hasDeletes));
+        new TableRows(keyIndexes, hasConstantKeys, isSorted, hasDeletes), List.of());
   }
 
   private static Duration bindRetention(VacuumContext syntax) {

@@ -1,0 +1,13 @@
+package dev.waybill.sql.frontend.binder;
+
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.node.PlanNode;
+import java.util.Map;
+
+/**
+ * The rows that one INSERT clause of a MERGE adds.
+ *
+ * @param join combines the target, on the left, with the source
+ * @param valuesByTargetColumn in terms of the columns of the source
+ */
+public record MergeInserts(PlanNode join, Map<Expression, Expression> valuesByTargetColumn) {}
