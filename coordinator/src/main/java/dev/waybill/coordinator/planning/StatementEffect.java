@@ -167,9 +167,10 @@ final class StatementEffect {
       AnalyzedStatement.Query query = input.query();
       boundChange.setIsIdempotent(
           write.change() instanceof TableChange.ChangeRows
-              ? input.mergeInserts().stream().allMatch(inserts -> MergeIdempotence.isProven(inserts, query.tables())) :
-          (isOverwrite || writePlan.hasRowCopy())
-              && new RewriteIdempotence(query, write.name(), readsClock).isProven());
+              ? input.mergeInserts().stream()
+                  .allMatch(inserts -> MergeIdempotence.isProven(inserts, query.tables()))
+              : (isOverwrite || writePlan.hasRowCopy())
+                  && new RewriteIdempotence(query, write.name(), readsClock).isProven());
     }
     writePlan.setSelectsNoRows(
         write.change() instanceof TableChange.ChangeRows && scansNoFile(plan, write.name()));

@@ -314,7 +314,8 @@ final class RepetitionPreview {
     return target
         .streamPrecedingRemovals(committed)
         .filter(removal -> isNamed(removal) || Scripts.isSameFile(removal.record, statement.record))
-        .filter(removal -> !executingStatements.contains(removal) && !repeatsAfterOverwrite(removal))
+        .filter(
+            removal -> !executingStatements.contains(removal) && !repeatsAfterOverwrite(removal))
         .toList();
   }
 
@@ -383,9 +384,11 @@ final class RepetitionPreview {
         unchanged.record.getWrite().getKind() == TableWrite.Kind.CREATE
             && unchanged.record.getSourceName().isEmpty();
     String message =
-        isCreation ? "%3$s may add its rows to %2$s a second time, because the preceding %1$s does not replace that table again. Add --rerun %1$s, or use another run id" : precedesInFile
-            ? "%3$s may add its rows to %2$s a second time, because the preceding %1$s does not repeat while it is unchanged or --rerun omits it. Use another run id to run both"
-            : "--rerun also names %1$s, which writes %2$s too, but would not repeat, because its text and inputs are unchanged. Use another run id to run both, or omit --rerun %1$s to repeat only %3$s";
+        isCreation
+            ? "%3$s may add its rows to %2$s a second time, because the preceding %1$s does not replace that table again. Add --rerun %1$s, or use another run id"
+            : precedesInFile
+                ? "%3$s may add its rows to %2$s a second time, because the preceding %1$s does not repeat while it is unchanged or --rerun omits it. Use another run id to run both"
+                : "--rerun also names %1$s, which writes %2$s too, but would not repeat, because its text and inputs are unchanged. Use another run id to run both, or omit --rerun %1$s to repeat only %3$s";
     refusals.putIfAbsent(
         write,
         new WaybillException(

@@ -517,7 +517,9 @@ final class RepetitionRules {
     return Streams.concat(
             listOutdatedInputs(committed).stream(),
             inputs.compareInputs(committed).keySet().stream(),
-            Stream.of(target.getName()).filter(_ -> target.isOverwrittenSince(committed) || target.missesRepeatedRows(committed)))
+            Stream.of(target.getName())
+                .filter(_ ->
+                    target.isOverwrittenSince(committed) || target.missesRepeatedRows(committed)))
         .distinct()
         .sorted()
         .toList();

@@ -215,10 +215,9 @@ final class WriteTarget {
             .takeWhile(writer -> writer.index < statement.index)
             .filter(writer -> !removesName(writer) && !writer.record.getWrite().getKeepsRows())
             .flatMap(writer -> Stream.ofNullable(writer.lastCommit))
-            .anyMatch(
-                commit ->
-                    commit.getSubmission().hasRepeatedWrite()
-                        && getOrderKey(commit) > getOrderKey(write));
+            .anyMatch(commit ->
+                commit.getSubmission().hasRepeatedWrite()
+                    && getOrderKey(commit) > getOrderKey(write));
   }
 
   /** Returns whether no other statement of the run has changed the rows since {@code write}. */

@@ -146,7 +146,8 @@ final class StatementBinder {
         write.change(),
         input == null
             ? null
-            : new AnalyzedStatement.Write.Input(createQuery(input.query()), input.rows(), input.mergeInserts()));
+            : new AnalyzedStatement.Write.Input(
+                createQuery(input.query()), input.rows(), input.mergeInserts()));
   }
 
   private static Query createQuery(RootQueryBinder.BoundQuery query) {

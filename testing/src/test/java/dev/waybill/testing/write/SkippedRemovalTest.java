@@ -89,7 +89,8 @@ class SkippedRemovalTest extends WriteFixture {
   @Test
   void refusesAnAppendWithoutTheReplacementOfItsTable() {
     String load = "TABLE $t (v BIGINT, p INTEGER); INSERT INTO $t FROM feed";
-    verifyReruns("", REFUSED, "DROP TABLE IF EXISTS $t; CREATE " + load, "CREATE OR REPLACE " + load);
+    verifyReruns(
+        "", REFUSED, "DROP TABLE IF EXISTS $t; CREATE " + load, "CREATE OR REPLACE " + load);
   }
 
   @Test

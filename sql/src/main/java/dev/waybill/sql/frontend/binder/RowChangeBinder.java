@@ -222,7 +222,8 @@ final class RowChangeBinder {
                   : binder -> {
                     List<Expression> values = bindClauseValues(clause, source, binder);
                     if (clause.INSERT() != null) {
-                      inserts.add(new MergeInserts(joinedRows, Lists.zipToMap(target.getValues(), values)));
+                      inserts.add(
+                          new MergeInserts(joinedRows, Lists.zipToMap(target.getValues(), values)));
                     }
                     return values;
                   }));

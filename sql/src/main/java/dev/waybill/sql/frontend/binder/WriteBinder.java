@@ -142,11 +142,12 @@ public final class WriteBinder {
             name,
             changes.describeChange(),
             createInput(
-                rows,
-                changes.addsRows()
-                    ? table
-                    : new TableDefinition(List.of(), List.of(), List.of(), false),
-                true).withMergeInserts(changes.getInserts()));
+                    rows,
+                    changes.addsRows()
+                        ? table
+                        : new TableDefinition(List.of(), List.of(), List.of(), false),
+                    true)
+                .withMergeInserts(changes.getInserts()));
       }
     };
   }
@@ -195,7 +196,8 @@ public final class WriteBinder {
         root.createQuery(
             new Relation(
                 plan, columns, isSorted ? Lists.union(ordering, rows.ordering()) : List.of())),
-        new TableRows(keyIndexes, hasConstantKeys, isSorted, hasDeletes), List.of());
+        new TableRows(keyIndexes, hasConstantKeys, isSorted, hasDeletes),
+        List.of());
   }
 
   private static Duration bindRetention(VacuumContext syntax) {
