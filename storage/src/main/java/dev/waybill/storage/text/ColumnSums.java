@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
 
 /** The sums of the fields of CSV records, which tell whether the last record may be their total. */
 final class ColumnSums {
@@ -13,7 +14,8 @@ final class ColumnSums {
 
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final Pattern UNIT = Pattern.compile("[\\p{Sc}\\p{L}%]");
-  private static final Pattern DURATION = Pattern.compile("(\\d{1,9}):(\\d\\d)(?::(\\d\\d))?");
+  private static final Pattern DURATION = Pattern.compile("(\\d{1,9}):(\\d\\d)(?::(\\d\\d(?:\\.\\d+)?))?");
+  private static final Pattern SIGN_AND_PADDING = Pattern.compile("^(?:\\+|(-))?0*(?=\\d)");
 
   /** A spreadsheet sums exact values, and saves rounded ones. */
   private static final double RELATIVE_TOLERANCE = 0.02;
@@ -27,6 +29,8 @@ final class ColumnSums {
   private final double[] sums;
   private final double[] lastAmounts;
 
+  private final double[] sumsWithoutSubtotals;
+
   /** The sums without the records that have a {@link TotalLabel}, which may be subtotals. */
   private final double[] unlabelledSums;
 
@@ -35,15 +39,17 @@ final class ColumnSums {
   ColumnSums(int fieldCount) {
     sums = new double[fieldCount * FORMATS.size()];
     lastAmounts = new double[sums.length];
+    sumsWithoutSubtotals = new double[sums.length];
     unlabelledSums = new double[sums.length];
     hasNegativeAmount = new boolean[sums.length];
   }
 
-  void addField(int fieldIndex, String text, boolean isLabelled) {
+  void addField(int fieldIndex, String text, boolean isLabelled, boolean isSubtotal) {
     int index = fieldIndex * FORMATS.size();
     for (ValueFormat format : FORMATS) {
       lastAmounts[index] = parseAmount(text, format);
       sums[index] += lastAmounts[index];
+      sumsWithoutSubtotals[index] += isSubtotal ? 0 : lastAmounts[index];
       unlabelledSums[index] += isLabelled ? 0 : lastAmounts[index];
       hasNegativeAmount[index] |= lastAmounts[index] < 0;
       index++;
@@ -54,6 +60,7 @@ final class ColumnSums {
   void addSums(ColumnSums later) {
     for (int index = 0; index < sums.length; index++) {
       sums[index] += later.sums[index];
+      sumsWithoutSubtotals[index] += later.sumsWithoutSubtotals[index];
       unlabelledSums[index] += later.unlabelledSums[index];
       hasNegativeAmount[index] |= later.hasNegativeAmount[index];
       lastAmounts[index] = later.lastAmounts[index];
@@ -68,8 +75,8 @@ final class ColumnSums {
       if (amount == 0
           ? hasNegativeAmount[index] && Math.abs(otherSum) <= ZERO_TOLERANCE
           : (amount == (double) (rowCount - 1)
-              || Math.min(Math.abs(otherSum - amount), Math.abs(unlabelledSums[index] - amount))
-                  <= RELATIVE_TOLERANCE * Math.abs(amount))) {
+              || DoubleStream.of(otherSum, sumsWithoutSubtotals[index] - amount, unlabelledSums[index])
+                  .anyMatch(sum -> Math.abs(sum - amount) <= RELATIVE_TOLERANCE * Math.abs(amount)))) {
         return true;
       }
     }
@@ -89,8 +96,8 @@ final class ColumnSums {
     }
     Object value = format.parseValue(text);
     if (value == null) {
-      value =
-          format.parseValue(CharMatcher.whitespace().trimFrom(UNIT.matcher(text).replaceAll("")));
+      String numberText = CharMatcher.whitespace().trimFrom(UNIT.matcher(text).replaceAll(""));
+      value = format.parseValue(SIGN_AND_PADDING.matcher(numberText).replaceFirst("$1"));
     }
     return value instanceof Number number
         ? Math.clamp(number.doubleValue(), -MAX_AMOUNT, MAX_AMOUNT)

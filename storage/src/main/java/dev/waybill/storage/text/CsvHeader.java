@@ -38,6 +38,9 @@ final class CsvHeader {
   private static final Predicate<String> IS_NULL_MARKER =
       Pattern.compile("\\\\N|null|none|#?n/?a", Pattern.CASE_INSENSITIVE).asMatchPredicate();
 
+  /** The only marker of NULL that is not also a plausible column name. */
+  private static final String ESCAPED_NULL = "\\N";
+
   private static final String UNNAMED_FIRST_COLUMN = "column0";
 
   private CsvHeader() {}
@@ -159,7 +162,9 @@ final class CsvHeader {
     BitSet plainNames = findTypedFields(fields, CsvHeader::isPlainValue);
     BitSet formattedNames = findTypedFields(fields, IS_FORMATTED_VALUE);
     BitSet nullMarkers = findTypedFields(fields, IS_NULL_MARKER);
-    if (formattedNames.isEmpty()) {
+    if (!findTypedFields(fields, ESCAPED_NULL::equals).isEmpty()) {
+      throw syntax.createMissingHeaderError(ESCAPED_NULL);
+    } else if (formattedNames.isEmpty()) {
       return syntax;
     } else if (!fields.nextRecord()) {
       return new TextSyntax(
@@ -170,11 +175,22 @@ final class CsvHeader {
           syntax.columnNames(),
           syntax.columnNames().get(formattedNames.nextSetBit(0)));
     }
+    for (int recordCount = 1; isUndecidedRecord(fields, formattedNames); recordCount++) {
+      if (recordCount == COMPARED_RECORD_COUNT || !fields.nextRecord()) {
+        return syntax;
+      }
+    }
     verifyUntypedName(
         plainNames, nullMarkers, findTypedFields(fields, CsvHeader::isPlainValue), syntax);
     verifyUntypedName(
         formattedNames, nullMarkers, findTypedFields(fields, IS_FORMATTED_VALUE), syntax);
     return syntax;
+  }
+
+  /** Returns whether the current record has no typed value, and NULL below all {@code typedNames}. */
+  private static boolean isUndecidedRecord(CsvFields fields, BitSet typedNames) {
+    return findTypedFields(fields, IS_FORMATTED_VALUE).isEmpty()
+        && typedNames.stream().allMatch(index -> fields.isEmpty(index) || IS_NULL_MARKER.or(String::isEmpty).test(fields.getTrimmedText(index)));
   }
 
   private static boolean isPlainValue(String text) {

@@ -3,6 +3,7 @@ package dev.waybill.storage.text;
 import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ record TotalLabel(long lineNumber, boolean mayBeName) {
   private static final Pattern LABEL =
       Pattern.compile("(grand\\h+|sub-?)?totals?\\b", Pattern.CASE_INSENSITIVE);
   private static final Pattern NAME = Pattern.compile("(?i:total)([\\h&-]+\\p{Lu}|[.@]\\p{L})");
+  private static final Pattern TRAILING_LABEL = Pattern.compile("(?i)\\h(sub-?)?total$");
   private static final Pattern WORD_SEPARATOR = Pattern.compile("\\P{L}+");
 
   /** Returns the label of the current record of {@code fields}, or null if it has none. */
@@ -27,6 +29,11 @@ record TotalLabel(long lineNumber, boolean mayBeName) {
       }
     }
     return null;
+  }
+
+  /** Returns whether the current record of {@code fields} has a value such as {@code East Total}. */
+  static boolean hasTrailingLabel(CsvFields fields) {
+    return IntStream.range(0, fields.getFieldCount()).mapToObj(fields::getTrimmedText).anyMatch(TRAILING_LABEL.asPredicate());
   }
 
   private static boolean mayBeName(String text, List<String> columnNames) {

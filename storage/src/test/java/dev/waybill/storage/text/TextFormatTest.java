@@ -263,6 +263,28 @@ class TextFormatTest {
     assertThat(loadTable("t.csv", content + lastAmount).getRowCount()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "East,10\nEast,20\nEast Total,30\nWest,40\nWest Total,40\nTotal Revenue,70",
+        "Shell,10\nTotal Energies,20\nSubtotal,30\nBP,40\nSubtotal,40\nTotal Spend,70",
+        "a,+10\nb,+20\nc,-5\nTotal Change,+25",
+        "a,0010\nb,-0020\nc,0000.5\nTotal Change,-0009.5",
+        "a,0:10:00.5\nb,0:20:00.5\nTotal Time,0:30:01.0"
+      })
+  void refusesATotalBesideOtherSubtotalsOrOfTextAmounts(String rows) {
+    assertThatThrownBy(() -> loadTable("t.csv", "item,amount\n" + rows))
+        .hasMessageContaining("may be a total");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,1\nb,\nc,3", "a,1\nb,NULL\nc,\nd,3", "a,\\N\nb,2"})
+  void refusesAMissingHeaderBesideNullValues(String content) throws IOException {
+    assertThatThrownBy(() -> loadTable("a.csv", content)).hasMessageContaining("add a header");
+    assertThat(loadTable("b.csv", "id,2024\n1,\n2,3").getRowCount()).isEqualTo(2);
+    assertThat(loadTable("c.csv", "name,2024\na,\nb,good\nc,3").getRowCount()).isEqualTo(3);
+  }
+
   @Test
   void comparesTheLastLineWithTheSumOfAllBlocks() throws IOException {
     String content = "item,amount\n" + ("x".repeat(1000) + ",3\n").repeat(6000) + "Total Energies,";
