@@ -37,6 +37,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ final class OutputDirectory implements AutoCloseable {
   private static final Duration STORE_RETENTION = Duration.ofDays(7);
   private static final int MIN_RETAINED_STORE_COUNT = 3;
   private static final int PARQUET_TRAILER_BYTES = 8;
+  private static final int CONCURRENT_READ_COUNT = 16;
 
   private static final Pattern STORE_NAME =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}/");
@@ -183,7 +186,9 @@ final class OutputDirectory implements AutoCloseable {
   List<String> beginRun(RunInfo run, Map<String, Path> pathsByName) {
     deleteSuccessMarker();
     Map<String, String> versionsByName = listVersions();
-    OutputManifest current = manifest.createSuccessor(run, pathsByName, versionsByName);
+    OutputManifest current =
+        manifest.createSuccessor(
+            run, pathsByName, versionsByName, findBlockedNames(run, versionsByName.keySet()));
     Map<String, String> omittedVersions =
         new HashMap<>(current.batches().getLast().outdatedVersions());
     run.statements()
@@ -194,13 +199,30 @@ final class OutputDirectory implements AutoCloseable {
       boolean isOutdated = Objects.equals(omittedVersions.get(name), versionsByName.get(name));
       if (name.startsWith(LocalFiles.TEMPORARY_PREFIX)) {
         writer.deleteFile(name);
-      } else if ((isRemoved || isOutdated) && (isTable(name) || isResult(name))) {
+      } else if ((isRemoved || isOutdated) && isOutput(name)) {
         writer.moveToPrevious(name);
         retiredNames.add(name);
       }
     }
     writeManifest(current);
     return retiredNames;
+  }
+
+  /** Returns those of {@code entryNames} that {@code run} would write, but that are a user's. */
+  private Set<String> findBlockedNames(RunInfo run, Set<String> entryNames) {
+    return run.statements().stream()
+        .map(OutputManifest::getOutputName)
+        .distinct()
+        .filter(entryNames::contains)
+        .gather(
+            Gatherers.mapConcurrent(CONCURRENT_READ_COUNT, name -> Map.entry(name, isOutput(name))))
+        .filter(entry -> !entry.getValue())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isOutput(String name) {
+    return isResult(name) || isTable(name);
   }
 
   /** Returns the outputs of the run, including those that a partial repetition retains. */

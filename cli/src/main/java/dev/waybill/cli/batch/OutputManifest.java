@@ -92,21 +92,23 @@ record OutputManifest(int formatVersion, List<Batch> batches) {
 
   /**
    * Retains an earlier output whose SQL file still exists, if {@code run} is a partial repetition
-   * under the same run id, or a separate batch: one without a common SQL file or output. An
-   * existing entry that no batch lists is a user's, and does not become an output.
+   * under the same run id, or a separate batch: one without a common SQL file or output.
    *
    * @param versionsByName the current version of each entry of the directory
+   * @param blockedNames the outputs of {@code run} whose names belong to a user's entries
    */
   OutputManifest createSuccessor(
-      RunInfo run, Map<String, Path> pathsByName, Map<String, String> versionsByName) {
+      RunInfo run,
+      Map<String, Path> pathsByName,
+      Map<String, String> versionsByName,
+      Set<String> blockedNames) {
     Map<String, String> submittedOutputs = new TreeMap<>();
     Set<String> submittedFiles = new HashSet<>();
     for (StatementInfo statement : run.statements()) {
       String sqlFile = findSqlFile(statement.name(), pathsByName);
       submittedFiles.add(sqlFile);
       String name = getOutputName(statement);
-      boolean isUsersEntry = versionsByName.containsKey(name) && !containsOutput(name);
-      submittedOutputs.put(isUsersEntry ? BLOCKED_PREFIX + name : name, sqlFile);
+      submittedOutputs.put(blockedNames.contains(name) ? BLOCKED_PREFIX + name : name, sqlFile);
     }
     Set<String> submittedNames =
         submittedFiles.stream().map(OutputManifest::toRemoteFile).collect(Collectors.toSet());

@@ -14,7 +14,8 @@ final class ColumnSums {
 
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final Pattern UNIT = Pattern.compile("[\\p{Sc}\\p{L}%]");
-  private static final Pattern DURATION = Pattern.compile("(\\d{1,9}):(\\d\\d)(?::(\\d\\d(?:\\.\\d+)?))?");
+  private static final Pattern DURATION =
+      Pattern.compile("(\\d{1,9}):(\\d\\d)(?::(\\d\\d(?:\\.\\d+)?))?");
   private static final Pattern SIGN_AND_PADDING = Pattern.compile("^(?:\\+|(-))?0*(?=\\d)");
 
   /** A spreadsheet sums exact values, and saves rounded ones. */
@@ -75,8 +76,10 @@ final class ColumnSums {
       if (amount == 0
           ? hasNegativeAmount[index] && Math.abs(otherSum) <= ZERO_TOLERANCE
           : (amount == (double) (rowCount - 1)
-              || DoubleStream.of(otherSum, sumsWithoutSubtotals[index] - amount, unlabelledSums[index])
-                  .anyMatch(sum -> Math.abs(sum - amount) <= RELATIVE_TOLERANCE * Math.abs(amount)))) {
+              || DoubleStream.of(
+                      otherSum, sumsWithoutSubtotals[index] - amount, unlabelledSums[index])
+                  .anyMatch(
+                      sum -> Math.abs(sum - amount) <= RELATIVE_TOLERANCE * Math.abs(amount)))) {
         return true;
       }
     }

@@ -187,10 +187,15 @@ final class CsvHeader {
     return syntax;
   }
 
-  /** Returns whether the current record has no typed value, and NULL below all {@code typedNames}. */
+  /**
+   * Returns whether the current record has no typed value, and NULL below all {@code typedNames}.
+   */
   private static boolean isUndecidedRecord(CsvFields fields, BitSet typedNames) {
     return findTypedFields(fields, IS_FORMATTED_VALUE).isEmpty()
-        && typedNames.stream().allMatch(index -> fields.isEmpty(index) || IS_NULL_MARKER.or(String::isEmpty).test(fields.getTrimmedText(index)));
+        && typedNames.stream()
+            .allMatch(index ->
+                fields.isEmpty(index)
+                    || IS_NULL_MARKER.or(String::isEmpty).test(fields.getTrimmedText(index)));
   }
 
   private static boolean isPlainValue(String text) {

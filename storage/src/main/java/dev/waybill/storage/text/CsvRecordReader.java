@@ -77,7 +77,8 @@ final class CsvRecordReader implements RecordReader {
 
   @Override
   public void addRecordTo(ColumnSums sums) {
-    boolean isSubtotal = totalLabel == null ? TotalLabel.hasTrailingLabel(fields) : !totalLabel.mayBeName();
+    boolean isSubtotal =
+        totalLabel == null ? TotalLabel.hasTrailingLabel(fields) : !totalLabel.mayBeName();
     for (int index = 0; index < syntax.columnNames().size(); index++) {
       sums.addField(index, fields.getTrimmedText(index), totalLabel != null, isSubtotal);
     }

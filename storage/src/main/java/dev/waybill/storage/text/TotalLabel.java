@@ -31,9 +31,13 @@ record TotalLabel(long lineNumber, boolean mayBeName) {
     return null;
   }
 
-  /** Returns whether the current record of {@code fields} has a value such as {@code East Total}. */
+  /**
+   * Returns whether the current record of {@code fields} has a value such as {@code East Total}.
+   */
   static boolean hasTrailingLabel(CsvFields fields) {
-    return IntStream.range(0, fields.getFieldCount()).mapToObj(fields::getTrimmedText).anyMatch(TRAILING_LABEL.asPredicate());
+    return IntStream.range(0, fields.getFieldCount())
+        .mapToObj(fields::getTrimmedText)
+        .anyMatch(TRAILING_LABEL.asPredicate());
   }
 
   private static boolean mayBeName(String text, List<String> columnNames) {

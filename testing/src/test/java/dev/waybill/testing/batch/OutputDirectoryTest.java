@@ -270,6 +270,21 @@ class OutputDirectoryTest extends RunCommandFixture {
     repeatOtherQuery("--cluster", clusterDirectory).assertSuccess();
   }
 
+  @Test
+  void withholdsTheSuccessMarkerWhileAUsersFileReplacesAnOmittedResult() throws IOException {
+    writeQuery("query", "SELECT 2");
+    writeQuery("other", "SELECT 1");
+    runBatch().assertSuccess();
+    Path usersFile = Files.writeString(output.resolve("query.parquet"), "written by a user");
+    assertThat(runBatch("--run-id=refusal").exitStatus()).isOne();
+
+    CommandProcess.Result result = repeatOtherQuery("--cluster", clusterDirectory);
+
+    assertThat(output.resolve("_SUCCESS")).doesNotExist();
+    assertThat(result.errorOutput()).contains("query.parquet, which exists");
+    assertThat(usersFile).hasContent("written by a user");
+  }
+
   private CommandProcess.Result repeatOtherQuery(String targetOption, Path target) {
     return CommandProcess.run(
         "run",
