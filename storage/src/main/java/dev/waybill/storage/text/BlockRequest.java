@@ -22,10 +22,14 @@ record BlockRequest(
     long endOffset,
     boolean isRecordStart,
     boolean computesSums) {
+  static final int MAX_FOOTER_ROW_COUNT = 10;
+
   /**
    * The records in {@code [startOffset, endOffset)}.
    *
-   * @param totalLabel the label of the last record, if it has one
+   * @param totalLabel the label of the last record before the footer, if it has one
+   * @param footerRowCount the number of last records that may be the footer of a total in this
+   *     block or an earlier one
    * @param error if not null, why the record on line {@code lineCount} of the block is malformed
    */
   record Result(
@@ -34,6 +38,7 @@ record BlockRequest(
       long rowCount,
       long lineCount,
       @Nullable TotalLabel totalLabel,
+      int footerRowCount,
       @Nullable ColumnSums sums,
       ColumnProfile rows,
       @Nullable String error) {}
@@ -50,9 +55,18 @@ record BlockRequest(
       var records = new RecordStream(input, endOffset - offset, syntax);
       RecordReader reader = syntax.openRecords(records, offset == syntax.markLength(), List.of());
       long rowCount = 0;
+      int footerRowCount = 0;
+      TotalLabel totalLabel = null;
       ColumnSums sums = computesSums ? new ColumnSums(syntax.columnNames().size()) : null;
       while (reader.profileRecord(rows)) {
+        boolean mayFollowTotal = totalLabel != null || rowCount == footerRowCount;
         rowCount++;
+        if (mayFollowTotal && footerRowCount < MAX_FOOTER_ROW_COUNT && reader.mayBeFooter()) {
+          footerRowCount++;
+          continue;
+        }
+        footerRowCount = 0;
+        totalLabel = reader.getTotalLabel();
         if (sums != null) {
           reader.addRecordTo(sums);
         }
@@ -62,12 +76,13 @@ record BlockRequest(
           offset + records.getByteCount(),
           rowCount,
           records.getLineCount(),
-          reader.getTotalLabel(),
+          totalLabel,
+          footerRowCount,
           sums,
           rows,
           null);
     } catch (RecordException e) {
-      return new Result(offset, offset, 0, e.getLineNumber(), null, null, rows, e.getReason());
+      return new Result(offset, offset, 0, e.getLineNumber(), null, 0, null, rows, e.getReason());
     } catch (IOException e) {
       throw file.translateFailure(e);
     } catch (UncheckedIOException e) {

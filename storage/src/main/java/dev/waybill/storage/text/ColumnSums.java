@@ -2,6 +2,7 @@ package dev.waybill.storage.text;
 
 import com.google.common.base.CharMatcher;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
@@ -36,6 +37,7 @@ final class ColumnSums {
   private final double[] unlabelledSums;
 
   private final boolean[] hasNegativeAmount;
+  private boolean endsWithSubtotal;
 
   ColumnSums(int fieldCount) {
     sums = new double[fieldCount * FORMATS.size()];
@@ -46,9 +48,10 @@ final class ColumnSums {
   }
 
   void addField(int fieldIndex, String text, boolean isLabelled, boolean isSubtotal) {
+    endsWithSubtotal = isSubtotal;
     int index = fieldIndex * FORMATS.size();
     for (ValueFormat format : FORMATS) {
-      lastAmounts[index] = parseAmount(text, format);
+      lastAmounts[index] = parseAmount(text, format).orElse(0);
       sums[index] += lastAmounts[index];
       sumsWithoutSubtotals[index] += isSubtotal ? 0 : lastAmounts[index];
       unlabelledSums[index] += isLabelled ? 0 : lastAmounts[index];
@@ -59,6 +62,7 @@ final class ColumnSums {
 
   /** Adds the sums of at least one later record. */
   void addSums(ColumnSums later) {
+    endsWithSubtotal = later.endsWithSubtotal;
     for (int index = 0; index < sums.length; index++) {
       sums[index] += later.sums[index];
       sumsWithoutSubtotals[index] += later.sumsWithoutSubtotals[index];
@@ -68,16 +72,20 @@ final class ColumnSums {
     }
   }
 
-  /** Returns whether the last of {@code rowCount} records has a sum or the count of the others. */
-  boolean mayEndWithTotal(long rowCount) {
+  /**
+   * Returns whether the last record has a sum of the others, or a positive {@code otherRowCount}.
+   */
+  boolean mayEndWithTotal(long otherRowCount) {
     for (int index = 0; index < sums.length; index++) {
       double amount = lastAmounts[index];
       double otherSum = sums[index] - amount;
       if (amount == 0
           ? hasNegativeAmount[index] && Math.abs(otherSum) <= ZERO_TOLERANCE
-          : (amount == (double) (rowCount - 1)
+          : (amount == (double) otherRowCount
               || DoubleStream.of(
-                      otherSum, sumsWithoutSubtotals[index] - amount, unlabelledSums[index])
+                      otherSum,
+                      sumsWithoutSubtotals[index] - (endsWithSubtotal ? 0 : amount),
+                      unlabelledSums[index])
                   .anyMatch(
                       sum -> Math.abs(sum - amount) <= RELATIVE_TOLERANCE * Math.abs(amount)))) {
         return true;
@@ -86,16 +94,21 @@ final class ColumnSums {
     return false;
   }
 
-  /** Returns 0 unless {@code text} is a number, with or without a unit. */
-  private static double parseAmount(String text, ValueFormat format) {
+  static boolean isAmount(String text) {
+    return FORMATS.stream().anyMatch(format -> parseAmount(text, format).isPresent());
+  }
+
+  /** Parses a duration, or a number with or without a unit. */
+  private static OptionalDouble parseAmount(String text, ValueFormat format) {
     if (DIGITS.matchesNoneOf(text)) {
-      return 0;
+      return OptionalDouble.empty();
     }
     Matcher duration = DURATION.matcher(text);
     if (duration.matches()) {
-      return 3600 * Double.parseDouble(duration.group(1))
-          + 60 * Double.parseDouble(duration.group(2))
-          + (duration.group(3) == null ? 0 : Double.parseDouble(duration.group(3)));
+      return OptionalDouble.of(
+          3600 * Double.parseDouble(duration.group(1))
+              + 60 * Double.parseDouble(duration.group(2))
+              + (duration.group(3) == null ? 0 : Double.parseDouble(duration.group(3))));
     }
     Object value = format.parseValue(text);
     if (value == null) {
@@ -103,7 +116,7 @@ final class ColumnSums {
       value = format.parseValue(SIGN_AND_PADDING.matcher(numberText).replaceFirst("$1"));
     }
     return value instanceof Number number
-        ? Math.clamp(number.doubleValue(), -MAX_AMOUNT, MAX_AMOUNT)
-        : 0;
+        ? OptionalDouble.of(Math.clamp(number.doubleValue(), -MAX_AMOUNT, MAX_AMOUNT))
+        : OptionalDouble.empty();
   }
 }

@@ -38,6 +38,9 @@ final class CsvHeader {
   private static final Predicate<String> IS_NULL_MARKER =
       Pattern.compile("\\\\N|null|none|#?n/?a", Pattern.CASE_INSENSITIVE).asMatchPredicate();
 
+  private static final Predicate<String> IS_YEAR =
+      Pattern.compile("(19|20)\\d\\d").asMatchPredicate();
+
   /** The only marker of NULL that is not also a plausible column name. */
   private static final String ESCAPED_NULL = "\\N";
 
@@ -180,6 +183,12 @@ final class CsvHeader {
         return syntax;
       }
     }
+    if (areConsecutiveYears(formattedNames.stream().mapToObj(syntax.columnNames()::get).toList())
+        && !findTypedFields(fields, IS_YEAR).intersects(formattedNames)
+        && findTypedFields(fields, IS_FORMATTED_VALUE).intersects(formattedNames)) {
+      // A pivot by year names one column after the NULL key.
+      nullMarkers.clear();
+    }
     verifyUntypedName(
         plainNames, nullMarkers, findTypedFields(fields, CsvHeader::isPlainValue), syntax);
     verifyUntypedName(
@@ -196,6 +205,14 @@ final class CsvHeader {
             .allMatch(index ->
                 fields.isEmpty(index)
                     || IS_NULL_MARKER.or(String::isEmpty).test(fields.getTrimmedText(index)));
+  }
+
+  private static boolean areConsecutiveYears(List<String> names) {
+    return names.size() > 1
+        && names.stream().allMatch(IS_YEAR)
+        && IntStream.range(1, names.size())
+            .allMatch(index ->
+                Integer.parseInt(names.get(index)) == Integer.parseInt(names.getFirst()) + index);
   }
 
   private static boolean isPlainValue(String text) {

@@ -76,6 +76,14 @@ final class CsvRecordReader implements RecordReader {
   }
 
   @Override
+  public boolean mayBeFooter() {
+    return totalLabel == null
+        && IntStream.range(1, syntax.columnNames().size())
+            .mapToObj(fields::getTrimmedText)
+            .noneMatch(ColumnSums::isAmount);
+  }
+
+  @Override
   public void addRecordTo(ColumnSums sums) {
     boolean isSubtotal =
         totalLabel == null ? TotalLabel.hasTrailingLabel(fields) : !totalLabel.mayBeName();

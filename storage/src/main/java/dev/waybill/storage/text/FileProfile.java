@@ -58,6 +58,7 @@ record FileProfile(FileLayout layout, ColumnProfile rows) {
     List<Long> rowIndexes = new ArrayList<>(List.of(0L));
     var lineCount = new AtomicLong();
     var totalLineNumber = new AtomicLong();
+    var footerRowCount = new AtomicLong();
     var mayEndWithName = new AtomicBoolean();
     var sums = new ColumnSums(syntax.columnNames().size());
     // An iterator would retain the results of all concurrent requests until the last has ended.
@@ -80,26 +81,31 @@ record FileProfile(FileLayout layout, ColumnProfile rows) {
             throw new RecordException(block.lineCount(), block.error())
                 .addFileContext(file.uri(), lineCount.get());
           }
-          if (block.rowCount() > 0) {
+          if (block.rowCount() > block.footerRowCount()) {
+            footerRowCount.set(0);
             TotalLabel label = block.totalLabel();
             totalLineNumber.set(label == null ? 0 : lineCount.get() + label.lineNumber());
             mayEndWithName.set(label != null && label.mayBeName());
             Optional.ofNullable(block.sums()).ifPresent(sums::addSums);
           }
+          footerRowCount.addAndGet(block.footerRowCount());
           rows.addProfile(block.rows(), file.uri(), lineCount.getAndAdd(block.lineCount()));
           rows.limitNestedNodes();
           offsets.add(block.endOffset());
           rowIndexes.add(rowIndexes.getLast() + block.rowCount());
         });
-    if (mayEndWithName.get() && !computesSums) {
+    boolean hasFooter = footerRowCount.get() > 0;
+    boolean hasLabel =
+        totalLineNumber.get() > 0 && footerRowCount.get() <= BlockRequest.MAX_FOOTER_ROW_COUNT;
+    boolean requiresSums = hasLabel && (mayEndWithName.get() || hasFooter);
+    if (requiresSums && !computesSums) {
       return profileFile(file, syntax, threadCount, executor, /* computesSums= */ true);
     }
-    if (mayEndWithName.get()
-        ? sums.mayEndWithTotal(rowIndexes.getLast())
-        : totalLineNumber.get() > 0) {
+    if (requiresSums ? sums.mayEndWithTotal(hasFooter ? 0 : rowIndexes.getLast() - 1) : hasLabel) {
       throw new RecordException(
               totalLineNumber.get(),
-              "the last line may be a total of the other rows; remove it, or quote its first value if it is a row")
+              (hasFooter ? "this line" : "the last line")
+                  + " may be a total of the other rows; remove it, or quote its first value if it is a row")
           .addFileContext(file.uri(), 0);
     }
     return new FileProfile(new FileLayout(syntax, offsets, rowIndexes, 0), rows);

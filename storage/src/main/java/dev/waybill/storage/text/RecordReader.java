@@ -20,6 +20,11 @@ interface RecordReader {
     return null;
   }
 
+  /** Returns whether the latest profiled record may be a comment below a total. */
+  default boolean mayBeFooter() {
+    return false;
+  }
+
   /** Adds the latest profiled record to {@code sums}, if the format can have a total. */
   default void addRecordTo(ColumnSums sums) {}
 }

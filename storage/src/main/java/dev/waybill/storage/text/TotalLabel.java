@@ -16,6 +16,11 @@ record TotalLabel(long lineNumber, boolean mayBeName) {
       Pattern.compile("(grand\\h+|sub-?)?totals?\\b", Pattern.CASE_INSENSITIVE);
   private static final Pattern NAME = Pattern.compile("(?i:total)([\\h&-]+\\p{Lu}|[.@]\\p{L})");
   private static final Pattern TRAILING_LABEL = Pattern.compile("(?i)\\h(sub-?)?total$");
+
+  /** The total of an invoice includes taxes and payments, so it need not equal a sum. */
+  private static final Pattern INVOICE_LABEL =
+      Pattern.compile("(?i)\\h(due|payable|owed|owing|outstanding|to pay)$");
+
   private static final Pattern WORD_SEPARATOR = Pattern.compile("\\P{L}+");
 
   /** Returns the label of the current record of {@code fields}, or null if it has none. */
@@ -43,6 +48,7 @@ record TotalLabel(long lineNumber, boolean mayBeName) {
   private static boolean mayBeName(String text, List<String> columnNames) {
     return NAME.matcher(text).lookingAt()
         && !text.contains(":")
+        && !INVOICE_LABEL.matcher(text).find()
         && WORD_SEPARATOR
             .splitAsStream(text)
             .skip(1)

@@ -285,6 +285,57 @@ class TextFormatTest {
     assertThat(loadTable("c.csv", "name,2024\na,\nb,good\nc,3").getRowCount()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Total,30\nEnd of report,",
+        "Total Sales,30\n\nGenerated on,2024-01-31\nPage 1,",
+        "Total Due,99",
+        "TOTAL PAYABLE,99"
+      })
+  void refusesATotalAboveAFooterOrOfAnInvoice(String lines) {
+    assertThatThrownBy(() -> loadTable("t.csv", "item,amount\na,10\nb,20\n" + lines))
+        .hasMessageContainingAll("line 4 of", "may be a total");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Total Energies,2\nc,",
+        "Total,5\nc,n/a",
+        "Total,30\nc,0",
+        "\"Total\",30\nc,",
+        "c,\nTotal Duel,5"
+      })
+  void readsARowNamedTotalBesideARowWithoutAnAmount(String lines) throws IOException {
+    assertThat(loadTable("t.csv", "item,amount\na,10\nb,20\n" + lines).getRowCount()).isEqualTo(4);
+  }
+
+  @Test
+  void detectsATotalWhoseFooterIsInTheNextBlock() {
+    int rowCount = ((4 << 20) - 5) / 4;
+    String content = "a,b\n" + "x,2\n".repeat(rowCount) + "Total," + 2 * rowCount + "\nEnd,\n";
+
+    assertThatThrownBy(() -> loadTable("t.csv", content)).hasMessageContaining("may be a total");
+  }
+
+  @Test
+  void readsAHeaderOfConsecutiveYearsBesideANullMarker() throws IOException {
+    assertThat(loadTable("a.csv", "region,2023,2024,null\nnorth,1,2,3").getRowCount()).isOne();
+    assertThat(loadTable("b.csv", "region,null,2023,2024\nnorth,1,2,3").getRowCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,2023,2024,null\nb,2019,2022,3",
+        "a,1999,null\nb,250,3",
+        "a,1999,2024,null\nb,1,2,3"
+      })
+  void refusesAFirstRowOfYearsBesideANullMarker(String content) {
+    assertThatThrownBy(() -> loadTable("t.csv", content)).hasMessageContaining("add a header");
+  }
+
   @Test
   void comparesTheLastLineWithTheSumOfAllBlocks() throws IOException {
     String content = "item,amount\n" + ("x".repeat(1000) + ",3\n").repeat(6000) + "Total Energies,";

@@ -32,9 +32,8 @@ class KnownSqlBugsTest {
           texts, Files.readString(texts, ISO_8859_1).replace("m-invalid", "mÿinvalid"), ISO_8859_1);
     }
     Files.writeString(
-        directory.resolve("data/footed.csv"), "item,amount\na,1\nb,2\nTotal,3\nEnd of report,\n");
-    Files.writeString(directory.resolve("data/due.csv"), "item,amount\na,1\nb,2\nTotal Due,9\n");
-    Files.writeString(directory.resolve("data/years.csv"), "region,2023,2024,null\nnorth,1,2,3\n");
+        directory.resolve("data/due.csv"), "item,amount\na,1\nb,2\nTotal Charges,9\n");
+    Files.writeString(directory.resolve("data/years.csv"), "region,2023,null\nnorth,1,2\n");
     cluster = new EmbeddedCluster(directory, directory.resolve("data"), 1, 2, 512L << 20);
     cluster.runQuery("CREATE TABLE base AS SELECT 1 AS id", Map.of());
   }
@@ -52,7 +51,6 @@ class KnownSqlBugsTest {
           """
           SELECT max(day) FROM days JOIN base USING (id) | [[2026-01-01]] | UNSUPPORTED_FEATURE
           SELECT max(text) FROM texts JOIN base USING (id) | [[a]] | CORRUPT_FILE
-          SELECT sum(amount) FROM footed | CORRUPT_FILE | [[6]]
           SELECT sum(amount) FROM due | CORRUPT_FILE | [[12]]
           SELECT region FROM years | [[north]] | CORRUPT_FILE
           """)
