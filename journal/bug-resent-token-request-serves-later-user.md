@@ -9,8 +9,8 @@ a token of the new user.
 
 **Fix.** The log records the id as for other changes. A repetition whose token is gone fails.
 
-**Rejected.** An identical repetition still fails with `INPUT_CHANGED`, and the command line then reads the new version.
-Accepting the old version would let a delayed first copy replace the token that the client has received.
+**Rejected.** Replacing the token under the old version would let a delayed first copy replace the token that the client has
+received. An identical repetition [returns the same token](bug-resent-token-request-is-refused.md).
 
 **Cost.** None.
 

@@ -258,19 +258,29 @@ public final class AccessService {
     var _ =
         leader.awaitCall(scheduler -> {
           AuditRecorder recorder = scheduler.getAuditRecorder();
-          if (recorder.hasRecordedChange(requestId) && !action.equals(UserService.CREATE_TOKEN)) {
+          boolean isOutdated =
+              requiredVersion != null && !requiredVersion.equals(recorder.getPolicyVersion());
+          if (recorder.hasRecordedChange(requestId)
+              && (isOutdated || !action.equals(UserService.CREATE_TOKEN))) {
             return recorder.awaitEarlierRecords();
           }
-          if (requiredVersion != null && !requiredVersion.equals(recorder.getPolicyVersion())) {
-            throw new WaybillException(
-                ErrorCode.INPUT_CHANGED,
-                "The users, the pools or the leader have changed since the version "
-                    + requiredVersion);
+          if (isOutdated) {
+            throw createOutdatedVersionError();
           }
           return recorder.recordChange(
               createEvent(action, target, detail),
               change.andThen(record -> record.setAccessRequestId(requestId)));
         });
+  }
+
+  @Nullable String getRequiredVersion() {
+    return requiredVersion;
+  }
+
+  WaybillException createOutdatedVersionError() {
+    return new WaybillException(
+        ErrorCode.INPUT_CHANGED,
+        "The users, the pools or the leader have changed since the version " + requiredVersion);
   }
 
   AccessPolicy getPolicy() {

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator;
 
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -36,6 +37,9 @@ public final class UserService {
   private static final int TOKEN_ID_LENGTH = 12;
   private static final int MAX_USER_COUNT = 1000;
   private static final int MAX_USER_BYTES = 64 << 10;
+
+  /** Its key exists only in the memory of this process. */
+  private static final HashFunction TOKEN_HMAC = Hashing.hmacSha256(generateRandomBytes());
 
   private final AccessService access;
 
@@ -107,13 +111,12 @@ public final class UserService {
   }
 
   /**
-   * Returns a new token with its secret, of which only the digest is stored. A repeated request
-   * therefore replaces its earlier token.
+   * Returns a new token with its secret, of which only the digest is stored. An identical
+   * repetition with a version returns the same token, if this process created it. A repetition with
+   * the current version, or without one, replaces its earlier token.
    */
   public UserInfo.Token createToken(String name, @Nullable Duration lifetime) {
-    byte[] randomBytes = new byte[TOKEN_BYTES];
-    RANDOM.nextBytes(randomBytes);
-    String secret = TOKEN_PREFIX + HexFormat.of().formatHex(randomBytes);
+    String secret = TOKEN_PREFIX + HexFormat.of().formatHex(generateSecretBytes());
     long nowMillis = System.currentTimeMillis();
     UserRecord.Token token =
         UserRecord.Token.newBuilder()
@@ -135,14 +138,41 @@ public final class UserService {
           if (index >= 0 && !token.getRequestId().isEmpty()) {
             user.removeTokens(index);
           } else if (isRepeated) {
-            throw new WaybillException(
-                ErrorCode.INVALID_ARGUMENT,
-                "The token that this request_id created for user %s has since been revoked"
-                    .formatted(name));
+            throw createRevokedTokenError(name);
           }
           user.addTokens(token);
         });
-    return describeToken(token, secret);
+    List<UserRecord.Token> storedTokens = getUser(access.getPolicy(), name).getTokensList();
+    int storedIndex =
+        Lists.map(storedTokens, UserRecord.Token::getDigest).indexOf(token.getDigest());
+    if (storedIndex < 0) {
+      throw Lists.map(storedTokens, UserRecord.Token::getRequestId).contains(token.getRequestId())
+          ? access.createOutdatedVersionError()
+          : createRevokedTokenError(name);
+    }
+    return describeToken(storedTokens.get(storedIndex), secret);
+  }
+
+  /** A version admits only one change, so no secret that is derived from it is stored twice. */
+  private byte[] generateSecretBytes() {
+    String version = access.getRequiredVersion();
+    return version == null || access.getRequestId().isEmpty()
+        ? generateRandomBytes()
+        : TOKEN_HMAC
+            .hashString(access.getRequestId() + "/" + version, StandardCharsets.UTF_8)
+            .asBytes();
+  }
+
+  private static byte[] generateRandomBytes() {
+    byte[] bytes = new byte[TOKEN_BYTES];
+    RANDOM.nextBytes(bytes);
+    return bytes;
+  }
+
+  private static WaybillException createRevokedTokenError(String name) {
+    return AccessService.createInvalidError(
+        "The token that this request_id created for user %s has since been revoked"
+            .formatted(name));
   }
 
   /** Users may also revoke their own tokens. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
 import com.sun.net.httpserver.HttpServer;
 import dev.waybill.benchmark.reference.DuckDb;
 import dev.waybill.cli.client.AccessClient;
@@ -609,6 +611,21 @@ class AccessControlTest {
   }
 
   @Test
+  void returnsTheSameTokenForAnIdenticalRequest() throws Exception {
+    administrator.getAccess().putUser("resent", List.of());
+    String url =
+        "/v1/users/resent/tokens?request_id=resent&if_version="
+            + sendHttpRequest("GET", "/v1/access-version").get("version").getAsString();
+    JsonObject token = sendHttpRequest("POST", url);
+
+    assertThat(sendHttpRequest("POST", url)).isEqualTo(token);
+    TOKENS.put("resent", token.get("secret").getAsString());
+    assertThat(createClient("resent").getAccess().listUsers().getFirst().tokens()).hasSize(1);
+    administrator.getAccess().revokeToken("resent", token.get("token_id").getAsString());
+    assertThat(sendHttpRequest("POST", url).toString()).contains("has since been revoked");
+  }
+
+  @Test
   void createsNoTokenOfALaterUserForARepeatedRequest() {
     administrator.getAccess().putUser("replaced", List.of());
 
@@ -665,6 +682,20 @@ class AccessControlTest {
             TestRuns.describeOutcomes(executeRun(successor, TestRuns.createRequest("load", load))))
         .containsExactly("a WRITE_ALREADY_COMMITTED");
     runQuery(administrator, "DROP TABLE loads");
+  }
+
+  private static JsonObject sendHttpRequest(String method, String path) throws Exception {
+    String secret = LocalFiles.readSecret(Path.of(cluster.getStatus().clientSecretFile()));
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(getLeader().url() + path))
+            .header("Authorization", "Bearer " + secret)
+            .method(method, HttpRequest.BodyPublishers.ofString(method.equals("GET") ? "" : "{}"))
+            .build();
+    try (var client = HttpClient.newHttpClient()) {
+      return JsonParser.parseString(
+              client.send(request, HttpResponse.BodyHandlers.ofString()).body())
+          .getAsJsonObject();
+    }
   }
 
   /** Runs {@code interlude} after the first copy of {@code change} has applied. */
