@@ -19,7 +19,9 @@ The testers (models) listed these leads without a script.
 | A raw 404 in `dbt retry` | [Fixed](bug-dbt-retry-reports-raw-404.md) |
 | The `on-run-start` statement of a killed dbt command is not awaited | [Fixed](bug-dbt-does-not-await-run-hooks.md) |
 | `dbt retry --full-refresh` does not rebuild a model | Not the adapter's: dbt 1.11 discards that option, and lets a retry override only `--vars` and `--threads` |
-| A `Total` line above a footer line is a row | Unchanged since `908b1eba`, and as the manual says: only the last line is checked. A footer with too few fields is refused |
+| A `Total` line above a footer line is a row | [Fixed](bug-csv-totals-and-headers-misjudged.md), if it has a sum of the rows |
 | A gzip header with a malformed extra field is refused | [Fixed](bug-text-readers-refuse-valid-files.md) |
-| After a user's blocking file is removed, a partial repetition writes `_SUCCESS` without that result | As for a failed query that a partial repetition omits: the result is absent, never stale |
+| After a user's blocking file is removed, a partial repetition writes `_SUCCESS` without that result | [Fixed](bug-success-marker-without-blocked-result.md) |
+| A NULL in the first two lines hides that a CSV file has no header | [Fixed](bug-csv-null-hides-missing-header.md) |
+| A file with `31-01-2024` and `03/03/2024` decides another file's `01/02/2024` | As the manual says, by reading the code: that file is day first, and has a date with the same separator |
 | A run deletes its own store | [Fixed](bug-run-deletes-its-own-store.md) |

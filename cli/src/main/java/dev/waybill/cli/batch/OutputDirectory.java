@@ -146,8 +146,8 @@ final class OutputDirectory implements AutoCloseable {
   }
 
   /**
-   * Returns an error for each result of the batch that {@code run} omits, and for which a reader
-   * would mistake a user's file.
+   * Returns an error for each result of the batch that {@code run} omits, and that a user's file
+   * has prevented from being saved.
    */
   Map<String, QueryError> findBlockedResults(RunInfo run) {
     Map<String, QueryError> errorsByName = new TreeMap<>();
@@ -162,8 +162,11 @@ final class OutputDirectory implements AutoCloseable {
   private WaybillException createBlockedResultError(String name) {
     return new WaybillException(
         ErrorCode.INVALID_ARGUMENT,
-        "Cannot save the result as %s, which exists and was not written there by Waybill; move or delete it"
-            .formatted(directory.resolveUri(name)));
+        writer.listEntries().contains(name)
+            ? "Cannot save the result as %s, which exists and was not written there by Waybill; move or delete it"
+                .formatted(directory.resolveUri(name))
+            : "The result %s is missing, because another file had its name; repeat the run with its SQL file"
+                .formatted(directory.resolveUri(name)));
   }
 
   /** Returns the URI of the store that a temporary cluster keeps for {@code runId}. */

@@ -55,7 +55,7 @@ record OutputManifest(int formatVersion, List<Batch> batches) {
       outdatedVersions = Objects.requireNonNullElse(outdatedVersions, Map.of());
     }
 
-    /** Returns the outputs whose names belong to a user's entries. */
+    /** Returns the outputs that are not saved, because a user's entry has or had their name. */
     List<String> listBlockedNames() {
       return sqlFilesByOutput.keySet().stream()
           .filter(name -> name.startsWith(BLOCKED_PREFIX))
@@ -120,7 +120,9 @@ record OutputManifest(int formatVersion, List<Batch> batches) {
     for (Batch batch : batches) {
       Map<String, String> retainedFiles = new TreeMap<>(batch.sqlFilesByOutput());
       for (String name : batch.listBlockedNames()) {
-        if (!versionsByName.containsKey(name)) {
+        // Any repetition exports a table, but only its own statement saves a result.
+        if (!versionsByName.containsKey(name)
+            && (!name.endsWith(RESULT_SUFFIX) || submittedOutputs.containsKey(name))) {
           retainedFiles.put(name, retainedFiles.remove(BLOCKED_PREFIX + name));
         }
       }

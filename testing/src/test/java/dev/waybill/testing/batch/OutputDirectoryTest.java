@@ -267,7 +267,12 @@ class OutputDirectoryTest extends RunCommandFixture {
     assertThat(output.resolve("_SUCCESS")).doesNotExist();
     assertThat(result.errorOutput()).contains("query.parquet, which exists");
     Files.delete(usersFile);
+    result = repeatOtherQuery("--cluster", clusterDirectory);
+    assertThat(output.resolve("_SUCCESS")).doesNotExist();
+    assertThat(result.errorOutput()).contains("query.parquet is missing");
+    runBatch("--run-id=refusal").assertSuccess();
     repeatOtherQuery("--cluster", clusterDirectory).assertSuccess();
+    assertThat(readRows("query")).containsExactly(List.of(2L));
   }
 
   @Test
