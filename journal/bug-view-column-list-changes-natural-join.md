@@ -5,6 +5,7 @@
   same view without a list did.
 - **Cause:** The added column has a reserved name inside such a view, which matched no other column.
 - **Fix:** `JoinBinder` matches the declared names. The original column retains its name and its index.
-- **Failed attempts:** None.
+- **Failed attempts:** Matching the names alone. A tester of the fix (a model) showed that the `*` of a subquery had
+  already dropped the column. An input of a `NATURAL JOIN` now retains it.
 - **Cost:** None.
 - **Test:** `ViewScopeTest.naturalJoinBelowAColumnListComparesAnAddedColumn`.

@@ -149,15 +149,22 @@ class ViewScopeTest extends RunFixture {
     Map<String, String> rowsByJoin =
         new TreeMap<>(
             Map.of(
-                "parcels NATURAL JOIN docks", "[[1, 7, north]]",
-                "docks NATURAL JOIN parcels", "[[1, 7, north]]",
-                "parcels NATURAL LEFT JOIN docks", "[[1, 7, north], [2, null, north]]",
+                "parcels NATURAL JOIN docks",
+                "[[1, 7, north]]",
+                "(SELECT * FROM parcels) p NATURAL JOIN docks",
+                "[[1, 7, north]]",
+                "(SELECT * FROM parcels) p(id) NATURAL JOIN docks",
+                "[[1, 7, north]]",
+                "docks NATURAL JOIN parcels",
+                "[[1, 7, north]]",
+                "parcels NATURAL LEFT JOIN docks",
+                "[[1, 7, north], [2, null, north]]",
                 "docks NATURAL FULL JOIN parcels",
-                    "[[1, 7, north], [2, 8, south], [2, null, north]]"));
+                "[[1, 7, north], [2, 8, south], [2, null, north]]"));
     Map<String, String> rowsByView = new TreeMap<>();
     for (String dialect : List.of("default", "spark")) {
       rowsByJoin.forEach((join, rows) -> {
-        String view = dialect + "_" + join.replace(' ', '_');
+        String view = dialect + "_" + join.replaceAll("\\W", "_");
         cluster.runQuery(
             "CREATE VIEW %s (a, b, c) AS SELECT * FROM %s".formatted(view, join),
             Map.of("sql.dialect", dialect));

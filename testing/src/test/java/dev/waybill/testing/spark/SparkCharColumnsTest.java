@@ -1,6 +1,7 @@
 package dev.waybill.testing.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.benchmark.reference.DuckDb;
 import dev.waybill.testing.EmbeddedCluster;
@@ -117,6 +118,24 @@ class SparkCharColumnsTest {
   void defaultDialectReadsTheStoredText() {
     assertThat(cluster.queryRows("SELECT count(DISTINCT c) FROM codes", Map.of()))
         .hasToString("[[2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "USING parquet"})
+  void refusesACopyThatLosesTheLength(String format) {
+    String sql = "CREATE TABLE copied %s AS SELECT * FROM codes".formatted(format);
+    assertThatThrownBy(() -> cluster.runQuery(sql, SPARK_SETTINGS))
+        .hasMessageContaining("rtrim(c)");
+  }
+
+  @Test
+  void copiesAConvertedColumn() {
+    cluster.runQuery(
+        "CREATE TABLE converted AS SELECT rtrim(c) AS c, CAST(d AS STRING) AS d, s FROM codes",
+        SPARK_SETTINGS);
+    assertThat(
+            cluster.queryRows("SELECT s FROM converted WHERE c = 'a' AND d = 'a '", SPARK_SETTINGS))
+        .hasSize(2);
   }
 
   @Test

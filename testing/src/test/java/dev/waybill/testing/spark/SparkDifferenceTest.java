@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.testing.EmbeddedCluster;
+import dev.waybill.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +86,14 @@ class SparkDifferenceTest {
           """)
   void preservesNanoseconds(String sql, String expected) {
     assertThat(cluster.queryRows(sql, Map.of("sql.dialect", "spark"))).hasToString(expected);
+  }
+
+  @Test
+  void comparesNanosecondsWithATimestampColumn() {
+    String sql =
+        "SELECT count(*) FROM periods, (SELECT TIMESTAMP_NTZ '1970-01-01' AS cutoff) WHERE started > cutoff";
+    ExpectedFailure.verifyOutcome(
+        cluster.queryRows(sql, Map.of("sql.dialect", "spark")).toString(), "[[2]]", "[[0]]");
   }
 
   @ParameterizedTest

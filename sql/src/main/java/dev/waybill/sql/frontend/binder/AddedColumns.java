@@ -4,6 +4,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.CommonTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.JoinClauseContext;
 import dev.waybill.sql.frontend.parser.SqlParser.JoinKindContext;
+import dev.waybill.sql.frontend.parser.SqlParser.JoinedTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NamedTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
@@ -81,6 +82,9 @@ final class AddedColumns {
       case null -> true;
       case ExpressionContext _, ValueContext _ -> false;
       case JoinClauseContext join when isFiltering(join.joinKind()) -> false;
+      case JoinedTableContext table
+          when table.joinClause().stream().anyMatch(join -> join.NATURAL() != null) ->
+          false;
       case SelectContext select ->
           (hasStar(select, name) || appliesColumnList(select)) && reachesOutput(select, "");
       case CommonTableContext definition ->

@@ -2,6 +2,8 @@ package dev.waybill.sql.frontend.binder;
 
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.ConstantFolder;
 import dev.waybill.plan.expression.Call;
@@ -51,6 +53,20 @@ final class CharColumns {
       }
     }
     return new Relation(projection.build(), List.copyOf(columns), scan.ordering());
+  }
+
+  /**
+   * Refuses to store a CHAR column of {@code rows} in a table whose comparisons Spark would pad.
+   */
+  void rejectStoredColumns(Relation rows) {
+    for (NamedColumn column : rows.columns()) {
+      if (isCharColumn(column.getValue())) {
+        throw new WaybillException(
+            ErrorCode.UNSUPPORTED_FEATURE,
+            "Creating the CHAR(n) column %1$s is not supported; select rtrim(%1$s), or CAST(%1$s AS STRING) to store its trailing spaces"
+                .formatted(column.name()));
+      }
+    }
   }
 
   boolean isCharColumn(Expression value) {

@@ -175,7 +175,9 @@ final class FromBinder {
     TableAliasContext alias = syntax.getRuleContext(TableAliasContext.class, 0);
     if (alias != null && alias.columnNames() != null && state.getQueryRules().rejectsAmbiguity()) {
       long columnCount =
-          table.columns().stream().filter(column -> !column.requiresQualifier()).count();
+          table.columns().stream()
+              .filter(column -> !column.requiresQualifier() && !AddedColumns.isAdded(column))
+              .count();
       int nameCount = alias.columnNames().identifier().size();
       if (nameCount < columnCount) {
         throw SqlException.createInvalid(

@@ -70,6 +70,9 @@ public final class WriteBinder {
             Lists.map(
                 rows.columns(), column -> new Field(column.name(), column.getValue().type())));
     TableDefinition table = creation.definition();
+    if (table.isSparkFileTable()) {
+      state.getCharColumns().rejectStoredColumns(rows);
+    }
     rows =
         new Relation(
             rows.plan(),
