@@ -187,6 +187,7 @@ final class RewriteIdempotence {
                   .anyMatch(call ->
                       call.function() == WindowFunctionKind.ROW_NUMBER
                           && selectsFirstRow(copy, call.output()))
+              && hasDefiniteChoice(window)
               && isStableKey(window.partitionBy(), window.input());
       default -> false;
     };
@@ -221,19 +222,46 @@ final class RewriteIdempotence {
               : Map.of();
       for (Expression value : Lists.map(keys, branch::resolveColumns)) {
         Expression key = BranchConditions.removeLosslessCasts(value);
-        Expression stored = key instanceof Column column ? storedValues.get(column) : null;
         boolean isStable =
             isCopy(branch)
-                ? stored != null && BranchConditions.removeLosslessCasts(stored).equals(key)
-                : (readsTableOnce && !readsClock)
-                    || (key instanceof Column column
-                        && branch.scans().stream()
-                            .anyMatch(scan -> scan.outputs().contains(column)));
+                ? Expressions.findColumns(key).stream()
+                    .allMatch(column -> isStoredUnchanged(column, storedValues))
+                : readsOnlyScannedColumns(branch, key)
+                    && (key instanceof Column || (readsTableOnce && !readsClock));
         if (!isStable) {
           return false;
         }
       }
     }
     return true;
+  }
+
+  private static boolean isStoredUnchanged(Column column, Map<Column, Expression> storedValues) {
+    Expression stored = storedValues.get(column);
+    return stored != null && BranchConditions.removeLosslessCasts(stored).equals(column);
+  }
+
+  /** Late rows change other values, such as an aggregate or a column of an outer join. */
+  private static boolean readsOnlyScannedColumns(Branch branch, Expression value) {
+    return Expressions.findColumns(value).stream()
+        .allMatch(
+            column -> branch.scans().stream().anyMatch(scan -> scan.outputs().contains(column)));
+  }
+
+  /** Returns false if {@code window} may have to choose between a stored value and its update. */
+  private static boolean hasDefiniteChoice(Window window) {
+    List<Branch> branches = new PlanBranches(window.input()).outputBranches;
+    boolean ordersByBranch =
+        window.orderBy().stream()
+            .anyMatch(key ->
+                branches.stream()
+                    .map(branch -> branch.resolveColumns(key.column()))
+                    .allMatch(value -> Expressions.findColumns(value).isEmpty()));
+    return ordersByBranch
+        || branches.stream()
+            .allMatch(branch ->
+                window.input().outputs().stream()
+                    .map(branch::resolveColumns)
+                    .allMatch(value -> readsOnlyScannedColumns(branch, value)));
   }
 }

@@ -244,10 +244,15 @@ final class RepetitionPreview {
                 .build();
         expectedVersions.put(statement, WrittenVersions.selectVersion(outcome, previous));
         if (isNamed(statement) && !statement.record.getWrite().getKeepsRows()) {
-          boolean isRowChange = statement.record.getWrite().getChangesSelectedRows();
+          boolean isRowChange =
+              statement.record.getWrite().getChangesSelectedRows()
+                  || WriteTarget.mayOmitRows(reuse.summary());
+          // Unlike a row change in place, a CREATE does not repeat after an overwrite.
+          boolean isRewrite = !reuse.summary().getCatalogChange().getIsInPlace();
           boolean isAppend = WriteTarget.isAppend(statement, reuse.summary());
           Optional.ofNullable(
                   (isRowChange ? repeatedModifications : repeatedRemovals).get(target.getName()))
+              .or(() -> Optional.ofNullable(repeatedRemovals.get(target.getName())).filter(_ -> isRewrite))
               .filter(_ -> isRowChange || isAppend)
               .ifPresent(write -> refuseBesideUnchanged(write, statement));
         }
@@ -358,7 +363,10 @@ final class RepetitionPreview {
       ActiveStatement statement, ActiveStatement removal) {
     InputVersions versions = InputVersions.of(removal, this::findExpectedVersion);
     Submission earlier = Objects.requireNonNull(removal.lastCommit).getSubmission();
+    // A later statement may have moved the added rows out of the removal's condition.
+    var target = new WriteTarget(statement, context.state().getCatalog());
     if (!removal.record.getWrite().getChangesSelectedRows()
+        || !target.listLaterRowChanges().isEmpty()
         || !RunRecords.hasSameText(earlier, removal)
         || versions.versionsByName().values().stream()
             .anyMatch(version -> PendingVersions.isPending(version) || version.getIsSuperseded())) {

@@ -393,7 +393,7 @@ final class WriteTarget {
   }
 
   /** Before format version 4, a CREATE that read its table did not record which rows it kept. */
-  private static boolean mayOmitRows(QuerySummary write) {
+  static boolean mayOmitRows(QuerySummary write) {
     CatalogChange change = write.getCatalogChange();
     return change.hasKeepsAllRows()
         ? !change.getKeepsAllRows()

@@ -203,6 +203,9 @@ class RepetitionDecisionTest extends WriteFixture {
         "a: DELETE FROM t WHERE p = 1; INSERT INTO t FROM feed",
         "a: TRUNCATE t; INSERT INTO t FROM feed",
         "a: INSERT OVERWRITE t FROM feed; INSERT INTO t VALUES (9, 1)",
+        "a: INSERT INTO t FROM feed; CREATE OR REPLACE TABLE t AS SELECT DISTINCT * FROM t",
+        "a: INSERT INTO t FROM feed; INSERT OVERWRITE t SELECT DISTINCT * FROM t",
+        "a: INSERT OVERWRITE t FROM feed; CREATE OR REPLACE TABLE t AS FROM t WHERE v < 2",
         "a: DELETE FROM t WHERE p IN (SELECT day FROM feed WHERE v > 0); INSERT INTO t VALUES (9, 1)",
         MERGE + "; DELETE FROM t WHERE v = 1"
       })
@@ -383,6 +386,41 @@ class RepetitionDecisionTest extends WriteFixture {
 
     assertThat(runNight(1, List.of("a#1"), script).statements().getLast().changedInputs())
         .containsExactly("t");
+  }
+
+  @Test
+  void refusesAnAppendWhoseRowsALaterUpdateHidesFromItsRemoval() {
+    runSql(PARTITIONED);
+    String script = "a: DELETE FROM t WHERE p = 1; INSERT INTO t FROM feed; UPDATE t SET p = 2";
+    writeFeed(1, 1);
+    runNight(1, script);
+    writeFeed(1, 2);
+
+    runNight(1, List.of("a#2"), script);
+
+    assertThat(runSql("FROM t")).isEqualTo("[[1, 2]]");
+  }
+
+  @Test
+  void insertsANullKeyOnceWhenAMergeRepeatsWithoutItsRemoval() {
+    runSql(PARTITIONED);
+
+    rerunWithLateRow(
+        "a: DELETE FROM t WHERE p = 1; MERGE INTO t USING (SELECT nullif(v, 1) AS v, day AS p FROM feed) s USING (v) WHEN NOT MATCHED THEN INSERT *");
+
+    ExpectedFailure.verifyOutcome(runSql("SELECT count(*) FROM t WHERE v IS NULL"), "[[1]]", "[[2]]");
+  }
+
+  @Test
+  void appendsOnceAfterTheCompactionOfAStagedInput() {
+    runSql("CREATE TABLE s AS SELECT 1 AS v", "INSERT INTO s VALUES (2)", "CREATE TABLE t (v INTEGER)");
+    String script = "a: CREATE TEMPORARY TABLE staged AS FROM s; INSERT INTO t FROM staged";
+    runNight(1, script);
+    runSql("OPTIMIZE s");
+
+    runNight(1, List.of("a"), script);
+
+    ExpectedFailure.verifyOutcome(runSql("SELECT count(*) FROM t"), "[[2]]", "[[4]]");
   }
 
   @Test

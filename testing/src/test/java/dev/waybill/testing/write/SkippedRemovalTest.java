@@ -34,6 +34,8 @@ class SkippedRemovalTest extends WriteFixture {
         CREATION
             + "SELECT coalesce(o.v, 0) + feed.v AS v, day AS p FROM $t o FULL JOIN feed ON p = day",
         CREATION + "FROM $t ANTI JOIN feed ON nullif(p, 1) = nullif(day, 1) UNION ALL FROM feed",
+        CREATION + "FROM $t UNION SELECT max(v), day FROM feed GROUP BY day",
+        CREATION + "SELECT DISTINCT ON (p) * FROM (FROM $t UNION ALL SELECT max(v), day FROM feed GROUP BY day)",
         OVERWRITE + "FROM $t WHERE v < 10 UNION ALL FROM feed",
         OVERWRITE + "FROM feed WHERE v NOT IN (SELECT v FROM $t)");
   }
@@ -68,6 +70,7 @@ class SkippedRemovalTest extends WriteFixture {
         CREATION + "SELECT DISTINCT ON (v) * FROM (FROM $t UNION ALL FROM feed)",
         CREATION
             + "FROM (FROM $t UNION ALL FROM feed) QUALIFY row_number() OVER (PARTITION BY v ORDER BY p) = 1",
+        CREATION + "SELECT DISTINCT ON (abs(v)) * FROM (FROM $t UNION ALL FROM feed)",
         OVERWRITE + "FROM $t UNION FROM feed",
         OVERWRITE + "FROM $t WHERE p <> 1 UNION ALL FROM feed",
         OVERWRITE + "FROM $t WHERE p <> :day UNION ALL FROM feed WHERE day = :day",
