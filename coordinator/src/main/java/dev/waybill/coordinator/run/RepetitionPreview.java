@@ -252,7 +252,9 @@ final class RepetitionPreview {
           boolean isAppend = WriteTarget.isAppend(statement, reuse.summary());
           Optional.ofNullable(
                   (isRowChange ? repeatedModifications : repeatedRemovals).get(target.getName()))
-              .or(() -> Optional.ofNullable(repeatedRemovals.get(target.getName())).filter(_ -> isRewrite))
+              .or(() ->
+                  Optional.ofNullable(repeatedRemovals.get(target.getName()))
+                      .filter(_ -> isRewrite))
               .filter(_ -> isRowChange || isAppend)
               .ifPresent(write -> refuseBesideUnchanged(write, statement));
         }

@@ -408,12 +408,16 @@ class RepetitionDecisionTest extends WriteFixture {
     rerunWithLateRow(
         "a: DELETE FROM t WHERE p = 1; MERGE INTO t USING (SELECT nullif(v, 1) AS v, day AS p FROM feed) s USING (v) WHEN NOT MATCHED THEN INSERT *");
 
-    ExpectedFailure.verifyOutcome(runSql("SELECT count(*) FROM t WHERE v IS NULL"), "[[1]]", "[[2]]");
+    ExpectedFailure.verifyOutcome(
+        runSql("SELECT count(*) FROM t WHERE v IS NULL"), "[[1]]", "[[2]]");
   }
 
   @Test
   void appendsOnceAfterTheCompactionOfAStagedInput() {
-    runSql("CREATE TABLE s AS SELECT 1 AS v", "INSERT INTO s VALUES (2)", "CREATE TABLE t (v INTEGER)");
+    runSql(
+        "CREATE TABLE s AS SELECT 1 AS v",
+        "INSERT INTO s VALUES (2)",
+        "CREATE TABLE t (v INTEGER)");
     String script = "a: CREATE TEMPORARY TABLE staged AS FROM s; INSERT INTO t FROM staged";
     runNight(1, script);
     runSql("OPTIMIZE s");

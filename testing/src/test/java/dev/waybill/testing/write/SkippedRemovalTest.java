@@ -35,7 +35,8 @@ class SkippedRemovalTest extends WriteFixture {
             + "SELECT coalesce(o.v, 0) + feed.v AS v, day AS p FROM $t o FULL JOIN feed ON p = day",
         CREATION + "FROM $t ANTI JOIN feed ON nullif(p, 1) = nullif(day, 1) UNION ALL FROM feed",
         CREATION + "FROM $t UNION SELECT max(v), day FROM feed GROUP BY day",
-        CREATION + "SELECT DISTINCT ON (p) * FROM (FROM $t UNION ALL SELECT max(v), day FROM feed GROUP BY day)",
+        CREATION
+            + "SELECT DISTINCT ON (p) * FROM (FROM $t UNION ALL SELECT max(v), day FROM feed GROUP BY day)",
         OVERWRITE + "FROM $t WHERE v < 10 UNION ALL FROM feed",
         OVERWRITE + "FROM feed WHERE v NOT IN (SELECT v FROM $t)");
   }
