@@ -5,5 +5,5 @@
 - **Cause.** `repair` ordered metadata files by their sequence numbers, which are all 0 in that format.
 - **Fix.** Time and ancestry order them. If the logged version lacks a manifest list, the earliest complete version is restored.
 - **Failed attempts.** None.
-- **Cost.** The lost writes around such a `VACUUM` have an unknown outcome.
+- **Cost.** The lost writes before such a `VACUUM` have an unknown outcome.
 - **Test.** `LogRepairTest.restoresALostVersionOfIcebergFormat1` and `recoversTheLatestVersionOfIcebergFormat1`.

@@ -314,8 +314,18 @@ public final class LogRepair {
     findings.add(
         "A VACUUM of table %s lost its commit record, and is restored with the writes before it"
             .formatted(entry.getName()));
-    if (!tables.hasHistorySince(entry.toBuilder().setState(vacuumed).build(), entry.getState())) {
-      markWritesSuperseded(entry.getName());
+    CatalogEntry restored = entry.toBuilder().setState(vacuumed).build();
+    if (!tables.hasHistorySince(restored, entry.getState())) {
+      // A write is known to be missing if it stored a later version, or replaced the table.
+      List<String> laterIds =
+          tables.listLaterWrites(restored).stream().map(Submission::getQueryId).toList();
+      streamEarlierQueries()
+          .filter(query ->
+              query.changesName(entry.getName())
+                  && query.submission().getWrite().getKind() == TableWrite.Kind.MODIFY_IN_PLACE)
+          .map(query -> query.submission().getQueryId())
+          .filter(id -> !laterIds.contains(id))
+          .forEach(supersededQueryIds::add);
     }
     applyVersion("VACUUM " + entry.getName(), entry, vacuumed);
   }

@@ -176,6 +176,14 @@ public final class IcebergCommitter implements TableCommitter {
       }
       Table table = new StagedTable(Objects.requireNonNull(current), "").getTable();
       LaterWrites.verifyFirstWrite(table, request.submission());
+      // The maintenance of an inherited run continues, because it changes no rows.
+      if (!request.acceptsHistoryGap()
+          && (request.inheritedRun() == null || request.requiresHistory())) {
+        Optional<Unverified> commit = HistoryGaps.findCommitAfterGap(table, request, change);
+        if (commit.isPresent()) {
+          return commit.get();
+        }
+      }
       if (change instanceof TableChange.Expire) {
         // A VACUUM has no snapshot of its own, and its dependents must not read later writes.
         Optional<Snapshot> preceding = request.laterWrites().findPrecedingSnapshot(table);
@@ -184,14 +192,6 @@ public final class IcebergCommitter implements TableCommitter {
         }
       } else if (!(change instanceof TableChange.Compact)) {
         request.laterWrites().verifyWrite(table, catalogChange.getName());
-      }
-      // The maintenance of an inherited run continues, because it changes no rows.
-      if (!request.acceptsHistoryGap()
-          && (request.inheritedRun() == null || request.requiresHistory())) {
-        Optional<Unverified> commit = HistoryGaps.findCommitAfterGap(table, request, change);
-        if (commit.isPresent()) {
-          return commit.get();
-        }
       }
     }
     TargetTable base = current;

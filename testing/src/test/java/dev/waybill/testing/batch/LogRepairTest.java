@@ -567,10 +567,12 @@ class LogRepairTest extends RunFixture {
       delimiter = '|',
       textBlock =
           """
-          1 | DROP TABLE inbox
-          3 | OPTIMIZE t; VACUUM t RETAIN 0 HOURS
+          1 | [[1], [2]]      | DROP TABLE inbox
+          3 | [[1], [2]]      | OPTIMIZE t; VACUUM t RETAIN 0 HOURS
+          3 | [[1], [2], [3]] | VACUUM t RETAIN 0 HOURS; INSERT INTO t VALUES (3)
           """)
-  void restoresALostVersionOfIcebergFormat1(int lostCount, String laterScript) throws IOException {
+  void restoresALostVersionOfIcebergFormat1(int lostCount, String expectedRows, String laterScript)
+      throws IOException {
     String script = "load: INSERT INTO t FROM inbox; " + laterScript;
     cluster.runQuery("CREATE TABLE inbox AS SELECT 2 AS v", Map.of());
     cluster.runQuery("CREATE TABLE t WITH ('format-version' = 1) AS SELECT 1 AS v", Map.of());
@@ -583,7 +585,7 @@ class LogRepairTest extends RunFixture {
     repairAndRestart();
 
     assertThat(runKeepingWrites("monday", script).state()).isEqualTo(QueryState.SUCCEEDED);
-    assertThat(cluster.queryRows("FROM t ORDER BY v", Map.of())).hasToString("[[1], [2]]");
+    assertThat(cluster.queryRows("FROM t ORDER BY v", Map.of())).hasToString(expectedRows);
   }
 
   @Test

@@ -281,6 +281,36 @@ class StoreCopyTest extends CommitFixture {
     assertThat(errorCodes).startsWith(ErrorCode.COMMIT_STATE_UNKNOWN);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAnEarlierRunAfterTheLatestOneIsRepeated(boolean deletesQuery) throws IOException {
+    String script = "INSERT INTO $t VALUES (2)";
+    String latestScript =
+        (deletesQuery ? "" : "VACUUM $t RETAIN 0 DAYS; ") + "INSERT INTO $t VALUES (4)";
+    Supplier<RunInfo> latestRun =
+        () ->
+            TestRuns.awaitRun(
+                cluster.getService(),
+                submitScript("night-4", latestScript, new RunRequest.Repetition(false, List.of())));
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    cluster.close();
+    Path backup = backUpStore();
+    startCluster();
+    awaitErrorCodes(submitScript(script, false));
+    runSql("INSERT INTO lake.db.t VALUES (3)", "VACUUM lake.db.t RETAIN 0 DAYS");
+    assertThat(awaitErrorCodes(latestRun.get())).isEmpty();
+
+    restoreStore(backup);
+    RunInfo repetition = latestRun.get();
+    if (deletesQuery) {
+      cluster.getService().deleteQuery(repetition.statements().getFirst().queryId());
+    }
+
+    assertThat(awaitErrorCodes(submitScript(script, false)))
+        .containsExactly(ErrorCode.COMMIT_STATE_UNKNOWN);
+    assertThat(runSql("FROM lake.db.t ORDER BY v")).isEqualTo("[[1], [2], [3], [4]]");
+  }
+
   @Test
   void repeatsNoRunAfterAnotherEngineExpiredAllItsClustersSnapshots() throws IOException {
     String script = "INSERT INTO $t VALUES (2)";

@@ -212,7 +212,7 @@ final class TableCommit {
         });
   }
 
-  /** Prepares again if the store has a record of {@code commit}. A tombstone has no commit id. */
+  /** Prepares again if the store has a record of {@code commit}. */
   private void verifyLatestCommit(TableCommitter.Unverified commit) {
     boolean isUnfinished =
         queries.getQueries().stream()
@@ -222,10 +222,7 @@ final class TableCommit {
         summary -> {
           isLatestCommitLogged =
               isUnfinished
-                  || summary
-                      .map(found -> found.getSubmission().getCommitId())
-                      .filter(commitId -> commitId.isEmpty() || commitId.equals(commit.commitId()))
-                      .isPresent();
+                  || summary.filter(found -> isRecordOf(found, commit.commitId())).isPresent();
           if (isLatestCommitLogged) {
             prepareCommit();
           } else {
@@ -236,6 +233,12 @@ final class TableCommit {
                         .formatted(tableName, query.submission.getName())));
           }
         });
+  }
+
+  /** A tombstone has no commit id. One of unknown outcome may be that of a refused repetition. */
+  private static boolean isRecordOf(QuerySummary summary, String commitId) {
+    String recordedId = summary.getSubmission().getCommitId();
+    return recordedId.isEmpty() ? !summary.getIsCommitUnknown() : recordedId.equals(commitId);
   }
 
   /** The write is serializable after the table's new snapshots if they left its input unchanged. */
