@@ -6,5 +6,6 @@
 - **Fix.** A coordinator also exits if its store has never had a worker, or a worker has revealed an older one. On a host with a
   [record of the mount](bug-coordinator-restarts-before-mount.md), it does not open the hidden store.
 - **Failed attempts.** None.
-- **Cost.** None.
+- **Cost.** A coordinator whose real store has never had a worker also exits when an unmount exposes an older store. Its restart waits
+  for the mount if the host has the record. `waitsForAnExistingStoreWhoseUnmountExposesAnOlderOne` therefore starts a worker.
 - **Test.** `StoreIdentityTest.requestsARestartIfItsExistingStoreNeverHadAWorker`.

@@ -11,7 +11,6 @@ import dev.waybill.protocol.StoreKeys;
 import dev.waybill.server.api.ApiJson;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This host's record of the mount point that holds a directory store. It distinguishes a store that
- * is not mounted yet from one that was deleted, restored or moved to another file system.
+ * is not mounted yet from one that was deleted or restored.
  *
  * @param mountTable a file in the format of {@code /proc/self/mountinfo}
  */
@@ -30,7 +29,7 @@ record StoreMountRecord(Path store, Path file, Path mountTable) {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreMountRecord.class);
   private static final int MOUNT_POINT_FIELD_INDEX = 4;
 
-  private record Content(String store, String mountPoint, String clusterId) {}
+  private record Content(String store, String mountPoint) {}
 
   static StoreMountRecord forStore(Path store) {
     Path stateDirectory =
@@ -46,15 +45,14 @@ record StoreMountRecord(Path store, Path file, Path mountTable) {
         Path.of("/proc/self/mountinfo"));
   }
 
-  /** Returns a message if the recorded mount is absent, and the recorded store is absent too. */
+  /** Returns a message if the recorded mount is absent. A store below it may be a stale copy. */
   Optional<String> describeMissingMount() {
     try {
       Content content =
           Files.exists(file) ? ApiJson.GSON.fromJson(Files.readString(file), Content.class) : null;
-      // Reading the id first triggers an automount.
-      if (content == null
-          || readClusterId().equals(content.clusterId())
-          || listMountPoints().contains(content.mountPoint())) {
+      // This access triggers an automount.
+      boolean _ = Files.exists(store.resolve(StoreKeys.CLUSTER_ID));
+      if (content == null || listMountPoints().contains(content.mountPoint())) {
         return Optional.empty();
       }
       return Optional.of(
@@ -78,8 +76,7 @@ record StoreMountRecord(Path store, Path file, Path mountTable) {
       if (mountPoint.isPresent()) {
         Files.createDirectories(Objects.requireNonNull(file.getParent()));
         LocalFiles.writeTextAtomically(
-            file,
-            ApiJson.GSON.toJson(new Content(store.toString(), mountPoint.get(), readClusterId())));
+            file, ApiJson.GSON.toJson(new Content(store.toString(), mountPoint.get())));
       } else if (Files.exists(file)) {
         Files.delete(file);
       }
@@ -89,15 +86,6 @@ record StoreMountRecord(Path store, Path file, Path mountTable) {
           file,
           store,
           e.toString());
-    }
-  }
-
-  /** Returns an empty string for a store that is not initialized. */
-  private String readClusterId() throws IOException {
-    try {
-      return Files.readString(store.resolve(StoreKeys.CLUSTER_ID));
-    } catch (NoSuchFileException _) {
-      return "";
     }
   }
 

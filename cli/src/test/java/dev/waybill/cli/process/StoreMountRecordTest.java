@@ -51,9 +51,11 @@ class StoreMountRecordTest {
   }
 
   @Test
-  void acceptsARestoreOntoTheRootFileSystem() throws IOException {
+  void acceptsACopyOnTheRootFileSystemOnlyWithoutTheRecord() throws IOException {
     setMountPoints();
+    assertThat(record.describeMissingMount()).isPresent();
 
+    Files.delete(record.file());
     assertThat(record.describeMissingMount()).isEmpty();
     record.saveMount();
     assertThat(record.file()).doesNotExist();
