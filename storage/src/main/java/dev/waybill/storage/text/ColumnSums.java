@@ -15,6 +15,11 @@ final class ColumnSums {
 
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final Pattern UNIT = Pattern.compile("[\\p{Sc}\\p{L}%]");
+
+  /** A currency code before a number has at most three letters. */
+  private static final Pattern LEADING_WORD = Pattern.compile("\\p{L}{4}");
+
+  private static final Pattern PADDED_CODE = Pattern.compile("\\p{L}+0\\d+");
   private static final Pattern DURATION =
       Pattern.compile("(\\d{1,9}):(\\d\\d)(?::(\\d\\d(?:\\.\\d+)?))?");
   private static final Pattern SIGN_AND_PADDING = Pattern.compile("^(?:\\+|(-))?0*(?=\\d)");
@@ -100,7 +105,9 @@ final class ColumnSums {
 
   /** Parses a duration, or a number with or without a unit. */
   private static OptionalDouble parseAmount(String text, ValueFormat format) {
-    if (DIGITS.matchesNoneOf(text)) {
+    if (DIGITS.matchesNoneOf(text)
+        || LEADING_WORD.matcher(text).lookingAt()
+        || PADDED_CODE.matcher(text).matches()) {
       return OptionalDouble.empty();
     }
     Matcher duration = DURATION.matcher(text);

@@ -183,17 +183,33 @@ final class CsvHeader {
         return syntax;
       }
     }
-    if (areConsecutiveYears(formattedNames.stream().mapToObj(syntax.columnNames()::get).toList())
-        && !findTypedFields(fields, IS_YEAR).intersects(formattedNames)
-        && findTypedFields(fields, IS_FORMATTED_VALUE).intersects(formattedNames)) {
+    BitSet plainValues = findTypedFields(fields, CsvHeader::isPlainValue);
+    BitSet formattedValues = findTypedFields(fields, IS_FORMATTED_VALUE);
+    if (!nullMarkers.isEmpty()
+        && areConsecutiveYears(formattedNames.stream().mapToObj(syntax.columnNames()::get).toList())
+        && formattedValues.intersects(formattedNames)
+        && !hasYearInRemainingRecords(fields, formattedNames)) {
       // A pivot by year names one column after the NULL key.
       nullMarkers.clear();
     }
-    verifyUntypedName(
-        plainNames, nullMarkers, findTypedFields(fields, CsvHeader::isPlainValue), syntax);
-    verifyUntypedName(
-        formattedNames, nullMarkers, findTypedFields(fields, IS_FORMATTED_VALUE), syntax);
+    verifyUntypedName(plainNames, nullMarkers, plainValues, syntax);
+    verifyUntypedName(formattedNames, nullMarkers, formattedValues, syntax);
     return syntax;
+  }
+
+  /** Searches {@code fieldIndexes} from the current record to the end of the prefix. */
+  private static boolean hasYearInRemainingRecords(CsvFields fields, BitSet fieldIndexes) {
+    try {
+      while (!findTypedFields(fields, IS_YEAR).intersects(fieldIndexes)) {
+        if (!fields.nextRecord()) {
+          return false;
+        }
+      }
+      return true;
+    } catch (RecordException _) {
+      // The prefix may end inside a quoted value.
+      return false;
+    }
   }
 
   /**

@@ -15,7 +15,7 @@ record TotalLabel(long lineNumber, boolean mayBeName) {
   private static final Pattern LABEL =
       Pattern.compile("(grand\\h+|sub-?)?totals?\\b", Pattern.CASE_INSENSITIVE);
   private static final Pattern NAME = Pattern.compile("(?i:total)([\\h&-]+\\p{Lu}|[.@]\\p{L})");
-  private static final Pattern TRAILING_LABEL = Pattern.compile("(?i)\\h(sub-?)?total$");
+  private static final Pattern TRAILING_LABEL = Pattern.compile("(?i)\\h(sub-?)?totals?:?$");
 
   /** The total of an invoice includes taxes and payments, so it need not equal a sum. */
   private static final Pattern INVOICE_LABEL =

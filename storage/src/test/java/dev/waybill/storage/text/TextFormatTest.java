@@ -268,6 +268,8 @@ class TextFormatTest {
       strings = {
         "East,10\nEast,20\nEast Total,30\nWest,40\nWest Total,40\nTotal Revenue,70",
         "Shell,10\nTotal Energies,20\nSubtotal,30\nBP,40\nSubtotal,40\nTotal Spend,70",
+        "a,10\nb,20\nEast Totals,30\nc,40\nWest Total:,40\nTotal Revenue,70",
+        "a,USD 10\nb,USD 20\nTotal Spend,USD 30",
         "a,+10\nb,+20\nc,-5\nTotal Change,+25",
         "a,0010\nb,-0020\nc,0000.5\nTotal Change,-0009.5",
         "a,0:10:00.5\nb,0:20:00.5\nTotal Time,0:30:01.0"
@@ -290,6 +292,7 @@ class TextFormatTest {
       strings = {
         "Total,30\nEnd of report,",
         "Total Sales,30\n\nGenerated on,2024-01-31\nPage 1,",
+        "Total,30\nPeriod,January 2024\nConfidential,Page 1\nExported by,jsmith2",
         "Total Due,99",
         "TOTAL PAYABLE,99"
       })
@@ -312,6 +315,13 @@ class TextFormatTest {
   }
 
   @Test
+  void readsARowNamedTotalWhoseCodeEqualsASum() throws IOException {
+    String content = "name,id,spend\nBP,C001,500\nShell,C002,720\nTotal Energies,C003,310";
+
+    assertThat(loadTable("t.csv", content).getRowCount()).isEqualTo(3);
+  }
+
+  @Test
   void detectsATotalWhoseFooterIsInTheNextBlock() {
     int rowCount = ((4 << 20) - 5) / 4;
     String content = "a,b\n" + "x,2\n".repeat(rowCount) + "Total," + 2 * rowCount + "\nEnd,\n";
@@ -329,6 +339,7 @@ class TextFormatTest {
   @ValueSource(
       strings = {
         "a,2023,2024,null\nb,2019,2022,3",
+        "a,2023,2024,NULL\nb,0,0,5\nc,2021,2024,7",
         "a,1999,null\nb,250,3",
         "a,1999,2024,null\nb,1,2,3"
       })

@@ -34,6 +34,12 @@ class KnownSqlBugsTest {
     Files.writeString(
         directory.resolve("data/due.csv"), "item,amount\na,1\nb,2\nTotal Charges,9\n");
     Files.writeString(directory.resolve("data/years.csv"), "region,2023,null\nnorth,1,2\n");
+    Files.writeString(
+        directory.resolve("data/noted.csv"),
+        "item,amount\na,1\nb,2\nTotal,3\nTotals are rounded,\nEnd,\n");
+    Files.writeString(
+        directory.resolve("data/dated.csv"), "item,amount\na,1\nb,2\nTotal,3\nPeriod,May 2024\n");
+    Files.writeString(directory.resolve("data/headerless.csv"), "a,1,-\nb,2,3\n");
     cluster = new EmbeddedCluster(directory, directory.resolve("data"), 1, 2, 512L << 20);
     cluster.runQuery("CREATE TABLE base AS SELECT 1 AS id", Map.of());
   }
@@ -52,6 +58,9 @@ class KnownSqlBugsTest {
           SELECT max(day) FROM days JOIN base USING (id) | [[2026-01-01]] | UNSUPPORTED_FEATURE
           SELECT max(text) FROM texts JOIN base USING (id) | [[a]] | CORRUPT_FILE
           SELECT sum(amount) FROM due | CORRUPT_FILE | [[12]]
+          SELECT sum(amount) FROM noted | CORRUPT_FILE | [[6]]
+          SELECT count(*) FROM dated | CORRUPT_FILE | [[4]]
+          SELECT count(*) FROM headerless | CORRUPT_FILE | [[1]]
           SELECT region FROM years | [[north]] | CORRUPT_FILE
           """)
   void returnsTheReferenceRows(String sql, String expected, String knownOutcome) {
