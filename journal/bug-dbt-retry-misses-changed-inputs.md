@@ -26,3 +26,5 @@ The adapter calls dbt-core's `Compiler`.
 **Tests.** In `test_dbt_adapter.py`: `test_refuses_a_retry_after_a_change_of_the_relation_or_the_compiled_query`,
 `test_retries_unchanged_models_whose_compiled_queries_differ` and
 `test_refuses_a_retry_after_a_drop_or_a_deletion_by_its_compilation`. Each fails without the fix.
+The digest first lacked `incremental_predicates`, a lead of the independent tester of the fixes of clients (a model).
+That tester's refused watermark is the expected failure `test_retries_a_model_whose_hook_advanced_its_watermark`.

@@ -32,7 +32,15 @@ from dbt_common.invocation import get_invocation_id
 BUILD_COMMANDS = ("build", "retry", "run", "seed", "snapshot")
 RELATION_MATERIALIZATIONS = ("incremental", "seed", "snapshot", "table", "view")
 # These select the rows and columns that an incremental model's statement replaces.
-WRITE_CONFIGURATION_KEYS = ("incremental_strategy", "merge_exclude_columns", "merge_update_columns", "partition_by", "unique_key")
+WRITE_CONFIGURATION_KEYS = (
+    "incremental_predicates",
+    "incremental_strategy",
+    "merge_exclude_columns",
+    "merge_update_columns",
+    "partition_by",
+    "predicates",
+    "unique_key",
+)
 
 
 class NodeState(threading.local):

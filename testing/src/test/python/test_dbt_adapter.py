@@ -264,6 +264,7 @@ class AdapterTest(unittest.TestCase):
                 "changed_alias": (NIGHT, {"alias": f"loads_{night}"}),
                 "changed_schema": (NIGHT, {"schema": f"marts_{night}"}),
                 "changed_key": (NIGHT + ", 1 as id_1, 2 as id_2", {"incremental_strategy": "merge", "unique_key": f"id_{night}"}),
+                "changed_predicates": (NIGHT, {"incremental_strategy": "merge", "unique_key": "night", "incremental_predicates": [f"{night} > 0"]}),
                 "changed_source": ("select * from {{ source('raw', 'events') }}", {}),
                 "changed_environment": ("select {{ var('environment_night') }} as night", {}),
                 "changed_variable": ("select {{ var('indirect_night') }} as night", {}),
@@ -311,6 +312,16 @@ class AdapterTest(unittest.TestCase):
             self.assertEqual(self.run_dbt("retry", None), {})
             read_rows(f"drop table {self.schema}.gate")
         self.assertEqual({name: self.read_table(name) for name in queries}, dict.fromkeys(queries, [(1,), (2,)]))
+
+    @unittest.expectedFailure
+    def test_retries_a_model_whose_hook_advanced_its_watermark(self):
+        read_rows(f"create table {self.schema}.audit as select 0 as night")
+        query = NIGHT + " -- {{ run_query('select max(night) from %s.audit')[0][0] if execute }}" % self.schema
+        hooks = [f"insert into {self.schema}.audit values (1)", f"select * from {self.schema}.gate"]
+        self.write_files({"models/loads.sql": create_model(query, post_hook=hooks)})
+        self.run_dbt()
+        read_rows(f"create table {self.schema}.gate as select 1 as id")
+        self.assertNotIn("has changed", self.run_dbt("retry").get("loads", ""))
 
     def test_refuses_a_retry_after_a_drop_or_a_deletion_by_its_compilation(self):
         deletion = "{% if is_incremental() %}{% do run_query('delete from ' ~ this) %}{% endif %}"
