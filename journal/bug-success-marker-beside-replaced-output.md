@@ -9,6 +9,7 @@ that run then wrote `_SUCCESS` beside the old rows.
 
 **Fix.** A run checks each existing entry that it will write before it updates the manifest.
 
-**Cost.** One more read of each earlier result's footer, 16 at a time.
+**Cost.** One more read of each earlier result's footer, 16 at a time. A blocked name stays blocked until its file is
+removed, even if the user restores Waybill's original.
 
 **Test.** `OutputDirectoryTest.withholdsTheSuccessMarkerWhileAUsersFileReplacesAnOmittedResult` fails without the fix.

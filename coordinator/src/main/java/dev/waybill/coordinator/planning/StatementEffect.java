@@ -167,8 +167,9 @@ final class StatementEffect {
       AnalyzedStatement.Query query = input.query();
       boundChange.setIsIdempotent(
           write.change() instanceof TableChange.ChangeRows
-              ? input.mergeInserts().stream()
-                  .allMatch(inserts -> MergeIdempotence.isProven(inserts, query.tables()))
+              ? !input.mayAccumulate()
+                  && input.mergeInserts().stream()
+                      .allMatch(inserts -> MergeIdempotence.isProven(inserts, query.tables()))
               : (isOverwrite || writePlan.hasRowCopy())
                   && new RewriteIdempotence(query, write.name(), readsClock).isProven());
     }

@@ -32,8 +32,13 @@ public sealed interface AnalyzedStatement {
    */
   record Write(String name, TableChange change, @Nullable Input input)
       implements AnalyzedStatement {
-    /** The query that feeds the table writer, and the layout of its rows. */
-    public record Input(Query query, TableRows rows, List<MergeInserts> mergeInserts) {}
+    /**
+     * The query that feeds the table writer, and the layout of its rows.
+     *
+     * @param mayAccumulate whether a MERGE may compute an assigned value from an assigned column
+     */
+    public record Input(
+        Query query, TableRows rows, List<MergeInserts> mergeInserts, boolean mayAccumulate) {}
   }
 
   /** {@code EXPLAIN} of a modification. */

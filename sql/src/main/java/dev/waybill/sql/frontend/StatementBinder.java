@@ -147,7 +147,10 @@ final class StatementBinder {
         input == null
             ? null
             : new AnalyzedStatement.Write.Input(
-                createQuery(input.query()), input.rows(), input.mergeInserts()));
+                createQuery(input.query()),
+                input.rows(),
+                input.mergeInserts(),
+                input.mayAccumulate()));
   }
 
   private static Query createQuery(RootQueryBinder.BoundQuery query) {

@@ -413,6 +413,16 @@ class RepetitionDecisionTest extends WriteFixture {
   }
 
   @Test
+  void replacesATotalWhenAMergeThatOnlyInsertsRepeatsWithoutItsRemoval() {
+    runSql(PARTITIONED);
+
+    rerunWithLateRow(
+        "a: DELETE FROM t WHERE p = 1; MERGE INTO t USING (SELECT sum(v) AS v, 1 AS p FROM feed) s USING (p) WHEN NOT MATCHED THEN INSERT *");
+
+    ExpectedFailure.verifyOutcome(runSql("SELECT v FROM t"), "[[3]]", "[[1]]");
+  }
+
+  @Test
   void appendsOnceAfterTheCompactionOfAStagedInput() {
     runSql(
         "CREATE TABLE s AS SELECT 1 AS v",

@@ -106,11 +106,25 @@ class SkippedRemovalTest extends WriteFixture {
         REPAIRED,
         source + "USING (v)" + insertion,
         source + "ON t.v = s.v AND s.p = t.p WHEN MATCHED THEN UPDATE SET *" + insertion,
+        source + "ON t.v = s.v WHEN MATCHED THEN UPDATE SET p = coalesce(s.p, t.p)" + insertion,
         source + "ON t.v = s.v AND t.p = :day" + insertion,
         source + "ON (t.v, t.p) = (s.v, s.p)" + insertion,
         source + "ON t.v IS NOT DISTINCT FROM s.v AND t.p >= :day - 7" + insertion,
         source + "ON t.v = s.v OR (t.v IS NULL AND s.v IS NULL)" + insertion,
         source + "ON t.v = s.v" + insertion + " WHEN NOT MATCHED BY SOURCE THEN DELETE");
+  }
+
+  @Test
+  void refusesAMergeThatAccumulatesValues() {
+    String merge =
+        "MERGE INTO $t t USING (SELECT max(v) AS v, 1 AS p FROM feed) s ON t.p = s.p WHEN MATCHED THEN UPDATE SET v = ";
+    String insertion = " WHEN NOT MATCHED THEN INSERT *";
+    verifyReruns(
+        DELETION,
+        REFUSED,
+        merge + "t.v + s.v" + insertion,
+        merge + "coalesce(t.v + s.v, s.v)" + insertion,
+        merge + "(SELECT t.v + s.v)" + insertion);
   }
 
   @Test

@@ -13,9 +13,12 @@ import org.jspecify.annotations.Nullable;
 public record BoundWrite(String tableName, TableChange change, @Nullable Input input) {
   /** The query that feeds the table writer, and the layout of its rows. */
   public record Input(
-      RootQueryBinder.BoundQuery query, TableRows rows, List<MergeInserts> mergeInserts) {
-    Input withMergeInserts(List<MergeInserts> inserts) {
-      return new Input(query, rows, inserts);
+      RootQueryBinder.BoundQuery query,
+      TableRows rows,
+      List<MergeInserts> mergeInserts,
+      boolean mayAccumulate) {
+    Input withRowChanges(RowChangeBinder changes) {
+      return new Input(query, rows, changes.getInserts(), changes.mayAccumulate());
     }
   }
 }

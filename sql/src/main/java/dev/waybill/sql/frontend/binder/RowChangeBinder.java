@@ -12,6 +12,7 @@ import dev.waybill.function.dialect.FieldMatching;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.node.Expand;
@@ -38,8 +39,10 @@ import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -75,6 +78,7 @@ final class RowChangeBinder {
   private final List<MergeInserts> inserts = new ArrayList<>();
   private PlanNode plan;
   private boolean hasSource = true;
+  private boolean mayAccumulate;
 
   RowChangeBinder(
       QueryBinder queries,
@@ -153,6 +157,11 @@ final class RowChangeBinder {
     return inserts;
   }
 
+  /** Returns whether a second execution of a MERGE may change the values that the first assigns. */
+  boolean mayAccumulate() {
+    return mayAccumulate;
+  }
+
   boolean addsRows() {
     return actions.stream().anyMatch(action -> action.valueBinder() != null);
   }
@@ -224,10 +233,37 @@ final class RowChangeBinder {
                     if (clause.INSERT() != null) {
                       inserts.add(
                           new MergeInserts(joinedRows, Lists.zipToMap(target.getValues(), values)));
+                    } else {
+                      mayAccumulate |= !areIdempotentAssignments(values, source);
                     }
                     return values;
                   }));
     }
+  }
+
+  /** {@code values} has the new value of each column of the target. */
+  private boolean areIdempotentAssignments(List<Expression> values, Relation source) {
+    List<Expression> oldValues = target.getValues();
+    Set<Column> unchangedColumns = new HashSet<>(source.plan().outputs());
+    for (int index = 0; index < values.size(); index++) {
+      if (values.get(index).equals(oldValues.get(index))) {
+        unchangedColumns.addAll(Expressions.findColumns(oldValues.get(index)));
+      }
+    }
+    return IntStream.range(0, values.size())
+        .allMatch(
+            index -> isIdempotentValue(values.get(index), oldValues.get(index), unchangedColumns));
+  }
+
+  /** A subquery's column is not among {@code unchangedColumns}, because it may read the target. */
+  private static boolean isIdempotentValue(
+      Expression value, Expression oldValue, Set<Column> unchangedColumns) {
+    return value.equals(oldValue)
+        || unchangedColumns.containsAll(Expressions.findColumns(value))
+        || ((Expressions.isForm(value, SpecialForm.Form.COALESCE)
+                || Expressions.isForm(value, SpecialForm.Form.CAST))
+            && value.arguments().stream()
+                .allMatch(argument -> isIdempotentValue(argument, oldValue, unchangedColumns)));
   }
 
   private List<Expression> bindClauseValues(

@@ -150,7 +150,7 @@ public final class WriteBinder {
                         ? table
                         : new TableDefinition(List.of(), List.of(), List.of(), false),
                     true)
-                .withMergeInserts(changes.getInserts()));
+                .withRowChanges(changes));
       }
     };
   }
@@ -200,7 +200,8 @@ public final class WriteBinder {
             new Relation(
                 plan, columns, isSorted ? Lists.union(ordering, rows.ordering()) : List.of())),
         new TableRows(keyIndexes, hasConstantKeys, isSorted, hasDeletes),
-        List.of());
+        List.of(),
+        /* mayAccumulate= */ false);
   }
 
   private static Duration bindRetention(VacuumContext syntax) {
