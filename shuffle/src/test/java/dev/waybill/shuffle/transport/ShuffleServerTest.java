@@ -40,7 +40,7 @@ class ShuffleServerTest {
 
   @TempDir Path directory;
   private DiskSpace diskSpace;
-  @AutoClose private final Socket socket = new Socket();
+  @AutoClose private Socket socket = new Socket();
   @AutoClose private ShuffleService service;
   private byte[] requestFrame;
 
@@ -72,7 +72,12 @@ class ShuffleServerTest {
                 new ChunkRequest(PartitionRange.ofSingleSlice(0, 1), 0, Integer.MAX_VALUE),
                 outputSet)
             .encodeFrame();
-    socket.connect(new InetSocketAddress(host, service.getPort()));
+    connectSocket();
+  }
+
+  private void connectSocket() throws IOException {
+    socket.close();
+    socket = new Socket(InetAddress.getLoopbackAddress(), service.getPort());
     socket.setSoTimeout(30_000);
   }
 
@@ -112,13 +117,29 @@ class ShuffleServerTest {
     assertThat(socket.getInputStream().read()).isEqualTo(-1);
   }
 
+  /**
+   * Requests the output and reads only the header of the response. Like a worker, it reconnects if
+   * the server's stall timeout closes the connection before the response exists.
+   */
+  private ResponseHeader requestResponseHeader() throws IOException {
+    socket.getOutputStream().write(requestFrame);
+    while (true) {
+      byte[] bytes = socket.getInputStream().readNBytes(ResponseHeader.BYTES);
+      if (bytes.length == 0) {
+        connectSocket();
+        socket.getOutputStream().write(requestFrame);
+        continue;
+      }
+      ResponseHeader header = ResponseHeader.decodeBytes(bytes);
+      if (header.status() != FetchStatus.KEEP_ALIVE) {
+        return header;
+      }
+    }
+  }
+
   /** Reads only the header of a response, releases the shuffle and waits for its disk space. */
   private ResponseHeader releaseShuffleDuringResponse() throws Exception {
-    socket.getOutputStream().write(requestFrame);
-    ResponseHeader header;
-    do {
-      header = ResponseHeader.decodeBytes(socket.getInputStream().readNBytes(ResponseHeader.BYTES));
-    } while (header.status() == FetchStatus.KEEP_ALIVE);
+    ResponseHeader header = requestResponseHeader();
     assertThat(diskSpace.getUsedBytes()).isPositive();
 
     service.getStore().releaseShuffle(SHUFFLE_ID);
