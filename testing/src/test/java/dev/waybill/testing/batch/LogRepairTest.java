@@ -1,7 +1,9 @@
 package dev.waybill.testing.batch;
 
+import static com.google.common.io.Files.fileTraverser;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.access.AuditEvent;
 import dev.waybill.coordinator.log.FencedLog;
@@ -19,6 +21,7 @@ import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.Polling;
 import dev.waybill.testing.TestRuns;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -613,10 +616,12 @@ class LogRepairTest extends RunFixture {
     assertThat(cluster.queryRows("FROM history", Map.of())).hasToString("[[0]]");
   }
 
-  private List<Path> listManifestLists() throws IOException {
-    try (Stream<Path> files = Files.walk(directory.resolve("store/results"))) {
-      return files.filter(file -> file.getFileName().toString().contains(".snap-")).toList();
-    }
+  /** Unlike {@link Files#walk}, the traverser tolerates the concurrent deletion of task results. */
+  private List<Path> listManifestLists() {
+    return Streams.stream(fileTraverser().breadthFirst(directory.resolve("store/results").toFile()))
+        .filter(file -> file.getName().contains(".snap-"))
+        .map(File::toPath)
+        .toList();
   }
 
   /** Loses the last entry that names {@code queryId}, or all of them. */
