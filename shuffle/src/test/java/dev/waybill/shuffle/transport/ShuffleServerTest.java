@@ -37,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ShuffleServerTest {
   private static final StageId SHUFFLE_ID = new StageId(1);
   private static final int MEMORY_BYTES = 32 << 20;
+  private static final int KEEP_ALIVES_PER_STALL_TIMEOUT = 24;
 
   @TempDir Path directory;
   private DiskSpace diskSpace;
@@ -123,9 +124,12 @@ class ShuffleServerTest {
    */
   private ResponseHeader requestResponseHeader() throws IOException {
     socket.getOutputStream().write(requestFrame);
+    int keepAliveCount = 0;
     while (true) {
       byte[] bytes = socket.getInputStream().readNBytes(ResponseHeader.BYTES);
       if (bytes.length == 0) {
+        assertThat(keepAliveCount).isGreaterThanOrEqualTo(KEEP_ALIVES_PER_STALL_TIMEOUT);
+        keepAliveCount = 0;
         connectSocket();
         socket.getOutputStream().write(requestFrame);
         continue;
@@ -134,6 +138,7 @@ class ShuffleServerTest {
       if (header.status() != FetchStatus.KEEP_ALIVE) {
         return header;
       }
+      keepAliveCount++;
     }
   }
 
