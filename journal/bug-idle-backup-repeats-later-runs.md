@@ -14,3 +14,4 @@
   then equal those of a cluster that was never restored, in which the run id is new and must succeed.
 - **Test.** `StoreCopyTest.refusesARunThatBothTheBackupAndTheHistoryLack`, `acceptsNewRunsAfterARestore` and
   `acceptsANewRunAfterARollbackToALoggedSnapshot`. Expected to fail: `repeatsNoRunAfterAnotherEngineExpiredAllItsClustersSnapshots`.
+  Also expected to fail: `repeatsNoRunAfterTheRestoredClusterWroteItsTable`, because the log does not record the gap that precedes a write.

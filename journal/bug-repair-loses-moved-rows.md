@@ -9,3 +9,4 @@
 - **Failed attempts.** None.
 - **Cost.** Its run needs `--keep-writes`. The write still fails, and is reported as lost, if two attempts left a metadata file.
 - **Test.** `LogRepairTest.keepsALostInsertionWhoseSourceIsGone`.
+  Expected to fail: `MovedWriteRepairTest`, in which another lost write reads the version before the moved rows.

@@ -325,6 +325,20 @@ class StoreCopyTest extends CommitFixture {
         runSql("FROM lake.db.t ORDER BY v"), "[[1], [2]]", "[[1], [2], [2]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM lake.db.t WHERE false", "VACUUM lake.db.t RETAIN 0 DAYS"})
+  void repeatsNoRunAfterTheRestoredClusterWroteItsTable(String sqlAfterRestore) throws IOException {
+    String script = "INSERT INTO $t VALUES (2)";
+    runSql("CREATE TABLE lake.db.t AS SELECT 1 AS v");
+    restoreBackupBeforeRun(script, "INSERT INTO $t VALUES (3); VACUUM $t RETAIN 0 DAYS");
+    runSql(sqlAfterRestore);
+
+    awaitErrorCodes(submitScript(script, false));
+
+    ExpectedFailure.verifyOutcome(
+        runSql("FROM lake.db.t ORDER BY v"), "[[1], [2], [3]]", "[[1], [2], [2], [3]]");
+  }
+
   /** With {@code VACUUM}, the table's history cannot show that a run id is new. */
   @ParameterizedTest
   @CsvSource(
