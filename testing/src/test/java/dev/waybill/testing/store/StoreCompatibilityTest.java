@@ -340,6 +340,30 @@ class StoreCompatibilityTest {
     }
   }
 
+  /**
+   * The store has an archived tombstone and the run night-1, whose MERGE may repeat without its
+   * DELETE only because its commit has {@code is_idempotent}.
+   */
+  @Test
+  void rerunsAnIdempotentWriteOfVersion5(@TempDir Path directory, @TempDir Path dataDirectory)
+      throws IOException {
+    copyDirectory(Path.of("src/test/resources/stores/version-5"), directory.resolve("store"));
+    RunRequest request =
+        TestRuns.createRequest(
+                "night-1",
+                "load: DELETE FROM parcels WHERE v > 0; MERGE INTO parcels USING feed USING (v) WHEN NOT MATCHED THEN INSERT *")
+            .withRepetition(new RunRequest.Repetition(false, List.of("load")));
+
+    try (var cluster = new EmbeddedCluster(directory, dataDirectory, 1, 1, 512L << 20)) {
+      cluster.runQuery("INSERT INTO feed VALUES (2)", Map.of());
+
+      assertThat(TestRuns.describeOutcomes(TestRuns.executeRun(cluster.getService(), request)))
+          .containsExactly("load#1 reused", "load executed");
+      assertThat(cluster.queryRows("FROM parcels ORDER BY v", Map.of()))
+          .hasToString("[[0], [1], [2]]");
+    }
+  }
+
   private static List<String> runNight(EmbeddedCluster cluster, String night) {
     RunRequest request =
         TestRuns.createRequest(
