@@ -1,6 +1,7 @@
 package dev.waybill.testing.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.setting.QuerySettings;
@@ -122,6 +123,23 @@ class ViewScopeTest extends RunFixture {
     }
     assertThat(cluster.queryRows("FROM unpivoted", Map.of())).hasToString("[[dock]]");
     assertThat(cluster.queryRows("FROM mixed", Map.of())).hasToString("[[1, 2], [1, 2]]");
+  }
+
+  @Test
+  void errorShowsTheDeclaredNameOfAnAddedColumn() {
+    List.of(
+            "CREATE TABLE scans AS SELECT 1 AS id",
+            "CREATE VIEW grouped (n) AS SELECT count(*) FROM (SELECT * FROM scans GROUP BY id)",
+            "CREATE VIEW joined (n) AS SELECT count(*) FROM (SELECT * FROM (SELECT 1 AS k) d CROSS JOIN scans a CROSS JOIN scans b NATURAL JOIN (SELECT 'x' AS note, 1 AS k) c)",
+            "ALTER TABLE scans ADD COLUMN note VARCHAR")
+        .forEach(sql -> cluster.runQuery(sql, Map.of()));
+
+    Map.of(
+            "grouped", "Column \"note\" must appear in GROUP BY",
+            "joined", "Column \"note\" is ambiguous: it matches a.note and b.note")
+        .forEach((view, message) ->
+            assertThatThrownBy(() -> cluster.runQuery("FROM " + view, Map.of()))
+                .hasMessageContaining(message));
   }
 
   @Test

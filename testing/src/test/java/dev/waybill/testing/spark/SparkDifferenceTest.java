@@ -96,6 +96,14 @@ class SparkDifferenceTest {
         cluster.queryRows(sql, Map.of("sql.dialect", "spark")).toString(), "[[2]]", "[[0]]");
   }
 
+  @Test
+  void comparesNanosecondsWithATimestamptzInTheDefaultDialect() {
+    String sql =
+        "SELECT count(*) FROM periods, (SELECT TIMESTAMPTZ '1970-01-01' AS cutoff) WHERE started > cutoff";
+    assertThat(cluster.queryRows(sql + "::TIMESTAMP", Map.of())).hasToString("[[2]]");
+    ExpectedFailure.verifyOutcome(cluster.queryRows(sql, Map.of()).toString(), "[[2]]", "[[0]]");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "ALTER TABLE t ADD COLUMNS (b INT AFTER a), The column position AFTER",

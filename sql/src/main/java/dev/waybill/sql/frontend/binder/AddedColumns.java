@@ -60,9 +60,13 @@ final class AddedColumns {
     return column.name().startsWith(NAME_PREFIX);
   }
 
-  /** Returns the name that a value, such as a struct, shows for {@code column}. */
+  /** Returns the name that a message or a value, such as a struct, shows for {@code column}. */
   static String getDeclaredName(NamedColumn column) {
-    return column.name().substring(isAdded(column) ? NAME_PREFIX.length() : 0);
+    return getDeclaredName(column.name());
+  }
+
+  static String getDeclaredName(String name) {
+    return name.startsWith(NAME_PREFIX) ? name.substring(NAME_PREFIX.length()) : name;
   }
 
   /** Returns those of {@code columns} that {@code term} outputs. */

@@ -271,6 +271,7 @@ final class ExpressionBinder {
     Stream<String> candidates =
         scope
             .streamVisibleColumns()
+            .filter(column -> !AddedColumns.isAdded(column))
             .map(parts.size() == 1 ? NamedColumn::name : NamedColumn::getQualifiedName);
     return createInvalid(
         name, Suggestions.describeUnknownName("Column", String.join(".", parts), candidates));

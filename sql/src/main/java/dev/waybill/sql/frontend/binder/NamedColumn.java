@@ -95,7 +95,8 @@ record NamedColumn(
   }
 
   String getQualifiedName() {
-    return qualifier.isEmpty() ? name : qualifier + "." + name;
+    String declaredName = AddedColumns.getDeclaredName(name);
+    return qualifier.isEmpty() ? declaredName : qualifier + "." + declaredName;
   }
 
   String describeType(Dialect dialect) {

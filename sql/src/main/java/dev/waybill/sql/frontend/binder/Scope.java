@@ -221,7 +221,7 @@ final class Scope {
           ErrorCode.INVALID_QUERY,
           "Column \"%s\" is ambiguous: it matches %s"
               .formatted(
-                  String.join(".", nameParts),
+                  String.join(".", nameParts.stream().map(AddedColumns::getDeclaredName).toList()),
                   matches.stream()
                       .map(NamedColumn::getQualifiedName)
                       .collect(Collectors.joining(" and "))));
@@ -378,7 +378,7 @@ final class Scope {
     return input.columns().stream()
         .filter(named ->
             named.isReadable() && Expressions.findColumns(named.getValue()).contains(column))
-        .map(NamedColumn::name)
+        .map(AddedColumns::getDeclaredName)
         .findFirst()
         .orElseThrow();
   }
