@@ -72,6 +72,12 @@ final class BranchConditions {
             .equals(removeLosslessCasts(condition.arguments().getLast()));
   }
 
+  /** Returns true only if {@code value} is NULL for no row. */
+  boolean excludesNull(Expression value) {
+    Expression operand = removeLosslessCasts(value);
+    return isNeverNull(operand) || isNeverTrue(Expressions.createIsNull(operand));
+  }
+
   private boolean isNeverNull(Expression value) {
     return value instanceof Column column
         && (facts.stream()

@@ -1,20 +1,32 @@
 package dev.waybill.coordinator.planning;
 
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.expression.WindowFunctionKind;
+import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.node.Window;
 import dev.waybill.sql.frontend.binder.MergeInserts;
+import dev.waybill.sql.rewrite.ColumnDependencies;
+import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.storage.table.FileFilter;
 import dev.waybill.storage.table.TableSnapshot;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Proves that a second execution of a MERGE matches the rows that the first inserts. */
 final class MergeIdempotence {
   private MergeIdempotence() {}
 
-  /** Returns false if it is unknown. Rows whose key is NULL are disregarded: they never match. */
+  /** Returns false if it is unknown. */
   static boolean isProven(MergeInserts inserts, Map<String, TableSnapshot> tables) {
     PlanNode node = inserts.join();
     while (node instanceof Project project) {
@@ -30,6 +42,49 @@ final class MergeIdempotence {
                       .map(term -> Expressions.substitute(term, inserts.valuesByTargetColumn()))
                       .map(source::resolveColumns)
                       .allMatch(term -> conditions.isAlwaysTrue(term, /* allowsNull= */ true));
-                });
+                })
+        && (inserts.updatesMatches() || !insertsAggregates(inserts, join.right()))
+        && !mayRepeatNullKey(inserts, join, tables);
+  }
+
+  /** Late rows change an aggregate, so its stored value would be stale without an update. */
+  private static boolean insertsAggregates(MergeInserts inserts, PlanNode source) {
+    List<Column> aggregates = new ArrayList<>();
+    source.findNodes(Aggregate.class).stream()
+        .flatMap(aggregate -> aggregate.calls().stream())
+        .forEach(call -> aggregates.addAll(call.outputs()));
+    source.findNodes(Window.class).stream()
+        .flatMap(window -> window.calls().stream())
+        .filter(call -> call.function() != WindowFunctionKind.ROW_NUMBER)
+        .forEach(call -> aggregates.add(call.output()));
+    return ColumnDependencies.readsAnyOrigin(
+        source, inserts.valuesByTargetColumn().values(), aggregates);
+  }
+
+  /** Returns whether both the target and the source may have a NULL key, which never matches. */
+  private static boolean mayRepeatNullKey(
+      MergeInserts inserts, Join join, Map<String, TableSnapshot> tables) {
+    // A preview replaces a staging table that does not exist yet by an empty one.
+    boolean hasEmptySource =
+        join.right().findNodes(Scan.class).stream()
+            .map(scan -> Objects.requireNonNull(tables.get(scan.tableName())))
+            .anyMatch(table -> table.selectFiles(FileFilter.ALL_FILES).getFileCount() == 0);
+    return inserts.valuesByTargetColumn().entrySet().stream()
+        .filter(entry ->
+            Joins.getConditions(join).stream()
+                .anyMatch(term ->
+                    ExpressionProperties.rejectsNulls(
+                        term, Expressions.findColumns(entry.getKey()))))
+        .anyMatch(key ->
+            mayBeNull(key.getKey(), join.left(), tables)
+                && (hasEmptySource || mayBeNull(key.getValue(), join.right(), tables)));
+  }
+
+  private static boolean mayBeNull(
+      Expression value, PlanNode rows, Map<String, TableSnapshot> tables) {
+    return new PlanBranches(rows)
+        .outputBranches.stream()
+            .anyMatch(branch ->
+                !new BranchConditions(branch, tables).excludesNull(branch.resolveColumns(value)));
   }
 }

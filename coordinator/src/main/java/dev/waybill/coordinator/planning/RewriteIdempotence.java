@@ -22,6 +22,7 @@ import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.Window;
 import dev.waybill.sql.frontend.AnalyzedStatement;
+import dev.waybill.sql.rewrite.ColumnDependencies;
 import dev.waybill.sql.rewrite.Comparison;
 import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.sql.rewrite.Joins;
@@ -55,7 +56,9 @@ final class RewriteIdempotence {
   /** Returns false if it is unknown. */
   boolean isProven() {
     Optional<Branch> copy = plan.outputBranches.stream().filter(this::isCopy).findFirst();
-    if (copy.isPresent() && isDeduplicated(query.root(), copy.get())) {
+    if (copy.isPresent() && !hasIdempotentValues(copy.get())) {
+      return false;
+    } else if (copy.isPresent() && isDeduplicated(query.root(), copy.get())) {
       return true;
     }
     List<Branch> addedBranches = new ArrayList<>(plan.outputBranches);
@@ -79,6 +82,26 @@ final class RewriteIdempotence {
                     || rejectsMatches(branch, input));
   }
 
+  /** Returns false if a second execution may change the values of {@code copy} again. */
+  private boolean hasIdempotentValues(Branch copy) {
+    Scan scan = copy.scans().getFirst();
+    List<Column> outputs = query.root().outputs();
+    Map<String, Expression> assignments = new HashMap<>();
+    Lists.zipToMap(scan.outputs(), scan.columnNames())
+        .forEach((column, name) -> {
+          int index = findFieldIndex(name);
+          Expression value = index < 0 ? column : copy.resolveColumns(outputs.get(index));
+          if (!BranchConditions.removeLosslessCasts(value).equals(column)) {
+            assignments.put(name, value);
+          }
+        });
+    return ColumnDependencies.areIdempotentAssignments(query.root(), tableName, assignments);
+  }
+
+  private int findFieldIndex(String name) {
+    return Iterables.indexOf(query.fields(), field -> field.name().equalsIgnoreCase(name));
+  }
+
   /** Returns whether {@code reader} discards the rows of {@code added} that {@code scan} reads. */
   private boolean rejectsRows(Branch reader, Scan scan, Branch added) {
     Cancellation.checkCurrent();
@@ -100,7 +123,7 @@ final class RewriteIdempotence {
     for (int scanIndex = 0; scanIndex < scan.outputs().size(); scanIndex++) {
       Column column = scan.outputs().get(scanIndex);
       String name = scan.columnNames().get(scanIndex);
-      int index = Iterables.indexOf(query.fields(), field -> field.name().equalsIgnoreCase(name));
+      int index = findFieldIndex(name);
       // A CREATE may give the column a type that has no cast to its current one.
       if (index >= 0
           && (outputs.get(index).type().equals(column.type())

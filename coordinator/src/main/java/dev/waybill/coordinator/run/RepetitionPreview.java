@@ -285,7 +285,11 @@ final class RepetitionPreview {
             return planWrite(statement, inputs, committed)
                 .thenCompose(planned -> planOverwrite(statement, planned, committed))
                 .thenCompose(plan ->
-                    verifySkippedRemovals(statement, plan.orElse(null), removals)
+                    (removals.isEmpty()
+                            ? CompletableFuture.completedFuture(true)
+                            : isIdempotent(statement, inputs, committed, plan))
+                        .thenCompose(isIdempotent ->
+                            verifySkippedRemovals(statement, isIdempotent ? List.of() : removals))
                         .thenApply(_ -> plan.filter(_ -> hasCurrentTable)))
                 .thenCompose(
                     plan -> verifyCommit(statement, repetition, plan.orElse(null), followsRewrite));
@@ -314,8 +318,7 @@ final class RepetitionPreview {
     TableWrite write = statement.record.getWrite();
     if (write.getKeepsRows()
         || write.getKind() == TableWrite.Kind.DROP
-        || (RunRecords.hasSameText(committed.getSubmission(), statement)
-            && replacesOwnRows(committed.getCatalogChange()))) {
+        || (!write.getChangesSelectedRows() && wasIdempotent(statement, committed))) {
       return List.of();
     }
     return target
@@ -341,19 +344,37 @@ final class RepetitionPreview {
     return change.getIsBlindOverwrite() || change.getIsIdempotent();
   }
 
-  /**
-   * Refuses {@code statement} unless its {@code plan} is known to replace its earlier rows, or each
-   * of {@code removals} to remove none.
-   */
+  private static boolean wasIdempotent(ActiveStatement statement, QuerySummary committed) {
+    return RunRecords.hasSameText(committed.getSubmission(), statement)
+        && replacesOwnRows(committed.getCatalogChange());
+  }
+
+  /** The committed proof of a MERGE is the last resort, because it may have inserted NULL keys. */
+  private CompletableFuture<Boolean> isIdempotent(
+      ActiveStatement statement,
+      InputComparison inputs,
+      List<QuerySummary> committed,
+      Optional<PlanRecord> plan) {
+    if (plan.isPresent()) {
+      return CompletableFuture.completedFuture(replacesOwnRows(plan.get().getCatalogChange()));
+    } else if (!wasIdempotent(statement, committed.getFirst())) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return planAfterPendingWriters(statement, inputs, committed)
+        .thenApply(
+            assumed -> assumed.isEmpty() || replacesOwnRows(assumed.get().getCatalogChange()));
+  }
+
+  /** Refuses {@code statement} unless each of {@code removals} is known to remove no row. */
   private CompletableFuture<Void> verifySkippedRemovals(
-      ActiveStatement statement, @Nullable PlanRecord plan, List<ActiveStatement> removals) {
-    if (removals.isEmpty() || (plan != null && replacesOwnRows(plan.getCatalogChange()))) {
+      ActiveStatement statement, List<ActiveStatement> removals) {
+    if (removals.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     return selectsNoRows(statement, removals.getFirst())
         .thenCompose(isEmpty -> {
           if (isEmpty) {
-            return verifySkippedRemovals(statement, plan, removals.subList(1, removals.size()));
+            return verifySkippedRemovals(statement, removals.subList(1, removals.size()));
           }
           refuseBesideUnchanged(statement, removals.getFirst());
           return CompletableFuture.completedFuture(null);
@@ -435,6 +456,11 @@ final class RepetitionPreview {
         || !committed.getFirst().getCatalogChange().getIsBlindOverwrite()) {
       return CompletableFuture.completedFuture(Optional.ofNullable(inputs.plan()));
     }
+    return planAfterPendingWriters(statement, inputs, committed);
+  }
+
+  private CompletableFuture<Optional<PlanRecord>> planAfterPendingWriters(
+      ActiveStatement statement, InputComparison inputs, List<QuerySummary> committed) {
     List<ActiveStatement> writers =
         statements.stream()
             .takeWhile(writer -> writer != statement)

@@ -35,7 +35,7 @@ public sealed interface AnalyzedStatement {
     /**
      * The query that feeds the table writer, and the layout of its rows.
      *
-     * @param mayAccumulate whether a MERGE may compute an assigned value from an assigned column
+     * @param mayAccumulate whether an assigned value may be computed from an assigned column
      */
     public record Input(
         Query query, TableRows rows, List<MergeInserts> mergeInserts, boolean mayAccumulate) {}

@@ -126,6 +126,22 @@ class EarlierRunIdTest extends WriteFixture {
     ExpectedFailure.verifyOutcome(appendNight("1"), "append reused", "append executed");
   }
 
+  @Test
+  void repeatsNoAppendOfVersion3AfterTheCompactionOfItsInput() {
+    runSql(
+        "CREATE TABLE s AS SELECT 1 AS v",
+        "INSERT INTO s VALUES (2)",
+        "CREATE TABLE t (v INTEGER)");
+    String append = "a: INSERT INTO t FROM s";
+    runNight(1, append);
+    convertSummariesToVersion3();
+    runSql("OPTIMIZE s");
+
+    runNight(1, List.of("a"), append);
+
+    ExpectedFailure.verifyOutcome(runSql("SELECT count(*) FROM t"), "[[2]]", "[[4]]");
+  }
+
   private void copyVersion1Store() {
     stopCluster();
     directory = directory.resolve("version-1");

@@ -402,24 +402,37 @@ class RepetitionDecisionTest extends WriteFixture {
   }
 
   @Test
-  void insertsANullKeyOnceWhenAMergeRepeatsWithoutItsRemoval() {
-    runSql(PARTITIONED);
+  void insertsAComputedNullKeyOnceWhenAMergeRepeatsWithoutItsRemoval() {
+    runSql("CREATE TABLE t (v INTEGER, p INTEGER)");
 
     rerunWithLateRow(
-        "a: DELETE FROM t WHERE p = 1; MERGE INTO t USING (SELECT nullif(v, 1) AS v, day AS p FROM feed) s USING (v) WHEN NOT MATCHED THEN INSERT *");
+        "a: DELETE FROM t WHERE p = 1; MERGE INTO t USING feed s ON nullif(t.v, 1) = nullif(s.v, 1) WHEN NOT MATCHED THEN INSERT VALUES (s.v, day)");
 
-    ExpectedFailure.verifyOutcome(
-        runSql("SELECT count(*) FROM t WHERE v IS NULL"), "[[1]]", "[[2]]");
+    ExpectedFailure.verifyOutcome(runSql("SELECT count(*) FROM t WHERE v = 1"), "[[1]]", "[[2]]");
   }
 
   @Test
-  void replacesATotalWhenAMergeThatOnlyInsertsRepeatsWithoutItsRemoval() {
+  void replacesAStagedTotalWhenAMergeThatOnlyInsertsRepeatsWithoutItsRemoval() {
     runSql(PARTITIONED);
 
     rerunWithLateRow(
-        "a: DELETE FROM t WHERE p = 1; MERGE INTO t USING (SELECT sum(v) AS v, 1 AS p FROM feed) s USING (p) WHEN NOT MATCHED THEN INSERT *");
+        "a: DELETE FROM t WHERE p = 1; CREATE TABLE s AS SELECT sum(v) AS v, 1 AS p FROM feed; MERGE INTO t USING s USING (p) WHEN NOT MATCHED THEN INSERT *");
 
-    ExpectedFailure.verifyOutcome(runSql("SELECT v FROM t"), "[[3]]", "[[1]]");
+    ExpectedFailure.verifyOutcome(runSql("SELECT t.v = s.v FROM t, s"), "[[true]]", "[[false]]");
+  }
+
+  @Test
+  void rerunsADeletionByADroppedStagingTableAfterAnotherDeletion() {
+    runSql("CREATE TABLE t AS SELECT * FROM (VALUES (1), (2), (3)) r(v)");
+    String script =
+        "a: DELETE FROM t WHERE v % 10 = 0; CREATE TABLE s AS FROM feed; DELETE FROM t WHERE v IN (SELECT v FROM s); DROP TABLE s";
+    writeFeed(1, 1);
+    runNight(1, script);
+    writeFeed(1, 2);
+
+    runNight(1, List.of("a#3"), script);
+
+    assertThat(runSql("FROM t")).isEqualTo("[[3]]");
   }
 
   @Test

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 /** Reruns of a write whose file begins with a removal that does not repeat. */
 class SkippedRemovalTest extends WriteFixture {
   private static final String DELETION = "DELETE FROM $t WHERE p = 1; ";
+  private static final String RESET = "INSERT INTO $t VALUES (7, 1); UPDATE $t SET v = 0; ";
+  private static final String NULL_KEY_SOURCE = "(SELECT nullif(v, 1) AS v, day AS p FROM feed)";
   private static final String CREATION = "CREATE OR REPLACE TABLE $t AS ";
   private static final String OVERWRITE = "INSERT OVERWRITE $t ";
   private static final String REFUSED = "WRITE_ALREADY_COMMITTED [[1]]";
@@ -105,6 +107,10 @@ class SkippedRemovalTest extends WriteFixture {
         DELETION,
         REPAIRED,
         source + "USING (v)" + insertion,
+        "MERGE INTO $t USING (SELECT nullif(v, 9) AS v, day AS p FROM feed) s USING (v, p)"
+            + insertion,
+        "CREATE TEMPORARY TABLE $t_new AS SELECT v, day AS p FROM feed; MERGE INTO $t t USING $t_new s ON t.v = s.v AND t.p = :day"
+            + insertion,
         source + "ON t.v = s.v AND s.p = t.p WHEN MATCHED THEN UPDATE SET *" + insertion,
         source + "ON t.v = s.v WHEN MATCHED THEN UPDATE SET p = coalesce(s.p, t.p)" + insertion,
         source + "ON t.v = s.v AND t.p = :day" + insertion,
@@ -125,6 +131,72 @@ class SkippedRemovalTest extends WriteFixture {
         merge + "t.v + s.v" + insertion,
         merge + "coalesce(t.v + s.v, s.v)" + insertion,
         merge + "(SELECT t.v + s.v)" + insertion);
+  }
+
+  @Test
+  void refusesAnIncrementWithoutItsReset() {
+    verifyReruns(
+        RESET,
+        REFUSED,
+        "UPDATE $t SET v = v + (SELECT max(v) FROM feed)",
+        "UPDATE $t t SET v = t.v + s.v FROM (SELECT max(v) AS v FROM feed) s",
+        "UPDATE $t t SET v = (SELECT t.v + max(feed.v) FROM feed)",
+        "UPDATE $t SET v = (SELECT max(o.v + feed.v) FROM $t o, feed)",
+        "MERGE INTO $t USING (SELECT sum(v) AS v, p FROM (FROM $t UNION ALL FROM feed) GROUP BY p) s USING (p) WHEN MATCHED THEN UPDATE SET v = s.v",
+        OVERWRITE + "SELECT v + 1, p FROM $t WHERE p IN (SELECT day FROM feed)",
+        CREATION
+            + "SELECT CASE WHEN p IN (SELECT day FROM feed) THEN v + 1 ELSE v END AS v, p FROM $t");
+  }
+
+  @Test
+  void repeatsAnAssignmentThatDoesNotAccumulate() {
+    verifyReruns(
+        RESET,
+        "executed [[2]]",
+        "UPDATE $t SET v = (SELECT max(v) FROM feed WHERE day = p)",
+        "UPDATE $t t SET v = coalesce(s.v * p, t.v) FROM (SELECT max(v) AS v FROM feed) s",
+        "CREATE TEMPORARY TABLE $t_new AS SELECT max(v) AS v FROM feed; UPDATE $t SET v = s.v FROM $t_new s WHERE p <= s.v",
+        "UPDATE $t SET v = list_transform([(SELECT max(v) FROM feed)], x -> x * p)[1]",
+        "MERGE INTO $t USING (SELECT max(v) AS v, 1 AS p FROM feed EXCEPT FROM $t) s USING (p) WHEN MATCHED THEN UPDATE SET *",
+        OVERWRITE + "SELECT CASE WHEN p + 1 IN (SELECT v FROM feed) THEN 2 ELSE v END, p FROM $t");
+  }
+
+  @Test
+  void refusesAMergeThatOnlyInsertsAnAggregate() {
+    String merge =
+        "MERGE INTO $t USING (SELECT %s AS v, 1 AS p FROM feed) s USING (p) WHEN NOT MATCHED THEN INSERT *";
+    verifyReruns(
+        DELETION, REFUSED, merge.formatted("sum(v)"), merge.formatted("DISTINCT count(*) OVER ()"));
+  }
+
+  @Test
+  void refusesAMergeThatInsertedANullKey() {
+    String insertion = " s USING (v) WHEN NOT MATCHED THEN INSERT *";
+    verifyReruns(
+        DELETION,
+        "WRITE_ALREADY_COMMITTED [[null]]",
+        "MERGE INTO $t USING " + NULL_KEY_SOURCE + insertion,
+        "CREATE TABLE $t_new AS FROM "
+            + NULL_KEY_SOURCE
+            + "; MERGE INTO $t USING $t_new"
+            + insertion,
+        "CREATE TEMPORARY TABLE $t_new AS FROM "
+            + NULL_KEY_SOURCE
+            + "; MERGE INTO $t USING $t_new"
+            + insertion);
+  }
+
+  @Test
+  void repeatsAMergeThatDuplicatesNoNullKey() {
+    String source = "MERGE INTO $t t USING " + NULL_KEY_SOURCE + " s ON ";
+    String insertion = " WHEN NOT MATCHED THEN INSERT *";
+    verifyReruns(
+        DELETION,
+        "executed [[2], [null]]",
+        source + "t.v IS NOT DISTINCT FROM s.v" + insertion,
+        source + "t.v = s.v OR (t.v IS NULL AND s.v IS NULL)" + insertion,
+        "INSERT INTO $t VALUES (NULL, 0); MERGE INTO $t USING (SELECT v, day AS p FROM feed WHERE v > 1) s USING (v)"
+            + insertion);
   }
 
   @Test

@@ -9,5 +9,7 @@ import java.util.Map;
  *
  * @param join combines the target, on the left, with the source
  * @param valuesByTargetColumn in terms of the columns of the source
+ * @param updatesMatches whether the MERGE has a WHEN MATCHED THEN UPDATE clause
  */
-public record MergeInserts(PlanNode join, Map<Expression, Expression> valuesByTargetColumn) {}
+public record MergeInserts(
+    PlanNode join, Map<Expression, Expression> valuesByTargetColumn, boolean updatesMatches) {}

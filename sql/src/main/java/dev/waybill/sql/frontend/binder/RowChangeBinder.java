@@ -36,13 +36,14 @@ import dev.waybill.sql.frontend.parser.SqlParser.ModificationContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TargetTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.UpdateContext;
 import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.rewrite.ColumnDependencies;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -147,8 +148,12 @@ final class RowChangeBinder {
               NamedColumn.of(Scan.ROW_POSITION_COLUMN, rowPosition)),
           List.of());
     }
+    List<Expression> values = computeValues(guards);
+    if (statement instanceof UpdateContext) {
+      mayAccumulate = !areIdempotentAssignments(values, plan);
+    }
     return expandRows(
-        computeValues(guards),
+        values,
         combineGuards(guards, action -> action.valueBinder() != null),
         combineGuards(guards, Action::deletesRow));
   }
@@ -157,7 +162,7 @@ final class RowChangeBinder {
     return inserts;
   }
 
-  /** Returns whether a second execution of a MERGE may change the values that the first assigns. */
+  /** Returns whether a second execution may change the values that the first assigns. */
   boolean mayAccumulate() {
     return mayAccumulate;
   }
@@ -210,6 +215,9 @@ final class RowChangeBinder {
             ? join.bindOn(type, merge.expression())
             : join.bindUsing(type, Syntax.getColumnNames(merge.columnNames())).plan();
     PlanNode joinedRows = plan;
+    boolean updatesMatches =
+        merge.mergeClause().stream()
+            .anyMatch(clause -> clause.NOT() == null && clause.UPDATE() != null);
     Expression lacksTarget =
         keepsSource ? resolveCall(CoreFunction.IS_NULL, rowPosition) : Literal.FALSE;
     Expression lacksSource =
@@ -232,9 +240,14 @@ final class RowChangeBinder {
                     List<Expression> values = bindClauseValues(clause, source, binder);
                     if (clause.INSERT() != null) {
                       inserts.add(
-                          new MergeInserts(joinedRows, Lists.zipToMap(target.getValues(), values)));
+                          new MergeInserts(
+                              joinedRows,
+                              Lists.zipToMap(target.getValues(), values),
+                              updatesMatches));
                     } else {
-                      mayAccumulate |= !areIdempotentAssignments(values, source);
+                      // joinedRows lacks the clause's subqueries, so they count as reading the
+                      // target.
+                      mayAccumulate |= !areIdempotentAssignments(values, joinedRows);
                     }
                     return values;
                   }));
@@ -242,28 +255,18 @@ final class RowChangeBinder {
   }
 
   /** {@code values} has the new value of each column of the target. */
-  private boolean areIdempotentAssignments(List<Expression> values, Relation source) {
+  private boolean areIdempotentAssignments(List<Expression> values, PlanNode rows) {
+    Scan scan = lineage.getScan();
     List<Expression> oldValues = target.getValues();
-    Set<Column> unchangedColumns = new HashSet<>(source.plan().outputs());
+    Map<String, Expression> assignments = new HashMap<>();
     for (int index = 0; index < values.size(); index++) {
-      if (values.get(index).equals(oldValues.get(index))) {
-        unchangedColumns.addAll(Expressions.findColumns(oldValues.get(index)));
+      if (!values.get(index).equals(oldValues.get(index))) {
+        for (Column column : Expressions.findColumns(oldValues.get(index))) {
+          assignments.put(scan.getColumnName(column), values.get(index));
+        }
       }
     }
-    return IntStream.range(0, values.size())
-        .allMatch(
-            index -> isIdempotentValue(values.get(index), oldValues.get(index), unchangedColumns));
-  }
-
-  /** A subquery's column is not among {@code unchangedColumns}, because it may read the target. */
-  private static boolean isIdempotentValue(
-      Expression value, Expression oldValue, Set<Column> unchangedColumns) {
-    return value.equals(oldValue)
-        || unchangedColumns.containsAll(Expressions.findColumns(value))
-        || ((Expressions.isForm(value, SpecialForm.Form.COALESCE)
-                || Expressions.isForm(value, SpecialForm.Form.CAST))
-            && value.arguments().stream()
-                .allMatch(argument -> isIdempotentValue(argument, oldValue, unchangedColumns)));
+    return ColumnDependencies.areIdempotentAssignments(rows, scan.tableName(), assignments);
   }
 
   private List<Expression> bindClauseValues(
