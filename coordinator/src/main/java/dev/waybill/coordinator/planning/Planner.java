@@ -50,9 +50,11 @@ public interface Planner {
   }
 
   /**
-   * Returns the earlier snapshots of the table of {@code entry} that are known to have its rows.
+   * Returns the earlier snapshots of the table of {@code entry} that are known to have its rows,
+   * and its columns unless {@code allowsNewColumns}.
    */
-  default List<Long> listEquivalentSnapshotIds(Submission submission, CatalogEntry entry) {
+  default List<Long> listEquivalentSnapshotIds(
+      Submission submission, CatalogEntry entry, boolean allowsNewColumns) {
     return List.of();
   }
 

@@ -160,12 +160,14 @@ public final class SqlPlanner implements Planner {
   }
 
   @Override
-  public List<Long> listEquivalentSnapshotIds(Submission submission, CatalogEntry entry) {
+  public List<Long> listEquivalentSnapshotIds(
+      Submission submission, CatalogEntry entry, boolean allowsNewColumns) {
     long snapshotId = entry.getState().getSnapshotId();
     return loader
         .addCatalogs(submission)
         .loadTable(entry.getName(), entry)
-        .map(table -> MaintenanceSnapshots.listEquivalentAncestors(table, snapshotId))
+        .map(table ->
+            MaintenanceSnapshots.listEquivalentAncestors(table, snapshotId, allowsNewColumns))
         .orElse(List.of());
   }
 

@@ -233,9 +233,9 @@ final class InputComparer {
         .thenApply(tableIds -> new InputComparison(versions, superseded, plan, error, tableIds));
   }
 
-  /** Returns whether a modification reads another version of a table that Waybill has written. */
+  /** Returns whether a write reads another version of a table that Waybill has written. */
   private boolean mayBeMaintained(String name, PlanRecord plan) {
-    return isCommittedModification()
+    return committedQueries.getFirst().hasCatalogChange()
         && context.state().getCatalog().entries().containsKey(name)
         && !InputIdentity.areEquivalent(
             committedQueries.getFirst().getContentIdsByInputOrDefault(name, ""),
@@ -272,12 +272,12 @@ final class InputComparer {
   }
 
   /**
-   * Returns the id of the version that a modification read if {@code entry} still has its rows, and
+   * Returns the id of the version that a write read if {@code entry} still has its rows, and
    * otherwise {@code tableId}.
    */
   private String ignoreMaintenance(@Nullable CatalogEntry entry, String tableId) {
     if (entry == null
-        || !isCommittedModification()
+        || !committedQueries.getFirst().hasCatalogChange()
         || !tableId.equals(
             InputContentIds.computeVersionId(entry, entry.getState().getSnapshotId()))) {
       return tableId;
@@ -285,7 +285,11 @@ final class InputComparer {
     InputIdentity earlier =
         InputIdentity.parseText(
             committedQueries.getFirst().getContentIdsByInputOrDefault(entry.getName(), ""));
-    return context.planner().listEquivalentSnapshotIds(statement.submission, entry).stream()
+    return context
+        .planner()
+        .listEquivalentSnapshotIds(
+            statement.submission, entry, /* allowsNewColumns= */ isCommittedModification())
+        .stream()
         .map(snapshotId -> InputContentIds.computeVersionId(entry, snapshotId))
         .filter(earlier::hasTableId)
         .findFirst()

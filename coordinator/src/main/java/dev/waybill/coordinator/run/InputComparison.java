@@ -7,6 +7,7 @@ import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogVersion;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.ClockKeys;
 import dev.waybill.coordinator.state.InputIdentity;
 import java.util.Map;
@@ -75,6 +76,29 @@ record InputComparison(
                 name, compareInput(committed, name, earlierIds.get(name), plannedIds.get(name))));
     differences.values().removeIf(difference -> difference == Difference.NONE);
     return differences;
+  }
+
+  /**
+   * Returns the {@linkplain Catalog#getDefiningInputIds defining ids} for a repetition of {@code
+   * committed}. That of a compacted input has the earlier selection id but identifies the current
+   * files, so the written table keeps its content id.
+   */
+  Map<String, String> deriveDefiningInputIds(QuerySummary committed) {
+    Map<String, String> plannedIds = plan == null ? Map.of() : plan.getContentIdsByInputMap();
+    Map<String, String> inputIds = new TreeMap<>(Catalog.getDefiningInputIds(committed));
+    inputIds.replaceAll((name, definingId) -> {
+      String plannedId = plannedIds.get(name);
+      InputIdentity earlier = InputIdentity.parseText(committed.getContentIdsByInputOrThrow(name));
+      if (plannedId == null
+          || InputIdentity.areEquivalent(definingId, plannedId)
+          || !earlier.tableId().equals(tableIds.get(name))) {
+        return definingId;
+      }
+      return InputIdentity.parseText(plannedId)
+          .withSelectionId(InputIdentity.parseText(definingId).selectionId())
+          .formatText();
+    });
+    return inputIds;
   }
 
   boolean hasOtherClock(QuerySummary committed) {

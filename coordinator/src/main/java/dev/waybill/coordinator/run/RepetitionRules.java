@@ -337,7 +337,7 @@ final class RepetitionRules {
             .setWriteSeriesId(committed.getCatalogChange().getState().getWriteSeriesId())
             .setIsTableRecreated(isUndone)
             .setDiscardsOwnWrites(isNamedForRerun())
-            .putAllContentIdsByInput(Catalog.getDefiningInputIds(committed));
+            .putAllContentIdsByInput(inputs.deriveDefiningInputIds(committed));
     RepeatedWrite previous = committed.getSubmission().getRepeatedWrite();
     if (!isUndone
         && committed.getSubmission().hasRepeatedWrite()

@@ -30,6 +30,10 @@ public record InputIdentity(
     return String.join("/", selectionId, tableId, portableId, observerId, filteredId, changeMillis);
   }
 
+  public InputIdentity withSelectionId(String id) {
+    return new InputIdentity(id, tableId, portableId, observerId, filteredId, changeMillis);
+  }
+
   public boolean coversWholeTable() {
     return selectionId.equals(tableId);
   }

@@ -435,19 +435,53 @@ class RepetitionDecisionTest extends WriteFixture {
     assertThat(runSql("FROM t")).isEqualTo("[[3]]");
   }
 
-  @Test
-  void appendsOnceAfterTheCompactionOfAStagedInput() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TEMPORARY TABLE staged AS",
+        "CREATE OR REPLACE TABLE staged AS",
+        "INSERT OVERWRITE staged"
+      })
+  void appendsOnceAfterTheCompactionOfAStagedInput(String staging) {
     runSql(
         "CREATE TABLE s AS SELECT 1 AS v",
         "INSERT INTO s VALUES (2)",
-        "CREATE TABLE t (v INTEGER)");
-    String script = "a: CREATE TEMPORARY TABLE staged AS FROM s; INSERT INTO t FROM staged";
+        "CREATE TABLE t (v INTEGER)",
+        "CREATE TABLE staged (v INTEGER)");
+    String script = "a: " + staging + " FROM s; INSERT INTO t FROM staged";
     runNight(1, script);
     runSql("OPTIMIZE s");
 
+    assertThat(describeOutcomes(runNight(1, List.of("a"), script))).endsWith("a reused");
+    assertThat(runNight(1, script)).endsWith("a reused");
+    runSql("INSERT INTO s VALUES (3)", "OPTIMIZE s");
+    assertThat(runNight(1, script)).endsWith("a WRITE_ALREADY_COMMITTED");
+    assertThat(runSql("SELECT count(*) FROM t")).isEqualTo("[[2]]");
+  }
+
+  @Test
+  void repeatsACreationWhoseCompactedInputHasANewColumn() {
+    runSql("CREATE TABLE s AS SELECT 1 AS v", "INSERT INTO s VALUES (2)");
+    String creation = "a: CREATE TABLE t AS FROM s";
+    runNight(1, creation);
+    runSql("ALTER TABLE s ADD COLUMN w INTEGER", "OPTIMIZE s");
+
+    runNight(1, creation);
+
+    assertThat(runSql("FROM t ORDER BY v")).isEqualTo("[[1, null], [2, null]]");
+  }
+
+  @Test
+  void appendsOnceAfterAStagedInputGainsAColumn() {
+    runSql("CREATE TABLE s AS SELECT 1 AS v", "CREATE TABLE t (v INTEGER)");
+    String script =
+        "a: CREATE TEMPORARY TABLE staged AS FROM s; INSERT INTO t SELECT v FROM staged";
+    runNight(1, script);
+    runSql("ALTER TABLE s ADD COLUMN w INTEGER");
+
     runNight(1, List.of("a"), script);
 
-    ExpectedFailure.verifyOutcome(runSql("SELECT count(*) FROM t"), "[[2]]", "[[4]]");
+    ExpectedFailure.verifyOutcome(runSql("SELECT count(*) FROM t"), "[[1]]", "[[2]]");
   }
 
   @Test
