@@ -6,8 +6,7 @@
 - **Cause:** An input is identified by its snapshot, or by its columns and selected files. Both statements change these.
 - **Fix:** For a modification, `InputComparer` also accepts the ancestors that `MaintenanceSnapshots` knows to have the same rows.
   The files still decide if rows were also written since, if those snapshots have expired, or if another engine wrote either version.
-- **Open:** A `CREATE` between the input and the append runs again, which changes the append's input. Expected to fail:
-  `RepetitionDecisionTest.appendsOnceAfterTheCompactionOfAStagedInput`.
+- **Open:** See [the staged input](bug-compacted-staged-input-repeats-append.md).
 - **Failed attempts:** None.
 - **Cost:** One more load of the metadata of a changed input.
 - **Test:** `RepeatedWriteContract.repeatsNoAppendAfterTheMaintenanceOfItsInput`.

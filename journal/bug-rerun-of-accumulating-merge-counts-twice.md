@@ -6,7 +6,5 @@
 - **Cause.** The proof that a `MERGE` may repeat without its removal examined only its `INSERT` clauses.
 - **Fix.** It also requires that no assignment reads an assigned column or a subquery. Otherwise the rerun is refused.
 - **Cost.** A harmless `greatest(t.x, s.x)` or a lookup by a subquery is refused too, and needs another run id.
-- **Open.** A `MERGE` that only inserts a total keeps the earlier one; no fix was attempted. An `UPDATE` applies to the
-  table's current version, as the manual states, so its rerun accumulates again.
+- **Related.** [A `MERGE` that only inserts](bug-rerun-of-merge-repeats-null-keys.md), and [an increment](bug-rerun-increments-twice.md).
 - **Tests.** `SkippedRemovalTest.refusesAMergeThatAccumulatesValues` fails without the fix.
-  `RepetitionDecisionTest.replacesATotalWhenAMergeThatOnlyInsertsRepeatsWithoutItsRemoval` is an expected failure.
