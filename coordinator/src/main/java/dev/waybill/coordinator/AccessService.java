@@ -60,8 +60,8 @@ public final class AccessService {
   }
 
   /**
-   * Returns a service whose changes fail with INPUT_CHANGED unless {@link #getVersion} is {@code
-   * version}, so that a delayed request cannot undo a later one.
+   * Returns a service whose changes fail with ACCESS_VERSION_CHANGED unless {@link #getVersion} is
+   * {@code version}, so that a delayed request cannot undo a later one.
    */
   public AccessService requireVersion(String version) {
     return new AccessService(leader, archive, principal, version, requestId);
@@ -279,7 +279,7 @@ public final class AccessService {
 
   WaybillException createOutdatedVersionError() {
     return new WaybillException(
-        ErrorCode.INPUT_CHANGED,
+        ErrorCode.ACCESS_VERSION_CHANGED,
         "The users, the pools or the leader have changed since the version " + requiredVersion);
   }
 

@@ -97,7 +97,7 @@ public record AccessClient(WaybillClient client) {
       try {
         return client.exchangeJson(method, url + version, body, responseClass);
       } catch (WaybillException e) {
-        if (e.getCode() != ErrorCode.INPUT_CHANGED) {
+        if (e.getCode() != ErrorCode.ACCESS_VERSION_CHANGED) {
           throw e;
         }
       }

@@ -27,6 +27,7 @@ public enum ErrorCode {
   OUT_OF_MEMORY(false),
   UNAUTHENTICATED(false),
   PERMISSION_DENIED(false),
+  ACCESS_VERSION_CHANGED(false),
   CANCELED(false),
   DEPENDENCY_FAILED(false),
   TASK_CRASHED_WORKERS(false),

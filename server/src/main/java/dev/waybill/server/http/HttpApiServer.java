@@ -168,6 +168,7 @@ public final class HttpApiServer implements AutoCloseable {
       case UNAUTHENTICATED -> 401;
       case PERMISSION_DENIED -> 403;
       case QUERY_NOT_FOUND, RUN_NOT_FOUND -> 404;
+      case ACCESS_VERSION_CHANGED -> 409;
       case LIMIT_EXCEEDED -> 413;
       case QUEUE_FULL -> 429;
       case INTERNAL_ERROR -> 500;

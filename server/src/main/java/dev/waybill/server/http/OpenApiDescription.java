@@ -57,7 +57,7 @@ final class OpenApiDescription {
           Map.entry("query_name", "Lists only the queries with this name"),
           Map.entry(
               "if_version",
-              "The change fails with INPUT_CHANGED unless this is the current access version"),
+              "The change fails with ACCESS_VERSION_CHANGED unless this is the current access version"),
           Map.entry("request_id", "A repeated change with this id applies once"),
           Map.entry("file", "The index of a result file"),
           Map.entry("offset", "The first byte to return"),

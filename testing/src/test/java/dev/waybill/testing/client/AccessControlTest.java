@@ -626,6 +626,21 @@ class AccessControlTest {
   }
 
   @Test
+  void answersAnOutdatedVersionWithANonRetryableConflict() throws Exception {
+    String version = sendHttpRequest("GET", "/v1/access-version").get("version").getAsString();
+    administrator.getAccess().putUser("outdated", List.of());
+
+    HttpResponse<String> response =
+        fetchHttpResponse("DELETE", "/v1/users/outdated?if_version=" + version);
+
+    assertThat(response.statusCode()).isEqualTo(409);
+    JsonObject error = JsonParser.parseString(response.body()).getAsJsonObject();
+    assertThat(error.get("code").getAsString()).isEqualTo("ACCESS_VERSION_CHANGED");
+    assertThat(error.get("is_retryable").getAsBoolean()).isFalse();
+    assertThat(administrator.getAccess().listUsers()).extracting("name").contains("outdated");
+  }
+
+  @Test
   void createsNoTokenOfALaterUserForARepeatedRequest() {
     administrator.getAccess().putUser("replaced", List.of());
 
@@ -685,6 +700,11 @@ class AccessControlTest {
   }
 
   private static JsonObject sendHttpRequest(String method, String path) throws Exception {
+    return JsonParser.parseString(fetchHttpResponse(method, path).body()).getAsJsonObject();
+  }
+
+  private static HttpResponse<String> fetchHttpResponse(String method, String path)
+      throws Exception {
     String secret = LocalFiles.readSecret(Path.of(cluster.getStatus().clientSecretFile()));
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(getLeader().url() + path))
@@ -692,9 +712,7 @@ class AccessControlTest {
             .method(method, HttpRequest.BodyPublishers.ofString(method.equals("GET") ? "" : "{}"))
             .build();
     try (var client = HttpClient.newHttpClient()) {
-      return JsonParser.parseString(
-              client.send(request, HttpResponse.BodyHandlers.ofString()).body())
-          .getAsJsonObject();
+      return client.send(request, HttpResponse.BodyHandlers.ofString());
     }
   }
 
