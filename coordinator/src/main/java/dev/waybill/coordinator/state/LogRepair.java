@@ -655,8 +655,7 @@ public final class LogRepair {
             Optional.ofNullable(unresolved)
                 .map(query -> query.submission().getWrite().getName())
                 .or(() -> summary.map(creation -> creation.getCatalogChange().getName()))
-                .filter(original -> !original.isEmpty() && !TemporaryNames.isTemporary(original))
-                .orElse("table");
+                .orElse("");
         findings.add(
             "The table in %s is missing from the catalog, so it is kept as %s. Rename or drop it"
                 .formatted(uri, deriveRecoveredName(name, id)));
@@ -740,6 +739,7 @@ public final class LogRepair {
 
   /** Returns the name under which a repair keeps the table {@code name} of {@code queryId}. */
   public static String deriveRecoveredName(String name, String queryId) {
-    return "%s_recovered_%.8s".formatted(name, queryId);
+    String prefix = name.isEmpty() || TemporaryNames.isTemporary(name) ? "table" : name;
+    return "%s_recovered_%.8s".formatted(prefix, queryId);
   }
 }

@@ -550,8 +550,28 @@ class LogRepairTest extends RunFixture {
         .hasToString("[[-1], [0], [42]]");
   }
 
-  /** Loses the entries of a run from the commit of its first statement on. */
+  /** Without the archived run, only its directory shows that the CREATE has started. */
+  @Test
+  void recreatesARecoveredTemporaryTable() throws IOException {
+    String script =
+        "load: FROM feed; CREATE TEMP TABLE staging AS FROM feed; INSERT INTO history FROM staging";
+    RunInfo run = loseWrites(script, "SELECT 1");
+    Files.deleteIfExists(directory.resolve("store/runs/" + run.submissionId()));
+    repairAndRestart();
+
+    assertThat(TestRuns.describeOutcomes(runKeepingWrites("monday", script)))
+        .allMatch(outcome -> outcome.endsWith("executed"));
+    assertThat(cluster.queryRows("FROM history ORDER BY v", Map.of())).hasToString("[[0], [1]]");
+  }
+
   private RunInfo loseWritesAndRepair(String script, String laterSql) throws IOException {
+    RunInfo run = loseWrites(script, laterSql);
+    repairAndRestart();
+    return run;
+  }
+
+  /** Loses the entries of a run from the commit of its first statement on. */
+  private RunInfo loseWrites(String script, String laterSql) throws IOException {
     int firstIndex = listEntries().size();
     RunInfo run = runForDay("monday", 1, script);
     List<Path> runEntries = listEntries().stream().skip(firstIndex).toList();
@@ -560,7 +580,6 @@ class LogRepairTest extends RunFixture {
     for (Path entry : runEntries.stream().dropWhile(Files::exists).toList()) {
       Files.deleteIfExists(entry);
     }
-    repairAndRestart();
     return run;
   }
 
