@@ -554,7 +554,7 @@ class LogRepairTest extends RunFixture {
   @Test
   void recreatesARecoveredTemporaryTable() throws IOException {
     String script =
-        "load: FROM feed; CREATE TEMP TABLE staging AS FROM feed; INSERT INTO history FROM staging";
+        "load: FROM feed; CREATE TEMP TABLE staging AS SELECT v FROM feed; INSERT INTO history FROM staging";
     RunInfo run = loseWrites(script, "SELECT 1");
     Files.deleteIfExists(directory.resolve("store/runs/" + run.submissionId()));
     repairAndRestart();
