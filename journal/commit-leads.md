@@ -24,3 +24,12 @@ None of these loses data or changes rows.
 |---|---|
 | `UPDATE` of a file that was added twice | [Fixed without a source](bug-update-of-file-that-was-added-twice-fails.md) |
 | A script of 990 self-reading `CREATE`s is slow; the systemd units | Not run |
+
+## Seen once, without a test
+
+The independent testers of clients and of the core (models) left these, on `aa428bd4`.
+
+- `OPTIMIZE` of a file that another engine added twice in one commit failed with `INTERNAL_ERROR`: "8 added records > 4 replaced records".
+- A deleting `MERGE` on such a file reported one row, and removed both copies.
+- PyIceberg counted one row fewer than Waybill where a file was added again after a position delete.
+- On MinIO under faults, a replaced table kept two metadata files, possibly from delayed requests.
