@@ -3,6 +3,7 @@ package dev.waybill.coordinator.planning;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.expression.WindowFunctionKind;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Join;
@@ -15,9 +16,11 @@ import dev.waybill.sql.frontend.binder.MergeInserts;
 import dev.waybill.sql.rewrite.ColumnDependencies;
 import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.storage.table.FileFilter;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,12 +46,43 @@ final class MergeIdempotence {
                       .map(source::resolveColumns)
                       .allMatch(term -> conditions.isAlwaysTrue(term, /* allowsNull= */ true));
                 })
-        && (inserts.updatesMatches() || !insertsAggregates(inserts, join.right()))
+        && !inserts.deletesMatches()
+        && !readsAggregates(listRetainedValues(inserts, join), join.right())
         && !mayRepeatNullKey(inserts, join, tables);
   }
 
+  /** Returns the inserted values that a second execution may not assign again. */
+  private static List<Expression> listRetainedValues(MergeInserts inserts, Join join) {
+    // A source that reads the target may omit the rows that the first execution inserted.
+    boolean readsTarget =
+        !Collections.disjoint(
+            Lists.map(join.left().findNodes(Scan.class), Scan::tableName),
+            Lists.map(join.right().findNodes(Scan.class), Scan::tableName));
+    return inserts.valuesByTargetColumn().entrySet().stream()
+        .filter(entry -> {
+          Expression update = inserts.updatesByTargetColumn().get(entry.getKey());
+          return readsTarget || update == null || !assignsValue(update, entry.getValue());
+        })
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /** Returns whether {@code update} is {@code value} or a COALESCE that begins with it. */
+  private static boolean assignsValue(Expression update, Expression value) {
+    Expression operand = removeCasts(update);
+    return operand.equals(removeCasts(value))
+        || (Expressions.isForm(operand, SpecialForm.Form.COALESCE)
+            && assignsValue(operand.arguments().getFirst(), value));
+  }
+
+  private static Expression removeCasts(Expression value) {
+    return Expressions.isForm(value, SpecialForm.Form.CAST)
+        ? removeCasts(value.arguments().getFirst())
+        : value;
+  }
+
   /** Late rows change an aggregate, so its stored value would be stale without an update. */
-  private static boolean insertsAggregates(MergeInserts inserts, PlanNode source) {
+  private static boolean readsAggregates(List<Expression> values, PlanNode source) {
     List<Column> aggregates = new ArrayList<>();
     source.findNodes(Aggregate.class).stream()
         .flatMap(aggregate -> aggregate.calls().stream())
@@ -57,8 +91,7 @@ final class MergeIdempotence {
         .flatMap(window -> window.calls().stream())
         .filter(call -> call.function() != WindowFunctionKind.ROW_NUMBER)
         .forEach(call -> aggregates.add(call.output()));
-    return ColumnDependencies.readsAnyOrigin(
-        source, inserts.valuesByTargetColumn().values(), aggregates);
+    return ColumnDependencies.readsAnyOrigin(source, values, aggregates);
   }
 
   /** Returns whether both the target and the source may have a NULL key, which never matches. */

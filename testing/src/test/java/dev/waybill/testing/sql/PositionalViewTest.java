@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waybill.common.type.Field;
+import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.sql.frontend.AnalysisContext;
 import dev.waybill.sql.frontend.AnalyzedStatement;
@@ -30,16 +31,18 @@ class PositionalViewTest {
   private static final Field ID = new Field("id", Type.BIGINT);
   private static final Field DAY = new Field("day", Type.DATE);
   private static final Field NOTE = new Field("note", Type.VARCHAR);
+  private static final Field STRUCT = new Field("s", new StructType(List.of(ID, NOTE)));
   private static final Map<String, TableSchema> SCHEMAS =
       Map.of(
           "plain", TableSchema.of(List.of(ID, DAY, NOTE)),
+          "nested", TableSchema.of(List.of(STRUCT, DAY)),
           "reordered", TableSchema.of(List.of(ID, NOTE, DAY)),
           "daily", new TableSchema(List.of(ID, NOTE, DAY), 1, Map.of(), Map.of()));
   private static final TableCatalog CATALOG =
       new TableCatalog() {
         @Override
         public List<String> listTableNames() {
-          return List.of("daily", "plain", "reordered");
+          return List.of("daily", "nested", "plain", "reordered");
         }
 
         @Override
@@ -89,6 +92,14 @@ class PositionalViewTest {
   void followsAColumnOfAReorderedTable() {
     ExpectedFailure.verifyOutcome(
         resolveColumnType("SELECT * FROM (SELECT * FROM reordered) AS v(a,b)").toString(),
+        "DATE",
+        "VARCHAR");
+  }
+
+  @Test
+  void followsAColumnAfterAStructThatGainedAField() {
+    ExpectedFailure.verifyOutcome(
+        resolveColumnType("SELECT * FROM (SELECT s.*, day FROM nested) AS v(a,b)").toString(),
         "DATE",
         "VARCHAR");
   }

@@ -3,6 +3,7 @@ package dev.waybill.testing.write;
 import static dev.waybill.testing.TestRuns.describeOutcomes;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import dev.waybill.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,7 @@ class SkippedRemovalTest extends WriteFixture {
   private static final String DELETION = "DELETE FROM $t WHERE p = 1; ";
   private static final String RESET = "INSERT INTO $t VALUES (7, 1); UPDATE $t SET v = 0; ";
   private static final String NULL_KEY_SOURCE = "(SELECT nullif(v, 1) AS v, day AS p FROM feed)";
+  private static final String TOTALS = "(SELECT sum(v) AS v, 1 AS p FROM feed)";
   private static final String CREATION = "CREATE OR REPLACE TABLE $t AS ";
   private static final String OVERWRITE = "INSERT OVERWRITE $t ";
   private static final String REFUSED = "WRITE_ALREADY_COMMITTED [[1]]";
@@ -170,6 +172,60 @@ class SkippedRemovalTest extends WriteFixture {
   }
 
   @Test
+  void refusesAMergeThatDeletesItsEarlierRows() {
+    String merge =
+        "MERGE INTO $t USING (SELECT v, day AS p FROM feed) s USING (v) WHEN NOT MATCHED THEN INSERT * WHEN MATCHED ";
+    verifyReruns(
+        DELETION,
+        REFUSED,
+        merge + "THEN DELETE",
+        merge + "AND s.v = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET *");
+  }
+
+  @Test
+  void refusesAMergeThatMayNotUpdateAnAggregate() {
+    verifyReruns(
+        DELETION,
+        REFUSED,
+        createUpsert(TOTALS, "AND t.v IS NULL THEN UPDATE SET v = s.v"),
+        createUpsert(TOTALS, "THEN UPDATE SET v = coalesce(t.v, s.v)"),
+        createUpsert(TOTALS, "THEN UPDATE SET p = s.p"),
+        createUpsert(TOTALS, "AND t.v > 0 THEN UPDATE SET p = s.p WHEN MATCHED THEN UPDATE SET *"),
+        createUpsert(
+            "(FROM " + TOTALS + " WHERE p > (SELECT coalesce(max(p), 0) FROM $t))",
+            "THEN UPDATE SET v = s.v"));
+  }
+
+  @Test
+  void repeatsAMergeThatUpdatesAnAggregate() {
+    verifyReruns(
+        DELETION,
+        "executed [[3]]",
+        createUpsert(TOTALS, "THEN UPDATE SET *"),
+        createUpsert(TOTALS, "THEN UPDATE SET v = coalesce(s.v, t.v)"),
+        "MERGE INTO $t t USING (SELECT day, sum(v) AS v FROM feed GROUP BY day) s ON t.p = s.day WHEN MATCHED THEN UPDATE SET v = abs(s.v) WHEN NOT MATCHED THEN INSERT VALUES (abs(s.v), s.day)");
+  }
+
+  @Test
+  void refusesAMergeThatMayNotUpdateAStagedAggregate() {
+    runSql("CREATE TABLE totals (v BIGINT, p INTEGER) PARTITIONED BY (p)");
+    String merge = createUpsert("staged", "AND t.v IS NULL THEN UPDATE SET v = s.v");
+    String file =
+        ("$t: CREATE TABLE staged AS FROM " + TOTALS + "; " + DELETION + merge)
+            .replace("$t", "totals");
+    writeFeed(1, 1);
+    runNight(1, file);
+    writeFeed(1, 2);
+
+    String outcome = describeOutcomes(runNight(1, List.of("totals"), file)).getLast();
+
+    ExpectedFailure.verifyOutcome(
+        outcome + " " + runSql("SELECT v FROM totals"),
+        "totals " + REFUSED,
+        "totals executed [[1]]");
+  }
+
+  @Test
   void refusesAMergeThatInsertedANullKey() {
     String insertion = " s USING (v) WHEN NOT MATCHED THEN INSERT *";
     verifyReruns(
@@ -208,6 +264,11 @@ class SkippedRemovalTest extends WriteFixture {
         "DELETE FROM $t WHERE v % 2 = 1; INSERT INTO $t FROM feed",
         "DELETE FROM $t; INSERT INTO $t FROM feed",
         "DELETE FROM $t WHERE v = epoch_us(now()); INSERT INTO $t FROM feed");
+  }
+
+  private static String createUpsert(String source, String matchedClause) {
+    return "MERGE INTO $t t USING %s s ON t.p = s.p WHEN NOT MATCHED THEN INSERT * WHEN MATCHED %s"
+        .formatted(source, matchedClause);
   }
 
   /**

@@ -9,7 +9,12 @@ import java.util.Map;
  *
  * @param join combines the target, on the left, with the source
  * @param valuesByTargetColumn in terms of the columns of the source
- * @param updatesMatches whether the MERGE has a WHEN MATCHED THEN UPDATE clause
+ * @param updatesByTargetColumn the new values of every matched row; empty unless the first WHEN
+ *     MATCHED clause is an unconditional UPDATE
+ * @param deletesMatches whether the MERGE has a WHEN MATCHED THEN DELETE clause
  */
 public record MergeInserts(
-    PlanNode join, Map<Expression, Expression> valuesByTargetColumn, boolean updatesMatches) {}
+    PlanNode join,
+    Map<Expression, Expression> valuesByTargetColumn,
+    Map<Expression, Expression> updatesByTargetColumn,
+    boolean deletesMatches) {}

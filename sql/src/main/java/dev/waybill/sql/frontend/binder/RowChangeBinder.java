@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +77,9 @@ final class RowChangeBinder {
   private final Column rowPosition;
   private final RowLineageBinder lineage;
   private final List<Action> actions = new ArrayList<>();
-  private final List<MergeInserts> inserts = new ArrayList<>();
+  // Deferred, because an INSERT clause may be bound before the UPDATE clause.
+  private final List<Supplier<MergeInserts>> inserts = new ArrayList<>();
+  private Map<Expression, Expression> updatesByTargetColumn = Map.of();
   private PlanNode plan;
   private boolean hasSource = true;
   private boolean mayAccumulate;
@@ -159,7 +162,7 @@ final class RowChangeBinder {
   }
 
   List<MergeInserts> getInserts() {
-    return inserts;
+    return Lists.map(inserts, Supplier::get);
   }
 
   /** Returns whether a second execution may change the values that the first assigns. */
@@ -215,9 +218,9 @@ final class RowChangeBinder {
             ? join.bindOn(type, merge.expression())
             : join.bindUsing(type, Syntax.getColumnNames(merge.columnNames())).plan();
     PlanNode joinedRows = plan;
-    boolean updatesMatches =
-        merge.mergeClause().stream()
-            .anyMatch(clause -> clause.NOT() == null && clause.UPDATE() != null);
+    List<MergeClauseContext> matchedClauses =
+        merge.mergeClause().stream().filter(clause -> clause.NOT() == null).toList();
+    boolean deletesMatches = matchedClauses.stream().anyMatch(clause -> clause.DELETE() != null);
     Expression lacksTarget =
         keepsSource ? resolveCall(CoreFunction.IS_NULL, rowPosition) : Literal.FALSE;
     Expression lacksSource =
@@ -239,12 +242,16 @@ final class RowChangeBinder {
                   : binder -> {
                     List<Expression> values = bindClauseValues(clause, source, binder);
                     if (clause.INSERT() != null) {
-                      inserts.add(
+                      inserts.add(() ->
                           new MergeInserts(
                               joinedRows,
                               Lists.zipToMap(target.getValues(), values),
-                              updatesMatches));
+                              updatesByTargetColumn,
+                              deletesMatches));
                     } else {
+                      if (matchedClauses.indexOf(clause) == 0 && clause.expression() == null) {
+                        updatesByTargetColumn = Lists.zipToMap(target.getValues(), values);
+                      }
                       // joinedRows lacks the clause's subqueries, so they count as reading the
                       // target.
                       mayAccumulate |= !areIdempotentAssignments(values, joinedRows);
