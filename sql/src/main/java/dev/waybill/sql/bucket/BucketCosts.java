@@ -116,7 +116,7 @@ public final class BucketCosts {
     return isForced || !addsTasks
         ? saving
         : saving
-            - TASK_COST * LayoutSelector.chooseBucketCount(shape, estimator.estimateRowCount(scan));
+            - TASK_COST * BucketGeometry.chooseBucketCount(shape, estimator.estimateRowCount(scan));
   }
 
   /** Returns the cost of scanning and shuffling rows, and of caching them as buckets. */

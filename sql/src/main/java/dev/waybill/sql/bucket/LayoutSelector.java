@@ -20,32 +20,11 @@ import java.util.Set;
 
 /** Chooses the shared shuffles that save the most for the queries of a run. */
 public final class LayoutSelector {
-  private static final int BUCKETS_PER_SLOT = 4;
-
-  /** Every query runs a task per bucket, and smaller ones would mostly cost scheduling. */
-  private static final double MIN_BUCKET_ROW_COUNT = 1_250_000;
-
-  /** The buckets that the slots of a worker read at the same time then fit in its page cache. */
-  private static final double PREFERRED_BUCKET_ROW_COUNT = 2 << 20;
-
-  private static final int MAX_BUCKET_COUNT = 1 << 15;
-
   /**
    * The largest ratio of a layout's bucket count to the preferred one. {@code shuffle.partitions}
    * can request, and a larger cluster can leave, a layout whose tasks cost more than a shuffle.
    */
   private static final int MAX_BUCKET_COUNT_RATIO = 16;
-
-  /** The hash tables of a slice then fit in the processor cache. */
-  private static final double SLICE_ROW_COUNT = 256 << 10;
-
-  private static final int MAX_SLICE_COUNT = 32;
-
-  /** The rows of one file group in one slice, which are read with one system call per column. */
-  private static final long PREFERRED_FRAME_ROW_COUNT = 8192;
-
-  /** A task opens one file per group. */
-  private static final int MAX_GROUP_COUNT = 64;
 
   /** Leaves room for the shuffles of single queries. */
   private static final double MAX_DISK_SHARE = 0.8;
@@ -77,7 +56,7 @@ public final class LayoutSelector {
             .mapToDouble(demand -> (double) demand.request().files().getRowCount())
             .max()
             .orElse(0);
-    int preferredCount = chooseBucketCount(shape, rowCount);
+    int preferredCount = BucketGeometry.chooseBucketCount(shape, rowCount);
     int forcedCount = settings.get(QuerySettings.SHUFFLE_PARTITIONS);
     // Only layouts with equal counts can be joined, so a tolerable count is kept.
     Optional<BucketLayout> existing =
@@ -95,13 +74,7 @@ public final class LayoutSelector {
     sliceCount =
         existing
             .map(BucketLayout::sliceCount)
-            .orElse(
-                forcedCount > 0
-                    ? 1
-                    : (int)
-                        Math.min(
-                            MAX_SLICE_COUNT,
-                            roundUpToPowerOfTwo(rowCount / bucketCount / SLICE_ROW_COUNT)));
+            .orElse(forcedCount > 0 ? 1 : BucketGeometry.chooseSliceCount(bucketCount, rowCount));
     this.cachedOffers =
         Lists.filter(
             cachedOffers,
@@ -183,7 +156,7 @@ public final class LayoutSelector {
    * rowCount} rows would run by default.
    */
   public static boolean isExcessive(int bucketCount, ClusterShape shape, double rowCount) {
-    return bucketCount > MAX_BUCKET_COUNT_RATIO * chooseBucketCount(shape, rowCount);
+    return bucketCount > MAX_BUCKET_COUNT_RATIO * BucketGeometry.chooseBucketCount(shape, rowCount);
   }
 
   /**
@@ -204,19 +177,6 @@ public final class LayoutSelector {
                     && isExcessive(offer.layout().bucketCount(), shape, /* rowCount= */ 0)
                 ? offer.withoutPass()
                 : offer);
-  }
-
-  static int chooseBucketCount(ClusterShape shape, double rowCount) {
-    return (int)
-        Math.min(
-            MAX_BUCKET_COUNT,
-            roundUpToPowerOfTwo(
-                Math.max(
-                    Math.clamp(
-                        rowCount / MIN_BUCKET_ROW_COUNT,
-                        shape.slotCount(),
-                        (double) BUCKETS_PER_SLOT * shape.slotCount()),
-                    rowCount / PREFERRED_BUCKET_ROW_COUNT)));
   }
 
   private LayoutSelection selectGreedily(LayoutSelection current, List<BucketDemand> allDemands) {
@@ -285,9 +245,8 @@ public final class LayoutSelector {
       }
     }
     long groupRowCount =
-        Math.max(
-            PREFERRED_FRAME_ROW_COUNT * bucketCount * sliceCount,
-            roundUpToPowerOfTwo((double) table.files().getRowCount() / MAX_GROUP_COUNT));
+        BucketGeometry.chooseGroupRowCount(
+            bucketCount, sliceCount, (double) table.files().getRowCount());
     // The rows with a NULL key share one bucket.
     double nullFraction =
         key.stream()
@@ -349,9 +308,5 @@ public final class LayoutSelector {
         ContentDigest.computeId(
             layout.withId("").toString(),
             settings.get(QuerySettings.SCAN_TRUNCATE_NANOSECONDS).toString()));
-  }
-
-  private static long roundUpToPowerOfTwo(double value) {
-    return Long.highestOneBit(2 * Math.max(1, (long) Math.ceil(value)) - 1);
   }
 }

@@ -1,0 +1,88 @@
+package dev.waybill.coordinator.scheduler.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BucketSharesTest {
+  @ParameterizedTest
+  @CsvSource({"16384, 400", "128, 100", "8, 3", "4, 9", "32768, 4000"})
+  void givesEachCacheOneEvenRange(int bucketCount, int cacheCount) {
+    long[] ownerIds = new long[bucketCount];
+
+    BucketShares.assignBuckets(ownerIds, createWeights(1, cacheCount));
+
+    assertEvenShares(ownerIds, cacheCount);
+    assertThat(countRanges(ownerIds)).isEqualTo(Math.min(bucketCount, cacheCount));
+  }
+
+  @Test
+  void movesOnlyTheBucketsOfALostCacheAndReunitesThemOnItsReplacement() {
+    long[] original = new long[16_000];
+    BucketShares.assignBuckets(original, createWeights(1, 400));
+    long[] ownerIds = Arrays.stream(original).map(id -> id == 1 ? 0 : id).toArray();
+
+    BucketShares.assignBuckets(ownerIds, createWeights(2, 400));
+    assertEvenShares(ownerIds, 399);
+    assertThat(countMoves(original, ownerIds)).isEqualTo(40);
+    BucketShares.assignBuckets(ownerIds, createWeights(2, 401));
+
+    assertThat(ownerIds).isEqualTo(Arrays.stream(original).map(id -> id == 1 ? 401 : id).toArray());
+  }
+
+  @Test
+  void movesHalfOfTheBucketsWhenTheClusterDoubles() {
+    long[] original = new long[1024];
+    BucketShares.assignBuckets(original, createWeights(1, 16));
+    long[] ownerIds = original.clone();
+
+    BucketShares.assignBuckets(ownerIds, createWeights(1, 32));
+
+    assertEvenShares(ownerIds, 32);
+    assertThat(countMoves(original, ownerIds)).isEqualTo(512);
+    assertThat(countRanges(ownerIds)).isEqualTo(32);
+  }
+
+  @Test
+  void leavesTheBucketsOfAnOwnerWithoutAWeight() {
+    long[] ownerIds = {1, 1, 2, 2, 0, 0};
+
+    BucketShares.assignBuckets(ownerIds, createWeights(2, 3));
+
+    assertThat(ownerIds).containsExactly(1, 1, 2, 2, 3, 3);
+  }
+
+  private static Map<Long, Double> createWeights(long firstId, long lastId) {
+    Map<Long, Double> weights = new LinkedHashMap<>();
+    LongStream.rangeClosed(firstId, lastId).forEach(id -> weights.put(id, 1.0));
+    return weights;
+  }
+
+  private static void assertEvenShares(long[] ownerIds, int cacheCount) {
+    assertThat(ownerIds).doesNotContain(0);
+    assertThat(
+            Arrays.stream(ownerIds)
+                .boxed()
+                .collect(Collectors.groupingBy(id -> id, Collectors.counting()))
+                .values())
+        .allMatch(count -> Math.abs(count - (double) ownerIds.length / cacheCount) < 1);
+  }
+
+  private static long countRanges(long[] ownerIds) {
+    return IntStream.range(0, ownerIds.length)
+        .filter(index -> BucketShares.findRange(ownerIds, index).start() == index)
+        .count();
+  }
+
+  private static long countMoves(long[] left, long[] right) {
+    return IntStream.range(0, left.length).filter(index -> left[index] != right[index]).count();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.waybill.sql.bucket;
+
+import dev.waybill.sql.cost.ClusterShape;
+
+/** Chooses the bucket, slice and file group counts of a layout. */
+public final class BucketGeometry {
+  private static final int BUCKETS_PER_SLOT = 4;
+
+  /** Every query runs a task per bucket, and smaller ones would mostly cost scheduling. */
+  private static final double MIN_BUCKET_ROW_COUNT = 1_250_000;
+
+  /** The buckets that the slots of a worker read at the same time then fit in its page cache. */
+  private static final double PREFERRED_BUCKET_ROW_COUNT = 2 << 20;
+
+  private static final int MAX_BUCKET_COUNT = 1 << 15;
+
+  /** The hash tables of a slice then fit in the processor cache. */
+  private static final double SLICE_ROW_COUNT = 256 << 10;
+
+  private static final int MAX_SLICE_COUNT = 32;
+
+  /** The rows of one file group in one slice, which are read with one system call per column. */
+  private static final long PREFERRED_FRAME_ROW_COUNT = 8192;
+
+  /** A task opens one file per group. */
+  private static final int MAX_GROUP_COUNT = 64;
+
+  private BucketGeometry() {}
+
+  /** Returns the bucket count of the layouts whose largest table has {@code rowCount} rows. */
+  static int chooseBucketCount(ClusterShape shape, double rowCount) {
+    return (int)
+        Math.min(
+            MAX_BUCKET_COUNT,
+            roundUpToPowerOfTwo(
+                Math.max(
+                    Math.clamp(
+                        rowCount / MIN_BUCKET_ROW_COUNT,
+                        shape.slotCount(),
+                        (double) BUCKETS_PER_SLOT * shape.slotCount()),
+                    rowCount / PREFERRED_BUCKET_ROW_COUNT)));
+  }
+
+  /** Returns the slice count of the layouts whose largest table has {@code rowCount} rows. */
+  static int chooseSliceCount(int bucketCount, double rowCount) {
+    return (int)
+        Math.min(MAX_SLICE_COUNT, roundUpToPowerOfTwo(rowCount / bucketCount / SLICE_ROW_COUNT));
+  }
+
+  /** Returns the mean row count of a file group of a table with {@code rowCount} rows. */
+  static long chooseGroupRowCount(int bucketCount, int sliceCount, double rowCount) {
+    return Math.max(
+        PREFERRED_FRAME_ROW_COUNT * bucketCount * sliceCount,
+        roundUpToPowerOfTwo(rowCount / MAX_GROUP_COUNT));
+  }
+
+  private static long roundUpToPowerOfTwo(double value) {
+    return Long.highestOneBit(2 * Math.max(1, (long) Math.ceil(value)) - 1);
+  }
+}
