@@ -1,6 +1,7 @@
 package dev.waybill.shuffle;
 
 import dev.waybill.common.encoding.CorruptPageException;
+import dev.waybill.common.thread.TaskState;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.shuffle.output.FetchListener;
 import dev.waybill.shuffle.output.FetchRefusedException;
@@ -31,6 +32,7 @@ final class LocalSource extends WorkerSource {
       try (ServedChunk chunk =
           Futures.awaitResult(
                   store.resolveOutputs(outputs, request.range().sliceWidth(), request.maxBytes()),
+                  TaskState.DISK,
                   cancellationCheck)
               .serveChunk(request, listener)) {
         return verifyOutputDigest(chunk.readChunk());

@@ -1,5 +1,6 @@
 package dev.waybill.worker;
 
+import dev.waybill.common.thread.TaskState;
 import dev.waybill.shuffle.read.Futures;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +29,8 @@ final class SharedValues<K> {
       if (existing == null) {
         return createValue(key, factory, creation);
       }
-      Optional<Object> value = Futures.awaitResult(existing, cancellationCheck);
+      Optional<Object> value =
+          Futures.awaitResult(existing, TaskState.OTHER_TASK, cancellationCheck);
       if (value.isPresent()) {
         return valueClass.cast(value.get());
       }

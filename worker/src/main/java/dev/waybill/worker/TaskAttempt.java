@@ -8,6 +8,9 @@ import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.thread.Cancellation;
+import dev.waybill.common.thread.TaskState;
+import dev.waybill.common.thread.TaskTimer;
+import dev.waybill.common.thread.TaskTimes;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
@@ -32,8 +35,6 @@ import dev.waybill.storage.scan.TableReader;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.store.ReadCounters;
 import dev.waybill.worker.bucket.TaskBuckets;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -50,7 +51,6 @@ import org.slf4j.LoggerFactory;
  */
 final class TaskAttempt implements TaskContext {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskAttempt.class);
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final TaskEnvironment environment;
   private final RunningStage stage;
@@ -59,6 +59,7 @@ final class TaskAttempt implements TaskContext {
   private final TaskBuckets buckets;
   private final MemoryPool memoryPool;
   private final SpillFiles spillFiles;
+  private final TaskTimer timer;
   private final OutputSummary outputSummary;
   private final @Nullable OperatorProfile profile;
   private final ReadCounters readCounters = new ReadCounters();
@@ -69,9 +70,7 @@ final class TaskAttempt implements TaskContext {
   private long outputRowCount;
   private volatile boolean isCanceled;
   private volatile boolean isPreempted;
-  private volatile @Nullable Start start;
-
-  private record Start(long threadId, long nanos, long cpuNanos) {}
+  private volatile boolean isStarted;
 
   /** Takes ownership of {@code inputs}, and retains the stage's shared values until it has run. */
   TaskAttempt(
@@ -82,6 +81,7 @@ final class TaskAttempt implements TaskContext {
     this.environment = environment;
     this.stage = stage;
     this.assignment = assignment;
+    timer = new TaskTimer(environment.slotClock());
     Stage plan = stage.getContext().stage();
     outputSummary =
         new OutputSummary(
@@ -128,17 +128,12 @@ final class TaskAttempt implements TaskContext {
     }
     try (resources) {
       checkCanceled();
-      var taskStart =
-          new Start(
-              Thread.currentThread().threadId(),
-              System.nanoTime(),
-              THREADS.getCurrentThreadCpuTime());
-      start = taskStart;
+      isStarted = true;
       long outputBytes =
-          Cancellation.runCancelable(
-              () -> isCanceled, () -> produceOutput(stage.getContext().stage()));
+          timer.runTimed(() ->
+              Cancellation.runCancelable(
+                  () -> isCanceled, () -> produceOutput(stage.getContext().stage())));
       return collectCounters(
-          taskStart,
           outputBytes,
           ByteString.copyFrom(outputSummary.encodeSummary(outputRowCount)),
           profile == null ? List.of() : profile.getCounters());
@@ -149,8 +144,9 @@ final class TaskAttempt implements TaskContext {
 
   /** Returns approximate counters, because they are read without synchronization. */
   Optional<TaskOutcome.Succeeded> measureProgress() {
-    return Optional.ofNullable(start)
-        .map(taskStart -> collectCounters(taskStart, 0, ByteString.EMPTY, List.of()));
+    return isStarted
+        ? Optional.of(collectCounters(0, ByteString.EMPTY, List.of()))
+        : Optional.empty();
   }
 
   @Override
@@ -262,7 +258,8 @@ final class TaskAttempt implements TaskContext {
   }
 
   private TaskOutcome.Succeeded collectCounters(
-      Start taskStart, long outputBytes, ByteString summary, List<Long> operatorCounters) {
+      long outputBytes, ByteString summary, List<Long> operatorCounters) {
+    TaskTimes times = timer.measureTimes();
     return new TaskOutcome.Succeeded(
         outputRowCount,
         outputBytes,
@@ -270,11 +267,12 @@ final class TaskAttempt implements TaskContext {
         spillFiles.getWrittenBytes(),
         readCounters.scannedBytes().sum(),
         readCounters.downloadedBytes().sum(),
-        System.nanoTime() - taskStart.nanos(),
-        Math.max(0, THREADS.getThreadCpuTime(taskStart.threadId()) - taskStart.cpuNanos()),
+        1000 * times.threadMicros().stream().mapToLong(Long::longValue).sum(),
+        1000 * times.threadMicros().get(TaskState.CPU.ordinal()),
         resultWriter != null,
         summary,
-        operatorCounters);
+        operatorCounters,
+        times);
   }
 
   private void prefetchScans(Stage plan) {

@@ -1,6 +1,7 @@
 package dev.waybill.worker;
 
 import dev.waybill.common.memory.MemoryPool;
+import dev.waybill.common.thread.SlotClock;
 import dev.waybill.shuffle.ShuffleService;
 import dev.waybill.storage.cache.ContentCache;
 import dev.waybill.storage.store.ObjectStore;
@@ -14,4 +15,5 @@ record TaskEnvironment(
     ContentCache cache,
     FrameCache frameCache,
     MemoryPool memoryPool,
-    long resultBufferBytes) {}
+    long resultBufferBytes,
+    SlotClock slotClock) {}

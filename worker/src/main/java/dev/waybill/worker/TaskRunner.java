@@ -64,6 +64,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
   private final int threadCount;
   private final TaskThreads threads;
   private final OutcomeBatcher outcomes = new OutcomeBatcher();
+  private final ThreadCpuMeter cpuMeter = new ThreadCpuMeter();
   private final Map<StageId, RunningStage> stages = new ConcurrentHashMap<>();
 
   /** The queued and running attempts, whose number the leader bounds. */
@@ -209,6 +210,11 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
         directories.isSpaceLow(environment.cache().getUsedBytes()),
         directories.getDiskSpace().isLimitedByOtherFiles(),
         directories.getDiskSpace().getShortage());
+  }
+
+  @Override
+  public List<Long> measureCpuMillis() {
+    return cpuMeter.measureCpuMillis();
   }
 
   @Override

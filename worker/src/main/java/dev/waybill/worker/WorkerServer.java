@@ -1,6 +1,7 @@
 package dev.waybill.worker;
 
 import dev.waybill.common.memory.MemoryPool;
+import dev.waybill.common.thread.SlotClock;
 import dev.waybill.protocol.transport.TransportSecurity;
 import dev.waybill.protocol.worker.CoordinatorClient;
 import dev.waybill.protocol.worker.WorkerProperties;
@@ -12,6 +13,7 @@ import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.worker.bucket.EntryCopier;
 import dev.waybill.worker.bucket.FrameCache;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -44,7 +46,11 @@ public final class WorkerServer implements AutoCloseable {
               cache,
               new FrameCache(memory.getFrameCacheBytes()),
               operatorPool,
-              memory.getWriterBufferBytes());
+              memory.getWriterBufferBytes(),
+              new SlotClock(
+                  config.threadCount(),
+                  System::nanoTime,
+                  ManagementFactory.getThreadMXBean()::getThreadCpuTime));
 
       TaskRunner runner = resources.addResource(new TaskRunner(environment, config.threadCount()));
       var properties =

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.thread.SlotClock;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.LongVector;
@@ -89,7 +90,8 @@ class TaskRunnerTest {
                     new ContentCache(directories.getCacheDirectory(), "", 0, _ -> 0),
                     new FrameCache(0),
                     new MemoryPool(16 << 20, 1),
-                    1 << 20),
+                    1 << 20,
+                    new SlotClock(1, System::nanoTime, _ -> 0)),
                 1));
   }
 

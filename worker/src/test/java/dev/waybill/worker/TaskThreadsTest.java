@@ -3,6 +3,7 @@ package dev.waybill.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.thread.BlockingListener;
+import dev.waybill.common.thread.TaskState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -36,7 +37,7 @@ class TaskThreadsTest {
   void startsOneTaskInPlaceOfAWaitingOne() throws InterruptedException {
     TaskThreads.Task waitingTask =
         hasSlot -> {
-          try (var _ = BlockingListener.startWaitFor(release)) {
+          try (var _ = BlockingListener.startWaitFor(release, TaskState.NETWORK)) {
             startedTasks.add("hasSlot=" + hasSlot);
             release.join();
           }
@@ -57,7 +58,7 @@ class TaskThreadsTest {
     TaskThreads.Task waitingTask =
         _ -> {
           submitted.join();
-          try (var _ = BlockingListener.startWaitFor(release)) {
+          try (var _ = BlockingListener.startWaitFor(release, TaskState.NETWORK)) {
             release.join();
           }
         };

@@ -1,6 +1,7 @@
 package dev.waybill.benchmark.scale;
 
 import com.google.protobuf.ByteString;
+import dev.waybill.common.thread.TaskTimes;
 import dev.waybill.metadata.FetchActivity;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
@@ -71,7 +72,8 @@ final class SimulatedBackend implements WorkerBackend {
             TASK_NANOS,
             partitionCount == 0,
             ByteString.EMPTY,
-            List.of());
+            List.of(),
+            TaskTimes.NONE);
     boolean isJoin =
         inputTables.values().stream().filter(table -> table.getPartitionCount() > 1).count() > 1;
     for (TaskAssignment task : tasks) {

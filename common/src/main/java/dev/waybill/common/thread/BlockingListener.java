@@ -15,13 +15,18 @@ public interface BlockingListener {
 
   Wait startWait();
 
-  /** Notifies the current thread's listener, if it has one, unless {@code future} is done. */
-  static Wait startWaitFor(Future<?> future) {
-    return future.isDone() ? () -> {} : startCurrentWait();
+  /** Calls {@link #startCurrentWait} unless {@code future} is done. */
+  static Wait startWaitFor(Future<?> future, TaskState state) {
+    return future.isDone() ? () -> {} : startCurrentWait(state);
   }
 
-  /** Notifies the current thread's listener, if it has one. */
-  static Wait startCurrentWait() {
-    return CURRENT.isBound() ? CURRENT.get().startWait() : () -> {};
+  /** Notifies the current thread's listener, if it has one, and enters {@code state}. */
+  static Wait startCurrentWait(TaskState state) {
+    Wait wait = CURRENT.isBound() ? CURRENT.get().startWait() : () -> {};
+    TaskTimer.Period period = TaskTimer.enterState(state);
+    return () -> {
+      period.close();
+      wait.close();
+    };
   }
 }

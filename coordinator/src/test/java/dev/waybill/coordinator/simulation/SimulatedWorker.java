@@ -3,6 +3,7 @@ package dev.waybill.coordinator.simulation;
 import com.google.protobuf.ByteString;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.thread.TaskTimes;
 import dev.waybill.metadata.FetchActivity;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.OutputSource;
@@ -321,7 +322,18 @@ final class SimulatedWorker implements WorkerBackend {
           StoreKeys.getResultKey(task.context().queryId(), task.getId()),
           ByteBuffer.allocate(Long.BYTES).putLong(value).array());
       return new TaskOutcome.Succeeded(
-          1, Long.BYTES, 0, 0, 0, 0, elapsedNanos, elapsedNanos, true, ByteString.EMPTY, List.of());
+          1,
+          Long.BYTES,
+          0,
+          0,
+          0,
+          0,
+          elapsedNanos,
+          elapsedNanos,
+          true,
+          ByteString.EMPTY,
+          List.of(),
+          TaskTimes.NONE);
     }
     if (runningIds.contains(task.getId())) {
       outputs.put(task.getId(), value);
@@ -340,7 +352,8 @@ final class SimulatedWorker implements WorkerBackend {
         elapsedNanos,
         false,
         ByteString.EMPTY,
-        List.of());
+        List.of(),
+        TaskTimes.NONE);
   }
 
   private long computeValue(Task task) {

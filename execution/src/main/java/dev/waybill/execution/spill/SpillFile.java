@@ -5,6 +5,8 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.memory.MemoryReservation;
+import dev.waybill.common.thread.TaskState;
+import dev.waybill.common.thread.TaskTimer;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchBuilder;
@@ -204,9 +206,11 @@ public final class SpillFile implements BatchSink, AutoCloseable {
     private byte[] readBytes(int length) throws IOException {
       byte[] data = buffer.reserveBytes(length);
       ByteBuffer target = ByteBuffer.wrap(data, 0, length);
-      while (target.hasRemaining()) {
-        if (Objects.requireNonNull(channel).read(target, position + target.position()) < 0) {
-          throw new EOFException("The file is shorter than its " + fileBytes + " written bytes");
+      try (var _ = TaskTimer.enterState(TaskState.DISK)) {
+        while (target.hasRemaining()) {
+          if (Objects.requireNonNull(channel).read(target, position + target.position()) < 0) {
+            throw new EOFException("The file is shorter than its " + fileBytes + " written bytes");
+          }
         }
       }
       position += length;

@@ -3,6 +3,8 @@ package dev.waybill.execution.spill;
 import dev.waybill.common.encoding.PageEncoder;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.LittleEndian;
+import dev.waybill.common.thread.TaskState;
+import dev.waybill.common.thread.TaskTimer;
 import dev.waybill.common.vector.Batch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,8 +34,10 @@ final class SpillWriter {
     LittleEndian.putInt(data, 0, pageLength);
     LittleEndian.putInt(data, Integer.BYTES, computeChecksum(data, HEADER_BYTES, pageLength));
     ByteBuffer buffer = ByteBuffer.wrap(data, 0, frame.getSize());
-    while (buffer.hasRemaining()) {
-      channel.write(buffer);
+    try (var _ = TaskTimer.enterState(TaskState.DISK)) {
+      while (buffer.hasRemaining()) {
+        channel.write(buffer);
+      }
     }
     return frame.getSize();
   }

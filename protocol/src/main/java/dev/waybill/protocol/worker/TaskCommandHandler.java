@@ -329,6 +329,8 @@ final class TaskCommandHandler implements AutoCloseable {
         .setCpuNanos(success.cpuNanos())
         .setOutputSummary(success.outputSummary())
         .addAllOperatorCounters(success.operatorCounters())
+        .addAllThreadMicros(success.times().threadMicros())
+        .addAllSlotMicros(success.times().slotMicros())
         .setHasResultFile(success.hasResultFile());
   }
 

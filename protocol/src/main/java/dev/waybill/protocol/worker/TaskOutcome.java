@@ -2,6 +2,7 @@ package dev.waybill.protocol.worker;
 
 import com.google.protobuf.ByteString;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.thread.TaskTimes;
 import dev.waybill.metadata.StageId;
 import java.util.List;
 
@@ -28,7 +29,8 @@ public sealed interface TaskOutcome {
       long cpuNanos,
       boolean hasResultFile,
       ByteString outputSummary,
-      List<Long> operatorCounters)
+      List<Long> operatorCounters,
+      TaskTimes times)
       implements TaskOutcome {}
 
   /**

@@ -92,6 +92,11 @@ public interface WorkerBackend {
 
   ResourceUsage getResourceUsage();
 
+  /** Returns the CPU time of the process by the ordinal of {@code ThreadKind}, or nothing. */
+  default List<Long> measureCpuMillis() {
+    return List.of();
+  }
+
   /** Returns the counters so far of the attempts that have run for a heartbeat interval. */
   default Map<AttemptId, TaskOutcome.Succeeded> measureRunningTasks() {
     return Map.of();

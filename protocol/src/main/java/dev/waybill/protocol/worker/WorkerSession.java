@@ -150,6 +150,7 @@ public final class WorkerSession implements ConnectionListener {
                       .setStreamDigest(leader.sentDigest.getValue())
                       .setDirectoryVersion(metadata.getDirectoryVersion())
                       .setIsDraining(isDraining)
+                      .addAllCpuMillis(backend.measureCpuMillis())
                       .addAllRunningTasks(
                           taskCommands == null ? List.of() : taskCommands.reportRunningTasks())
                       .setReceivedBytes(activity.receivedBytes())

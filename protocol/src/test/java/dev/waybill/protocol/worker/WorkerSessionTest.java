@@ -121,6 +121,7 @@ class WorkerSessionTest {
                   case "readStoreOrigin" -> StoreOrigin.getDefaultInstance();
                   case "getIncarnation" -> new UUID(1, 1);
                   case "pollFetchActivity" -> FetchActivity.NONE;
+                  case "measureCpuMillis" -> List.of();
                   case "getResourceUsage" ->
                       new ResourceUsage(
                           0, 0, /* isDiskLow= */ false, /* isDiskShared= */ false, Map.of());

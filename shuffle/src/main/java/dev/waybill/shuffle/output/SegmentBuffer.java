@@ -1,5 +1,6 @@
 package dev.waybill.shuffle.output;
 
+import dev.waybill.common.thread.TaskState;
 import dev.waybill.metadata.StageId;
 import dev.waybill.shuffle.read.Futures;
 import dev.waybill.shuffle.run.RunStorageFactory;
@@ -39,7 +40,7 @@ final class SegmentBuffer {
       return false;
     }
     largest.startMerge();
-    var _ = Futures.awaitResult(largest.getCompletion(), cancellationCheck);
+    var _ = Futures.awaitResult(largest.getCompletion(), TaskState.DISK, cancellationCheck);
     return true;
   }
 }

@@ -3,6 +3,7 @@ package dev.waybill.shuffle.read;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.thread.BlockingListener;
+import dev.waybill.common.thread.TaskState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -16,13 +17,18 @@ public final class Futures {
 
   private Futures() {}
 
+  /** Waits for a response of another worker. */
+  public static <T> T awaitResult(Future<T> future, Runnable cancellationCheck) {
+    return awaitResult(future, TaskState.NETWORK, cancellationCheck);
+  }
+
   /**
    * Returns the result of {@code future}, or throws its failure. It runs {@code cancellationCheck},
-   * which may throw, periodically.
+   * which may throw, periodically. A task's waiting time counts as {@code state}.
    */
-  public static <T> T awaitResult(Future<T> future, Runnable cancellationCheck) {
+  public static <T> T awaitResult(Future<T> future, TaskState state, Runnable cancellationCheck) {
     while (true) {
-      try (var _ = BlockingListener.startWaitFor(future)) {
+      try (var _ = BlockingListener.startWaitFor(future, state)) {
         return future.get(CANCELLATION_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
         cancellationCheck.run();

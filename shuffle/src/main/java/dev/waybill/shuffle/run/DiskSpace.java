@@ -2,6 +2,8 @@ package dev.waybill.shuffle.run;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.thread.TaskState;
+import dev.waybill.common.thread.TaskTimer;
 import dev.waybill.metadata.StageId;
 import java.io.File;
 import java.nio.file.Path;
@@ -157,7 +159,7 @@ public final class DiskSpace {
   @SuppressWarnings("WaitNotInLoop") // The caller loops.
   private synchronized void awaitRelease(StageId stageId) {
     waitingStageIds.add(stageId);
-    try {
+    try (var _ = TaskTimer.enterState(TaskState.DISK_SPACE)) {
       wait(POLL_INTERVAL_MILLIS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

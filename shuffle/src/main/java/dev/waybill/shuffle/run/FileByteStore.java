@@ -2,6 +2,8 @@ package dev.waybill.shuffle.run;
 
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.PrivateFiles;
+import dev.waybill.common.thread.TaskState;
+import dev.waybill.common.thread.TaskTimer;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -54,13 +56,15 @@ public final class FileByteStore implements ByteStore {
   public void readBytes(long address, ByteBuffer target) throws IOException {
     int limit = target.limit();
 
-    while (target.position() < limit) {
-      target.limit(target.position() + Math.min(limit - target.position(), MAX_TRANSFER_BYTES));
-      int byteCount = channel.read(target, address);
-      if (byteCount < 0) {
-        throw new EOFException("Shuffle file %s ends before offset %d".formatted(file, address));
+    try (var _ = TaskTimer.enterState(TaskState.DISK)) {
+      while (target.position() < limit) {
+        target.limit(target.position() + Math.min(limit - target.position(), MAX_TRANSFER_BYTES));
+        int byteCount = channel.read(target, address);
+        if (byteCount < 0) {
+          throw new EOFException("Shuffle file %s ends before offset %d".formatted(file, address));
+        }
+        address += byteCount;
       }
-      address += byteCount;
     }
   }
 
@@ -71,7 +75,7 @@ public final class FileByteStore implements ByteStore {
 
   /** Writes {@code data[0, byteCount)} at {@code address}. */
   void writeBytes(long address, byte[] data, int byteCount) {
-    try {
+    try (var _ = TaskTimer.enterState(TaskState.DISK)) {
       for (int offset = 0; offset < byteCount; ) {
 
         ByteBuffer source =

@@ -2,6 +2,8 @@ package dev.waybill.storage.cache;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.thread.TaskState;
+import dev.waybill.common.thread.TaskTimer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -171,7 +173,9 @@ public final class ContentCache {
       write = pendingWrites.get(key);
     }
     if (write != null) {
-      write.join();
+      try (var _ = TaskTimer.enterState(TaskState.OTHER_TASK)) {
+        write.join();
+      }
     }
   }
 

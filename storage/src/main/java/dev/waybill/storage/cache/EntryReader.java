@@ -2,6 +2,8 @@ package dev.waybill.storage.cache;
 
 import dev.waybill.common.io.ByteReader;
 import dev.waybill.common.io.LittleEndian;
+import dev.waybill.common.thread.TaskState;
+import dev.waybill.common.thread.TaskTimer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
@@ -148,15 +150,17 @@ public final class EntryReader implements AutoCloseable {
   private void readBytes(long position, byte[] target, int targetOffset, int length)
       throws IOException {
     long startNanos = System.nanoTime();
-    for (int offset = 0; offset < length; ) {
-      int transferBytes = Math.min(length - offset, EntryWriter.MAX_TRANSFER_BYTES);
-      int count =
-          channel.read(
-              ByteBuffer.wrap(target, targetOffset + offset, transferBytes), position + offset);
-      if (count < 0) {
-        throw new IOException("The file is truncated at " + (position + offset));
+    try (var _ = TaskTimer.enterState(TaskState.DISK)) {
+      for (int offset = 0; offset < length; ) {
+        int transferBytes = Math.min(length - offset, EntryWriter.MAX_TRANSFER_BYTES);
+        int count =
+            channel.read(
+                ByteBuffer.wrap(target, targetOffset + offset, transferBytes), position + offset);
+        if (count < 0) {
+          throw new IOException("The file is truncated at " + (position + offset));
+        }
+        offset += count;
       }
-      offset += count;
     }
     cache.recordRead(length, System.nanoTime() - startNanos);
   }

@@ -5,6 +5,8 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.waybill.common.io.ByteOutput;
+import dev.waybill.common.thread.TaskState;
+import dev.waybill.common.thread.TaskTimer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -113,7 +115,7 @@ public final class EntryWriter implements AutoCloseable {
       return;
     }
     reservedBytes += length;
-    try {
+    try (var _ = TaskTimer.enterState(TaskState.DISK)) {
       if (channel == null) {
         channel =
             FileChannel.open(directory.getTemporaryPath(key), CREATE, TRUNCATE_EXISTING, WRITE);

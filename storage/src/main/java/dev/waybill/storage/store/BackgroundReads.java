@@ -3,6 +3,7 @@ package dev.waybill.storage.store;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.thread.BlockingListener;
+import dev.waybill.common.thread.TaskState;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -26,7 +27,7 @@ public final class BackgroundReads {
    * Returns false if {@code timeoutNanos} pass before {@link #awaitResult} would return or throw.
    */
   static boolean awaitCompletion(Future<?> read, long timeoutNanos) {
-    try (var _ = BlockingListener.startWaitFor(read)) {
+    try (var _ = BlockingListener.startWaitFor(read, TaskState.STORE)) {
       read.get(timeoutNanos, TimeUnit.NANOSECONDS);
     } catch (TimeoutException | ExecutionException _) {
       return read.isDone();
@@ -38,7 +39,7 @@ public final class BackgroundReads {
 
   /** Returns the result of {@code read} or throws its error. An interrupt cancels the wait. */
   public static <T> T awaitResult(Future<T> read) {
-    try (var _ = BlockingListener.startWaitFor(read)) {
+    try (var _ = BlockingListener.startWaitFor(read, TaskState.STORE)) {
       return read.get();
     } catch (ExecutionException e) {
       throw WaybillException.from(e);

@@ -3,6 +3,8 @@ package dev.waybill.storage.store;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.PrivateFiles;
+import dev.waybill.common.thread.TaskState;
+import dev.waybill.common.thread.TaskTimer;
 import dev.waybill.storage.store.FileVersions.FileStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -371,7 +373,7 @@ final class DirectoryStore implements DatedStore {
       this.key = key;
       path = resolveWritablePath(key);
       temporaryPath = path.resolveSibling(TEMPORARY_PREFIX + UUID.randomUUID());
-      try {
+      try (var _ = TaskTimer.enterState(TaskState.STORE)) {
         createRootDirectory(root);
         PrivateFiles.createDirectories(Objects.requireNonNull(path.getParent()));
         channel =
@@ -386,7 +388,7 @@ final class DirectoryStore implements DatedStore {
 
     @Override
     public void write(byte[] source, int offset, int length) {
-      try {
+      try (var _ = TaskTimer.enterState(TaskState.STORE)) {
         int writtenBytes = 0;
         while (writtenBytes < length) {
           int transferBytes = Math.min(length - writtenBytes, MAX_TRANSFER_BYTES);
@@ -400,7 +402,7 @@ final class DirectoryStore implements DatedStore {
 
     @Override
     public ObjectInfo commit() {
-      try {
+      try (var _ = TaskTimer.enterState(TaskState.STORE)) {
         channel.force(true);
         channel.close();
         Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);

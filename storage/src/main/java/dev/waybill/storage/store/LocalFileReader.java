@@ -1,5 +1,7 @@
 package dev.waybill.storage.store;
 
+import dev.waybill.common.thread.TaskState;
+import dev.waybill.common.thread.TaskTimer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -22,7 +24,7 @@ final class LocalFileReader implements ObjectReader {
 
   @Override
   public void readFully(long position, byte[] target, int targetOffset, int length) {
-    try {
+    try (var _ = TaskTimer.enterState(TaskState.STORE)) {
       DirectoryStore.readChannel(channel, path, position, target, targetOffset, length);
     } catch (IOException e) {
       throw DirectoryStore.translateFailure("read", path, e);

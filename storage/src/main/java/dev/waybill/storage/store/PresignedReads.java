@@ -2,6 +2,8 @@ package dev.waybill.storage.store;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.thread.TaskState;
+import dev.waybill.common.thread.TaskTimer;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
@@ -75,8 +77,11 @@ final class PresignedReads {
 
   /** Returns whether the bytes of {@code read} are now in its target. */
   boolean tryReadRange(RangeRead read) {
-    Outcome outcome = sendRequest(read);
-    return (outcome == Outcome.THROTTLED ? repeatThrottledRequest(read) : outcome) == Outcome.READ;
+    try (var _ = TaskTimer.enterState(TaskState.STORE)) {
+      Outcome outcome = sendRequest(read);
+      return (outcome == Outcome.THROTTLED ? repeatThrottledRequest(read) : outcome)
+          == Outcome.READ;
+    }
   }
 
   boolean isThrottled() {

@@ -10,6 +10,7 @@ import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.thread.BlockingListener;
+import dev.waybill.common.thread.TaskState;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Clock;
@@ -436,7 +437,7 @@ final class S3Store implements PagedStore, FencingStore {
   /** Returns the response, or empty if the server answers with one of {@code expectedStatuses}. */
   <T> Optional<T> trySendRequest(
       String operation, String key, Function<S3Client, T> request, int... expectedStatuses) {
-    try (var _ = BlockingListener.startCurrentWait()) {
+    try (var _ = BlockingListener.startCurrentWait(TaskState.STORE)) {
       return Optional.of(request.apply(S3Clients.getClient()));
     } catch (SdkException e) {
       int status = e instanceof S3Exception refusal ? refusal.statusCode() : HTTP_INTERNAL_ERROR;

@@ -6,6 +6,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.memory.MemoryReservation;
+import dev.waybill.common.thread.TaskState;
+import dev.waybill.common.thread.TaskTimer;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.BatchSink;
@@ -146,8 +148,10 @@ public final class TaskBuckets implements AutoCloseable {
 
   private void fetchMissingGroups(Bucket bucket, BucketSource source) {
     Lock lock = FETCH_LOCKS.get(List.of(cache, bucket));
-    while (!Uninterruptibles.tryLockUninterruptibly(lock, CANCELLATION_CHECK_INTERVAL)) {
-      context.checkCanceled();
+    try (var _ = TaskTimer.enterState(TaskState.OTHER_TASK)) {
+      while (!Uninterruptibles.tryLockUninterruptibly(lock, CANCELLATION_CHECK_INTERVAL)) {
+        context.checkCanceled();
+      }
     }
     try {
       // A failed open removes an entry whose file is missing or damaged from the index.
