@@ -7,11 +7,19 @@ import java.util.List;
  *
  * @param busySourceIds the workers to which a request was pending for most of that time
  * @param busySourceBytes the bytes received from each element of {@code busySourceIds}
+ * @param unreachableSourceIds workers that answer neither a pending request nor a new connection
  */
 public record FetchActivity(
-    long receivedBytes, List<Integer> busySourceIds, List<Long> busySourceBytes) {
+    long receivedBytes,
+    List<Integer> busySourceIds,
+    List<Long> busySourceBytes,
+    List<Integer> unreachableSourceIds) {
   /** Keeps the size of a heartbeat independent of the number of workers. */
-  public static final int MAX_BUSY_SOURCE_COUNT = 8;
+  public static final int MAX_SOURCE_COUNT = 8;
 
-  public static final FetchActivity NONE = new FetchActivity(0, List.of(), List.of());
+  public static final FetchActivity NONE = new FetchActivity(0, List.of(), List.of(), List.of());
+
+  public FetchActivity withoutBusySources() {
+    return new FetchActivity(receivedBytes, List.of(), List.of(), unreachableSourceIds);
+  }
 }

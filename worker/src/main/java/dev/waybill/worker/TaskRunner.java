@@ -198,7 +198,9 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
 
   @Override
   public FetchActivity pollFetchActivity() {
-    return shuffle.pollFetchActivity();
+    FetchActivity activity = shuffle.pollFetchActivity();
+    // A slow source costs nothing while other tasks use the slots.
+    return threads.hasIdleSlot() ? activity : activity.withoutBusySources();
   }
 
   @Override

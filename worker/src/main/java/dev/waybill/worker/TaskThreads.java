@@ -111,6 +111,11 @@ final class TaskThreads {
     return threads.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  /** Returns whether fewer tasks than slots are running and not waiting for input. */
+  synchronized boolean hasIdleSlot() {
+    return runningTasks.size() - waitingCount < slotCount;
+  }
+
   private synchronized void startThreads() {
     while (!threads.isShutdown()) {
       RunningTask task = takeNextTask();

@@ -10,6 +10,7 @@ import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.context.SchedulerEnvironment;
 import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
 import dev.waybill.coordinator.scheduler.dispatch.ShortQueryDispatcher;
+import dev.waybill.coordinator.scheduler.dispatch.SuspectSources;
 import dev.waybill.coordinator.scheduler.dispatch.TaskBalancer;
 import dev.waybill.coordinator.scheduler.dispatch.TaskDispatcher;
 import dev.waybill.coordinator.scheduler.dispatch.TaskOutcomeHandler;
@@ -81,6 +82,7 @@ public final class Scheduler implements ConnectionListener {
   private final IndexRequests indexRequests;
   private final DiskArbiter diskArbiter;
   private final TaskOutcomeHandler outcomes;
+  private final SuspectSources suspectSources;
   private final QueryHistory history;
   private final ResultCleaner cleaner;
 
@@ -104,11 +106,19 @@ public final class Scheduler implements ConnectionListener {
     dispatcher = new TaskDispatcher(context, pool, launcher, balancer);
     connectivity = new ConnectivityMonitor(context, workers);
     indexRequests = new IndexRequests(context, workers);
-    slowSources = new SlowSourceDetector(context, workers, launcher::getOldestAttemptMillis);
+    slowSources = new SlowSourceDetector(context, workers);
     diskArbiter = new DiskArbiter(context, stages);
+    suspectSources = new SuspectSources(context, workers, launcher, stages);
     outcomes =
         new TaskOutcomeHandler(
-            context, workers, launcher, dispatcher, connectivity, diskArbiter, stages.repairs);
+            context,
+            workers,
+            launcher,
+            dispatcher,
+            connectivity,
+            suspectSources,
+            diskArbiter,
+            stages.repairs);
     history = new QueryHistory(context);
     cleaner = new ResultCleaner(context, history);
     queries =
@@ -198,6 +208,7 @@ public final class Scheduler implements ConnectionListener {
     workers.removeExpiredWorkers();
     connectivity.onTick();
     slowSources.onTick();
+    suspectSources.onTick();
     outcomes.onTick();
     diskArbiter.onTick();
     shortQueries.onTick();
@@ -315,6 +326,7 @@ public final class Scheduler implements ConnectionListener {
         heartbeat.getRunningTasksList().forEach(report -> outcomes.handleProgress(worker, report));
         workers.handleHeartbeat(
             channel, worker, heartbeat, heartbeat.getIsDraining() && isUnused(worker));
+        outcomes.handleWaits(worker, heartbeat);
         diskArbiter.resolveShortage(worker);
       }
       case REGISTRATION, BODY_NOT_SET -> workers.closeChannel(channel);
@@ -365,22 +377,6 @@ public final class Scheduler implements ConnectionListener {
     @Override
     public void onWorkerRemoved(WorkerState worker, boolean hasCrashed) {
       outcomes.abandonAttempts(worker, hasCrashed);
-      discardOutputs(worker);
-    }
-
-    @Override
-    public void onWorkerQuarantined(WorkerState worker) {
-      outcomes.cancelAttempts(launcher.getAttempts(worker).values());
-      for (StageExecution stage : stages.getStages()) {
-        // These attempts would wait for the worker.
-        if (stage.inputs.stream().anyMatch(input -> input.outputs.hasOutputOn(worker.getId()))) {
-          outcomes.cancelAttempts(stage.tasks.getAttempts());
-        }
-      }
-      discardOutputs(worker);
-    }
-
-    private void discardOutputs(WorkerState worker) {
       streamStages()
           .forEach(stage ->
               context.addToCounter(

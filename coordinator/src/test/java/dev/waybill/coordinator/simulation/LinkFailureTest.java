@@ -190,8 +190,11 @@ class LinkFailureTest {
 
     cluster.events.runFor(8000);
     assertThat(cluster.getMetric(Metric.WORKERS_REMOVED))
-        .as("removals after failed fetches")
-        .isPositive();
+        .as("removals before the worker timeout")
+        .isZero();
+    assertThat(cluster.getStatus().workers())
+        .filteredOn(worker -> worker.status() == WorkerInfo.Status.SUSPECTED)
+        .hasSize(2);
     cluster.events.runFor(17_000);
 
     assertThat(cluster.getStatus().workers())

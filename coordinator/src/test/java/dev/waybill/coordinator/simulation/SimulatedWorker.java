@@ -37,13 +37,16 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * A worker process: the production {@link WorkerSession} over synthetic tasks and shuffle storage.
  */
 final class SimulatedWorker implements WorkerBackend {
   private static final long PROBE_TIMEOUT_MILLIS = 1500;
-  private static final long FETCH_TIMEOUT_MILLIS = 2000;
+  private static final long UNREACHABLE_MILLIS = 2000;
+  private static final long FETCH_TIMEOUT_MILLIS = 20_000;
+  private static final long FETCH_RETRY_MILLIS = 250;
 
   /** A queued or running attempt. The tasks of one launch share {@code fetchedSums}. */
   record Task(
@@ -61,14 +64,18 @@ final class SimulatedWorker implements WorkerBackend {
     }
   }
 
+  private record Wait(int sourceId, long startMillis) {}
+
   private static final class FetchException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     final transient TaskOutcome.FetchFailed outcome;
-    final long delayMillis;
+
+    /** Whether the source is silent, so that the task waits instead of failing. */
+    final boolean isSilent;
 
     FetchException(
-        LocationTable table, OutputSource source, boolean isOutputLost, long delayMillis) {
+        LocationTable table, OutputSource source, boolean isOutputLost, boolean isSilent) {
       super(null, null, false, false);
       outcome =
           new TaskOutcome.FetchFailed(
@@ -76,7 +83,7 @@ final class SimulatedWorker implements WorkerBackend {
               source.worker().workerId(),
               isOutputLost,
               "simulated fetch failure");
-      this.delayMillis = delayMillis;
+      this.isSilent = isSilent;
     }
   }
 
@@ -90,6 +97,7 @@ final class SimulatedWorker implements WorkerBackend {
   final Map<Integer, Long> cachedBuckets = new HashMap<>();
 
   int slowdownFactor = 1;
+  int probeCount;
   boolean isDiskLow;
   boolean isDiskShared;
 
@@ -108,6 +116,8 @@ final class SimulatedWorker implements WorkerBackend {
   private final Set<AttemptId> runningIds = new HashSet<>();
   private final Map<String, SimulatedNetwork.Endpoint> endpointsByHost = new HashMap<>();
   private final Map<Integer, Long> waitEndMillisBySourceId = new LinkedHashMap<>();
+  private final Map<AttemptId, Wait> waitsByAttemptId = new LinkedHashMap<>();
+  private final Set<Integer> removedWorkerIds = new HashSet<>();
   private long receivedBytes;
   private UUID incarnation;
 
@@ -220,11 +230,12 @@ final class SimulatedWorker implements WorkerBackend {
 
   @Override
   public void disconnectWorker(WorkerEntry worker) {
-    // Synthetic fetches hold no connections.
+    removedWorkerIds.add(worker.workerId());
   }
 
   @Override
   public CompletableFuture<Boolean> probePeer(WorkerEntry peer) {
+    probeCount++;
     var result = new CompletableFuture<Boolean>();
     boolean hasLink = cluster.network.canExchange(process.host, peer.host());
     boolean isAlive = cluster.getWorker(peer.host()).process.isAlive();
@@ -235,9 +246,22 @@ final class SimulatedWorker implements WorkerBackend {
   @Override
   public FetchActivity pollFetchActivity() {
     waitEndMillisBySourceId.values().removeIf(endMillis -> endMillis < events.getNowMillis());
-    List<Integer> sourceIds = List.copyOf(waitEndMillisBySourceId.keySet());
+    waitsByAttemptId.keySet().retainAll(runningIds);
+    List<Integer> unreachableIds =
+        waitsByAttemptId.values().stream()
+            .filter(wait -> events.getNowMillis() - wait.startMillis() >= UNREACHABLE_MILLIS)
+            .map(Wait::sourceId)
+            .distinct()
+            .toList();
+    List<Integer> sourceIds =
+        Stream.concat(
+                waitEndMillisBySourceId.keySet().stream(),
+                waitsByAttemptId.values().stream().map(Wait::sourceId))
+            .distinct()
+            .toList();
     var activity =
-        new FetchActivity(receivedBytes, sourceIds, Collections.nCopies(sourceIds.size(), 1L));
+        new FetchActivity(
+            receivedBytes, sourceIds, Collections.nCopies(sourceIds.size(), 1L), unreachableIds);
     receivedBytes = 0;
     return activity;
   }
@@ -288,6 +312,10 @@ final class SimulatedWorker implements WorkerBackend {
       finishTask(task, injectedOutcome);
       return;
     }
+    computeTask(task);
+  }
+
+  private void computeTask(Task task) {
     copyBucket(task);
     if (Scan.findBucketSources(task.context().stage().root()).stream()
             .anyMatch(source -> !source.isFullyShuffled())
@@ -300,7 +328,26 @@ final class SimulatedWorker implements WorkerBackend {
     try {
       finishTask(task, writeOutput(task, computeValue(task)));
     } catch (FetchException e) {
-      process.schedule(e.delayMillis, () -> finishTask(task, e.outcome));
+      awaitSource(task, e);
+    }
+  }
+
+  /** Like the shuffle client, waits for a silent source until its removal or the fetch timeout. */
+  private void awaitSource(Task task, FetchException failure) {
+    int sourceId = failure.outcome.sourceWorkerId();
+    Wait wait =
+        waitsByAttemptId.compute(
+            task.getId(),
+            (_, known) ->
+                known != null && known.sourceId() == sourceId
+                    ? known
+                    : new Wait(sourceId, events.getNowMillis()));
+    if (!failure.isSilent
+        || removedWorkerIds.contains(sourceId)
+        || events.getNowMillis() - wait.startMillis() >= FETCH_TIMEOUT_MILLIS) {
+      process.execute(() -> finishTask(task, failure.outcome));
+    } else if (runningIds.contains(task.getId())) {
+      process.schedule(FETCH_RETRY_MILLIS, () -> computeTask(task));
     }
   }
 
@@ -398,11 +445,10 @@ final class SimulatedWorker implements WorkerBackend {
       if (!server.process.isAlive()
           || server.process.isPaused()
           || !cluster.network.canExchange(process.host, server.process.host)) {
-        throw new FetchException(
-            table, source, false, server.process.isAlive() ? FETCH_TIMEOUT_MILLIS : 0);
+        throw new FetchException(table, source, false, server.process.isAlive());
       }
       if (!server.incarnation.equals(source.worker().incarnation())) {
-        throw new FetchException(table, source, true, 0);
+        throw new FetchException(table, source, true, false);
       }
       for (int index = 0; index < source.mapIndexes().length; index++) {
         Long value =
@@ -410,7 +456,7 @@ final class SimulatedWorker implements WorkerBackend {
                 new AttemptId(
                     table.getShuffleId(), source.mapIndexes()[index], source.attempts()[index]));
         if (value == null) {
-          throw new FetchException(table, source, true, 0);
+          throw new FetchException(table, source, true, false);
         }
         sum += value;
       }

@@ -156,6 +156,7 @@ public final class WorkerSession implements ConnectionListener {
                       .setReceivedBytes(activity.receivedBytes())
                       .addAllBusySourceIds(activity.busySourceIds())
                       .addAllBusySourceBytes(activity.busySourceBytes())
+                      .addAllUnreachableSourceIds(activity.unreachableSourceIds())
                       .setReservedMemoryBytes(usage.reservedMemoryBytes())
                       .setDiskBytes(usage.diskBytes())
                       .putAllDiskShortage(

@@ -65,6 +65,10 @@ final class FetchConnection extends SimpleChannelInboundHandler<ByteBuf> {
     return meter;
   }
 
+  boolean isUnreachable() {
+    return monitor.isUnreachable();
+  }
+
   boolean hasFailed() {
     return failure != null;
   }

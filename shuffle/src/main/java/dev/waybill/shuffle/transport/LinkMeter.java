@@ -14,6 +14,10 @@ final class LinkMeter {
     this.sourceId = sourceId;
   }
 
+  int getSourceId() {
+    return sourceId;
+  }
+
   synchronized void setBusy(boolean hasPendingRequests) {
     advanceTime(System.nanoTime());
     isBusy = hasPendingRequests;

@@ -13,9 +13,9 @@ import java.util.function.Supplier;
  * Fails a connection whose pending requests receive nothing.
  *
  * <p>A source may be silent because it is busy, so it has a long timeout. Meanwhile it is probed
- * with new connections, and if none of those succeeds either, it is unreachable and fails early.
- * Time is counted in checks, so a pause of this process does not look like a silent peer. All state
- * belongs to the event loop.
+ * with new connections. If none of those succeeds either, it is reported as unreachable, and the
+ * coordinator decides whether its readers keep waiting. Time is counted in checks, so a pause of
+ * this process does not look like a silent peer. Only the event loop changes the state.
  */
 final class ProgressMonitor {
   private static final long MAX_CHECK_INTERVAL_MILLIS = 250;
@@ -32,7 +32,9 @@ final class ProgressMonitor {
   private boolean isBusy;
   private boolean isCheckScheduled;
   private long millisWithoutData;
+  private boolean isProbePending;
   private long millisWithoutContact;
+  private volatile boolean isUnreachable;
 
   ProgressMonitor(
       EventLoop eventLoop,
@@ -55,7 +57,12 @@ final class ProgressMonitor {
 
   void recordProgress() {
     millisWithoutData = 0;
-    millisWithoutContact = 0;
+    recordContact();
+  }
+
+  /** May be called from any thread. */
+  boolean isUnreachable() {
+    return isUnreachable;
   }
 
   private void scheduleCheck() {
@@ -73,25 +80,27 @@ final class ProgressMonitor {
     if (millisWithoutData >= timeoutMillis) {
       failureListener.accept(
           new SocketTimeoutException("No data arrived within " + timeoutMillis + " ms"));
-    } else if (millisWithoutContact >= UNREACHABLE_TIMEOUT_MILLIS) {
-      failureListener.accept(
-          new SocketTimeoutException(
-              "The worker sent no data and accepted no connection for "
-                  + UNREACHABLE_TIMEOUT_MILLIS
-                  + " ms"));
     } else {
-      if (millisWithoutContact >= PROBE_DELAY_MILLIS) {
+      if (millisWithoutContact >= PROBE_DELAY_MILLIS && !isProbePending) {
+        isProbePending = true;
         var _ = probe.get().thenAcceptAsync(this::recordProbe, eventLoop);
       }
       millisWithoutData += intervalMillis;
+      isUnreachable = millisWithoutContact >= UNREACHABLE_TIMEOUT_MILLIS;
       millisWithoutContact += intervalMillis;
       scheduleCheck();
     }
   }
 
   private void recordProbe(boolean isReachable) {
+    isProbePending = false;
     if (isReachable) {
-      millisWithoutContact = 0;
+      recordContact();
     }
+  }
+
+  private void recordContact() {
+    millisWithoutContact = 0;
+    isUnreachable = false;
   }
 }

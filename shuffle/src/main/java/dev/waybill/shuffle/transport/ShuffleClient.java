@@ -123,12 +123,17 @@ public final class ShuffleClient {
         samples.stream()
             .filter(sample -> 100 * sample.busyNanos() > BUSY_SOURCE_PERCENT * intervalNanos)
             .sorted(Comparator.comparingLong(LinkMeter.Sample::busyNanos).reversed())
-            .limit(FetchActivity.MAX_BUSY_SOURCE_COUNT)
+            .limit(FetchActivity.MAX_SOURCE_COUNT)
             .toList();
     return new FetchActivity(
         samples.stream().mapToLong(LinkMeter.Sample::receivedBytes).sum(),
         busySamples.stream().map(LinkMeter.Sample::sourceId).toList(),
-        busySamples.stream().map(LinkMeter.Sample::receivedBytes).toList());
+        busySamples.stream().map(LinkMeter.Sample::receivedBytes).toList(),
+        connections.values().stream()
+            .filter(FetchConnection::isUnreachable)
+            .limit(FetchActivity.MAX_SOURCE_COUNT)
+            .map(connection -> connection.getMeter().getSourceId())
+            .toList());
   }
 
   private static Bootstrap createBootstrap(EventLoop eventLoop, int connectTimeoutMillis) {

@@ -14,26 +14,32 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ProgressMonitorTest {
   @ParameterizedTest
-  @CsvSource({"false,2250,accepted no connection", "true,20250,No data arrived"})
-  void failsEarlyOnlyIfSilentSourceIsUnreachable(
-      boolean isReachable, long expectedMillis, String expectedMessage) {
+  @CsvSource({"false,2250", "true,0"})
+  void reportsUnreachableSourceEarlyAndFailsOnlyAtTheTimeout(
+      boolean isReachable, long expectedReportMillis) {
     var channel = new EmbeddedChannel();
     channel.freezeTime();
     List<IOException> failures = new ArrayList<>();
-    new ProgressMonitor(
+    var monitor =
+        new ProgressMonitor(
             channel.eventLoop(),
             Duration.ofSeconds(20),
             () -> CompletableFuture.completedFuture(isReachable),
-            failures::add)
-        .setBusy(true);
+            failures::add);
+    monitor.setBusy(true);
 
     long simulatedMillis = 0;
+    long reportMillis = 0;
     for (; failures.isEmpty() && simulatedMillis < 60_000; simulatedMillis += 250) {
       channel.advanceTimeBy(250, TimeUnit.MILLISECONDS);
       channel.runPendingTasks();
+      if (reportMillis == 0 && monitor.isUnreachable()) {
+        reportMillis = simulatedMillis + 250;
+      }
     }
 
-    assertThat(simulatedMillis).isEqualTo(expectedMillis);
-    assertThat(failures.getFirst()).hasMessageContaining(expectedMessage);
+    assertThat(reportMillis).isEqualTo(expectedReportMillis);
+    assertThat(simulatedMillis).isEqualTo(20_250);
+    assertThat(failures.getFirst()).hasMessageContaining("No data arrived");
   }
 }

@@ -173,9 +173,10 @@ public final class TaskBalancer {
       case DISCONNECTED -> false;
       case SUSPECTED -> true;
       case ACTIVE, EXCLUDED, DRAINING ->
-          ageMillis
-              > STRAGGLER_LATENCY_FACTOR
-                  * attempt.stage().counters.getMeanLatencyMillis().orElse(ageMillis);
+          attempt.worker().isSuspect(context.getTickMillis())
+              || ageMillis
+                  > STRAGGLER_LATENCY_FACTOR
+                      * attempt.stage().counters.getMeanLatencyMillis().orElse(ageMillis);
     };
   }
 

@@ -19,6 +19,7 @@ import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.metadata.StageId;
 import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.message.Heartbeat;
 import dev.waybill.protocol.message.TaskReport;
 import java.util.Arrays;
 import java.util.Collection;
@@ -38,6 +39,7 @@ public final class TaskOutcomeHandler {
   private final TaskLauncher launcher;
   private final TaskDispatcher dispatcher;
   private final ConnectivityMonitor connectivity;
+  private final SuspectSources suspectSources;
   private final DiskArbiter diskArbiter;
   private final BucketRepairs repairs;
   private final FailingWorkers failingWorkers;
@@ -49,6 +51,7 @@ public final class TaskOutcomeHandler {
       TaskLauncher launcher,
       TaskDispatcher dispatcher,
       ConnectivityMonitor connectivity,
+      SuspectSources suspectSources,
       DiskArbiter diskArbiter,
       BucketRepairs repairs) {
     this.context = context;
@@ -56,6 +59,7 @@ public final class TaskOutcomeHandler {
     this.launcher = launcher;
     this.dispatcher = dispatcher;
     this.connectivity = connectivity;
+    this.suspectSources = suspectSources;
     this.diskArbiter = diskArbiter;
     this.repairs = repairs;
     failingWorkers = new FailingWorkers(context, workers);
@@ -112,6 +116,19 @@ public final class TaskOutcomeHandler {
     }
   }
 
+  /** Acts on the sources for which the attempts of {@code reader} are waiting. */
+  public void handleWaits(WorkerState reader, Heartbeat heartbeat) {
+    for (int sourceId : heartbeat.getUnreachableSourceIdsList()) {
+      WorkerState source = workers.findWorker(sourceId);
+      if (source != null) {
+        connectivity.recordFetchFailure(reader, source);
+      }
+    }
+    Collection<Attempt> stalledAttempts = suspectSources.findStalledAttempts(reader, heartbeat);
+    context.addToCounter(Metric.FETCH_FAILURES, stalledAttempts.size());
+    cancelAttempts(stalledAttempts);
+  }
+
   /** Ends the attempts of a worker that reconnected or was removed. */
   public void abandonAttempts(WorkerState worker, boolean hasCrashed) {
     List<Attempt> attempts = List.copyOf(launcher.getAttempts(worker).values());
@@ -135,7 +152,7 @@ public final class TaskOutcomeHandler {
   }
 
   /** Cancels {@code attempts}, whose tasks run again without counting a failure. */
-  public void cancelAttempts(Collection<Attempt> attempts) {
+  private void cancelAttempts(Collection<Attempt> attempts) {
     for (Attempt attempt : List.copyOf(attempts)) {
       launcher.cancelAttempt(attempt);
       retryWithoutPenalty(attempt);
@@ -228,6 +245,7 @@ public final class TaskOutcomeHandler {
       context.addToCounter(Metric.OUTPUTS_LOST, input.discardOutputs(Arrays.stream(lostIndexes)));
     } else {
       connectivity.recordFetchFailure(attempt.worker(), source);
+      suspectSources.recordWait(input, source.getId());
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.waybill.coordinator.scheduler.health;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
@@ -9,16 +11,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps tasks on workers that can all reach each other, although the leader reaches more.
  *
  * <p>One failed fetch does not tell which end is at fault, or which other links are down. It starts
- * a round in which every worker probes every other. The monitor then selects a large set of workers
- * without a failed link, and quarantines the rest. Further rounds probe only the links of the
- * quarantined workers, and readmit each of them when it reaches the selected set.
+ * a round of probes. The monitor then selects a large set of workers without a failed link, and
+ * quarantines the rest, which only withholds new tasks from them. Further rounds readmit each of
+ * them when it reaches the selected set.
  */
 public final class ConnectivityMonitor {
   /** A worker replies within 1.5 s unless it has stopped. */
@@ -58,7 +59,9 @@ public final class ConnectivityMonitor {
   public void recordFetchFailure(WorkerState reader, WorkerState source) {
     var link = new Link(reader.getId(), source.getId());
     FetchFailures previous = fetchFailures.get(link);
-    if (previous == null || previous.lastRound() < completedRoundCount) {
+    if (!isQuarantined(reader)
+        && !isQuarantined(source)
+        && (previous == null || previous.lastRound() < completedRoundCount)) {
       fetchFailures.put(
           link,
           new FetchFailures(
@@ -66,7 +69,7 @@ public final class ConnectivityMonitor {
               completedRoundCount,
               context.getTickMillis() + FETCH_FAILURE_EXPIRY_MILLIS));
     }
-    removeIfUnresponsive(source.getId());
+    removeIfCrashed(source.getId());
   }
 
   public void handleReply(WorkerState worker, ProbeReply reply) {
@@ -81,7 +84,7 @@ public final class ConnectivityMonitor {
             .filter(entry -> entry.getValue().lastRound() == completedRoundCount)
             .map(Map.Entry::getKey)
             .toList();
-    newFailures.forEach(link -> removeIfUnresponsive(link.sourceId()));
+    newFailures.forEach(link -> removeIfCrashed(link.sourceId()));
     fetchFailures
         .entrySet()
         .removeIf(entry ->
@@ -94,29 +97,38 @@ public final class ConnectivityMonitor {
       }
     } else if (idleMillis >= MIN_ROUND_INTERVAL_MILLIS
         && newFailures.stream().anyMatch(fetchFailures::containsKey)) {
-      startRound(_ -> true);
+      startRound();
     } else if (idleMillis >= RECHECK_INTERVAL_MILLIS
         && workers.getWorkers().stream().anyMatch(this::isQuarantined)) {
-      startRound(this::isQuarantined);
+      startRound();
     }
   }
 
-  /** A source that neither its reader nor the leader reaches is removed before its timeout. */
-  private void removeIfUnresponsive(int sourceId) {
+  /** A source that has closed its control connection and fails a fetch will not reconnect. */
+  private void removeIfCrashed(int sourceId) {
     WorkerState source = workers.findWorker(sourceId);
-    if (source != null && !source.isResponsive(context.getTickMillis())) {
+    if (source != null && source.getMembership() == WorkerState.Membership.CLOSED_BY_WORKER) {
       workers.removeWorker(source, "other workers cannot reach it");
       workers.removeCrashedWorkers();
     }
   }
 
-  private void startRound(Predicate<WorkerState> isSuspect) {
+  private void startRound() {
     long nowMillis = context.getTickMillis();
     round =
         new ProbeRound(
             workers.getWorkers().stream().filter(worker -> worker.isResponsive(nowMillis)).toList(),
             nowMillis + ROUND_TIMEOUT_MILLIS);
-    round.sendRequests(completedRoundCount, isSuspect);
+    Multiset<Integer> failureCounts = HashMultiset.create();
+    fetchFailures.forEach((link, failures) -> {
+      if (failures.lastRound() == completedRoundCount) {
+        failureCounts.add(link.readerId());
+        failureCounts.add(link.sourceId());
+      }
+    });
+    round.sendRequests(
+        completedRoundCount,
+        worker -> failureCounts.count(worker.getId()) + (isQuarantined(worker) ? 1 : 0));
   }
 
   private void completeRound(ProbeRound completed) {

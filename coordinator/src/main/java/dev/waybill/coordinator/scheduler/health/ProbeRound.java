@@ -4,21 +4,32 @@ import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.protocol.MetadataMessages;
 import dev.waybill.protocol.message.CoordinatorMessage;
 import dev.waybill.protocol.message.ProbeRequest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** One round of {@link ConnectivityMonitor}. It retains one bit per pair of workers. */
+/**
+ * One round of {@link ConnectivityMonitor}. It probes all links of a bounded number of workers, the
+ * landmarks, so its connections grow linearly with the cluster. That identifies an isolated worker
+ * and the sides of a partition. Another failed link is found when a fetch makes its ends landmarks.
+ */
 final class ProbeRound {
+  private static final int MAX_SUSPECT_LANDMARK_COUNT = 12;
+  private static final int MAX_LANDMARK_COUNT = 16;
+
   private final List<WorkerState> members;
   private final long deadlineMillis;
   private final Map<Integer, Integer> indexesByWorkerId = new HashMap<>();
@@ -27,6 +38,7 @@ final class ProbeRound {
   private final BitSet[] failedPeers;
 
   private final BitSet respondents = new BitSet();
+  private final Set<WorkerState> landmarks = new LinkedHashSet<>();
 
   ProbeRound(List<WorkerState> members, long deadlineMillis) {
     this.members = members;
@@ -36,15 +48,22 @@ final class ProbeRound {
     Arrays.setAll(failedPeers, _ -> new BitSet());
   }
 
-  /**
-   * Probes, in both directions, every link that has an endpoint that satisfies {@code isSuspect}.
-   */
-  void sendRequests(long roundNumber, Predicate<WorkerState> isSuspect) {
+  /** Most landmarks are the workers of the highest {@code suspicion}, and the others rotate. */
+  void sendRequests(long roundNumber, ToIntFunction<WorkerState> suspicion) {
+    List<WorkerState> candidates = new ArrayList<>(members);
+    Collections.shuffle(candidates, new Random(roundNumber));
+    candidates.stream()
+        .sorted(Comparator.comparingInt(suspicion).reversed())
+        .limit(MAX_SUSPECT_LANDMARK_COUNT)
+        .forEach(landmarks::add);
+    candidates.stream()
+        .takeWhile(_ -> landmarks.size() < MAX_LANDMARK_COUNT)
+        .forEach(landmarks::add);
     byte[] allMembersFrame = encodeRequest(roundNumber, members.stream());
-    byte[] suspectsFrame = encodeRequest(roundNumber, members.stream().filter(isSuspect));
+    byte[] landmarksFrame = encodeRequest(roundNumber, landmarks.stream());
     for (WorkerState member : members) {
       Objects.requireNonNull(member.findAttachedChannel())
-          .sendFrame(isSuspect.test(member) ? allMembersFrame : suspectsFrame);
+          .sendFrame(landmarks.contains(member) ? allMembersFrame : landmarksFrame);
     }
   }
 
@@ -98,8 +117,14 @@ final class ProbeRound {
             .thenComparingLong(index -> members.get(index).storeFailureMillis)
             .thenComparing(index -> !members.get(index).isAvailable(nowMillis))
             .thenComparingInt(index -> failedLinkCounts[index]);
+    List<Integer> candidates = streamRespondents(nowMillis).boxed().sorted(preference).toList();
     var selected = new BitSet();
-    for (int index : streamRespondents(nowMillis).boxed().sorted(preference).toList()) {
+    // Only a landmark has a failed link to every worker on the other side of a partition.
+    candidates.stream()
+        .filter(index -> landmarks.contains(members.get(index)))
+        .findFirst()
+        .ifPresent(selected::set);
+    for (int index : candidates) {
       selected.set(index, !failedPeers[index].intersects(selected));
     }
     return selected.stream().mapToObj(members::get).collect(Collectors.toSet());

@@ -14,11 +14,11 @@ import java.util.function.ToLongFunction;
  * Quarantines a worker whose network or disk is so slow that its readers wait for it.
  *
  * <p>Every reduce task reads from every source, so one slow source slows all tasks equally, and
- * speculation finds no straggler. Heartbeats therefore name the sources that a worker waits for. A
- * source is slow if a large share of the busy workers wait for it, many more than for the others,
- * although it delivers only a small fraction of the rate that a typical worker has reached. A
- * source that is merely popular, because it holds a skewed or broadcast output, delivers at a high
- * rate.
+ * speculation finds no straggler. A worker with an idle slot therefore names the sources that it
+ * waits for. A source is slow if a large share of the busy workers wait for it, many more than for
+ * the others, although it delivers only a small fraction of the rate that a typical worker has
+ * reached. A source that is merely popular, because it holds a skewed or broadcast output, delivers
+ * at a high rate.
  */
 public final class SlowSourceDetector {
   private static final long INTERVAL_MILLIS = 1000;
@@ -27,8 +27,6 @@ public final class SlowSourceDetector {
 
   /** An interval adds 1 to the score of a slow source, and subtracts 1 from that of any other. */
   private static final int QUARANTINE_SCORE = 3;
-
-  private static final int MAX_SCORE = 20;
 
   private static final int MIN_WAITING_READER_COUNT = 2;
   private static final int MIN_WAITING_READER_PERCENT = 35;
@@ -59,21 +57,19 @@ public final class SlowSourceDetector {
 
   private final SchedulerContext context;
   private final WorkerRegistry workers;
-  private final ToLongFunction<WorkerState> attemptAgeMillis;
   private final Map<Integer, Activity> activitiesByWorkerId = new HashMap<>();
 
-  /** {@code attemptAgeMillis} returns the age of the oldest attempt of a worker, or 0. */
-  public SlowSourceDetector(
-      SchedulerContext context,
-      WorkerRegistry workers,
-      ToLongFunction<WorkerState> attemptAgeMillis) {
-    this.attemptAgeMillis = attemptAgeMillis;
+  /** Whether a source was unreachable in the current interval, which explains any wait. */
+  private boolean hasFailedLink;
+
+  public SlowSourceDetector(SchedulerContext context, WorkerRegistry workers) {
     this.context = context;
     this.workers = workers;
   }
 
   public void recordHeartbeat(WorkerState reader, Heartbeat heartbeat) {
     getActivity(reader.getId()).receivedBytes += heartbeat.getReceivedBytes();
+    hasFailedLink |= heartbeat.getUnreachableSourceIdsCount() > 0;
     for (int index = 0; index < heartbeat.getBusySourceIdsCount(); index++) {
       Activity source = getActivity(heartbeat.getBusySourceIds(index));
       source.waitCount++;
@@ -100,12 +96,13 @@ public final class SlowSourceDetector {
       Activity activity = getActivity(worker.getId());
       // A paused worker is left to the worker timeout.
       boolean isSlow =
-          activity.waitCount >= minWaitCount
+          !hasFailedLink
+              && activity.waitCount >= minWaitCount
               && activity.servedBytes < slowBytes
               && worker.getMillisSinceMessage(nowMillis) <= INTERVAL_MILLIS;
-      activity.score = Math.clamp(activity.score + (isSlow ? 1L : -1L), 0, MAX_SCORE);
+      activity.score = Math.clamp(activity.score + (isSlow ? 1L : -1L), 0, QUARANTINE_SCORE);
       if (isSlow
-          && activity.score >= computeRequiredScore()
+          && activity.score == QUARANTINE_SCORE
           && worker.isAvailable(nowMillis)
           && allowsQuarantine()) {
         quarantineWorker(worker, activity);
@@ -115,6 +112,7 @@ public final class SlowSourceDetector {
       activity.servedBytes = 0;
       activity.receivedBytes = 0;
     }
+    hasFailedLink = false;
   }
 
   private void quarantineWorker(WorkerState worker, Activity activity) {
@@ -128,13 +126,6 @@ public final class SlowSourceDetector {
     activity.quarantineEndMillis = context.getTickMillis() + activity.quarantineMillis;
     activity.score = 0;
     workers.quarantineWorker(worker, Exclusion.SLOW, activity.quarantineMillis);
-  }
-
-  /** A quarantine discards the readers' running attempts, so longer ones justify a longer wait. */
-  private long computeRequiredScore() {
-    double meanAgeMillis =
-        workers.getWorkers().stream().mapToLong(attemptAgeMillis).average().orElse(0);
-    return Math.clamp((long) (meanAgeMillis / 2 / INTERVAL_MILLIS), QUARANTINE_SCORE, MAX_SCORE);
   }
 
   private boolean allowsQuarantine() {

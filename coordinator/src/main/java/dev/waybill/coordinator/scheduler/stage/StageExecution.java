@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -266,6 +267,9 @@ public final class StageExecution {
   /** Accepts the output of {@code attempt}, and ends all attempts of its task. */
   public void acceptAttempt(Attempt attempt, TaskReport.Success success) {
     int taskIndex = attempt.getTaskIndex();
+    if (outputs.forgetWithheldOutput(taskIndex)) {
+      context.addToCounter(Metric.OUTPUTS_LOST, 1);
+    }
     outputs.acceptOutput(attempt, success);
     boolean isFirstSuccess =
         counters.recordSuccess(
@@ -324,6 +328,26 @@ public final class StageExecution {
     return discardedIndexes.length;
   }
 
+  /**
+   * Runs the tasks again whose published outputs are on the selected workers. Running readers keep
+   * using those outputs, and {@link #reinstateOutputs} returns the ones that are not yet replaced.
+   */
+  public void withholdOutputs(IntPredicate isSelectedWorkerId) {
+    int[] taskIndexes = outputs.findOutputsOn(isSelectedWorkerId).toArray();
+    IntStream.of(taskIndexes)
+        .forEach(index -> outputs.withholdOutput(index, context.getTickMillis()));
+    discardOutputs(IntStream.of(taskIndexes));
+  }
+
+  public void reinstateOutputs(IntPredicate isSelectedWorkerId) {
+    List<Integer> taskIndexes =
+        state.isNeeded() ? outputs.reinstateOutputs(isSelectedWorkerId) : List.of();
+    if (!taskIndexes.isEmpty()) {
+      taskIndexes.forEach(this::removeTask);
+      advance();
+    }
+  }
+
   /** Ends the attempts if no consumer needs the outputs. Returns whether the stage is suspended. */
   public boolean trySuspend() {
     if (state.isNeeded() && activeConsumers.isEmpty()) {
@@ -341,6 +365,7 @@ public final class StageExecution {
 
   /** Deletes the outputs of a suspended stage, and what its unfinished attempts have written. */
   public void releaseOutputs() {
+    outputs.forgetWithheldOutputs();
     if (discardOutputs(IntStream.range(0, outputs.getTaskCount())) > 0 || mayHavePartialOutputs) {
       mayHavePartialOutputs = false;
       mayHaveUnusedFiles = false;

@@ -9,16 +9,24 @@ import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.protocol.StoreKeys;
 import dev.waybill.protocol.message.TaskReport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The accepted attempt of each task of a stage, and the table versions published from them. */
 public final class StageOutputs {
+  /** An output that its writer still has, while its task runs again. */
+  private record WithheldOutput(WorkerEntry writer, int attempt) {}
+
   private final StageId stageId;
   private final int partitionCount;
   private final @Nullable WorkerEntry[] writers;
@@ -28,6 +36,8 @@ public final class StageOutputs {
   private final int[] firstVersions;
 
   private final NavigableMap<Integer, SavedResult.File> resultFiles = new TreeMap<>();
+  private final Map<Integer, WithheldOutput> withheldOutputs = new LinkedHashMap<>();
+  private final Map<Integer, Long> withholdMillisByWorkerId = new HashMap<>();
   private int taskCount;
   private int outputCount;
   private @Nullable PublishedTable publishedTable;
@@ -108,14 +118,54 @@ public final class StageOutputs {
     isPublished = false;
   }
 
+  /** Remembers an output that is about to be removed, although its writer keeps it. */
+  void withholdOutput(int taskIndex, long nowMillis) {
+    WorkerEntry writer = Objects.requireNonNull(writers[taskIndex]);
+    withheldOutputs.put(taskIndex, new WithheldOutput(writer, attempts[taskIndex]));
+    withholdMillisByWorkerId.put(writer.workerId(), nowMillis);
+  }
+
+  /** Returns whether the task had a withheld output, which can then no longer be reinstated. */
+  boolean forgetWithheldOutput(int taskIndex) {
+    return withheldOutputs.remove(taskIndex) != null;
+  }
+
+  void forgetWithheldOutputs() {
+    withheldOutputs.clear();
+    withholdMillisByWorkerId.clear();
+  }
+
+  /** Accepts the withheld outputs of the selected workers again, and returns their tasks. */
+  List<Integer> reinstateOutputs(IntPredicate isSelectedWorkerId) {
+    List<Integer> taskIndexes = new ArrayList<>();
+    withheldOutputs.forEach((taskIndex, output) -> {
+      if (isSelectedWorkerId.test(output.writer().workerId())) {
+        acceptOutput(taskIndex, output.writer(), output.attempt());
+        taskIndexes.add(taskIndex);
+      }
+    });
+    taskIndexes.forEach(withheldOutputs::remove);
+    return taskIndexes;
+  }
+
+  /** Returns whether a table from {@code timeMillis} names outputs that were withheld since. */
+  public boolean wasWithheldSince(int workerId, long timeMillis) {
+    return withholdMillisByWorkerId.getOrDefault(workerId, -1L) >= timeMillis;
+  }
+
   public boolean hasOutput(int taskIndex) {
     return writers[taskIndex] != null;
   }
 
   /** Returns the tasks whose output is on {@code workerId}. */
   public IntStream findOutputsOn(int workerId) {
+    return findOutputsOn(writerId -> writerId == workerId);
+  }
+
+  IntStream findOutputsOn(IntPredicate isSelectedWorkerId) {
     return IntStream.range(0, writers.length)
-        .filter(index -> writers[index] != null && writers[index].workerId() == workerId);
+        .filter(
+            index -> writers[index] != null && isSelectedWorkerId.test(writers[index].workerId()));
   }
 
   public boolean hasOutputOn(int workerId) {

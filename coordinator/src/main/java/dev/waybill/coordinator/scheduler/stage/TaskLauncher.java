@@ -113,12 +113,6 @@ public final class TaskLauncher {
         WorkerPool.SLOT_WEIGHT / maxCount);
   }
 
-  /** Returns the age of the oldest attempt of {@code worker}, or 0 if it has none. */
-  public long getOldestAttemptMillis(WorkerState worker) {
-    var oldest = getAttempts(worker).firstEntry();
-    return oldest == null ? 0 : context.getTickMillis() - oldest.getValue().launchMillis();
-  }
-
   /**
    * Launches as many of {@code taskIndexes} as fit in one message, each with {@code weight}. If the
    * first cannot be encoded, fails the stage's consumers and returns false.

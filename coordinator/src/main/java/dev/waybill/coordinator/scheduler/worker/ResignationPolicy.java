@@ -2,11 +2,7 @@ package dev.waybill.coordinator.scheduler.worker;
 
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
-import dev.waybill.protocol.message.WorkerDescription;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Resigns to a standby if most workers fall silent at once, because the likely fault is this
@@ -19,9 +15,6 @@ final class ResignationPolicy {
   private final SchedulerContext context;
   private final long silenceMillis;
 
-  /** The silent workers that a failed fetch removed before {@link #silenceMillis}. */
-  private final List<WorkerState> removedWorkers = new ArrayList<>();
-
   private boolean isResigning;
   private long nextResignationMillis;
 
@@ -30,28 +23,13 @@ final class ResignationPolicy {
     silenceMillis = Math.min(MAX_SILENCE_MILLIS, context.options.workerTimeout().toMillis());
   }
 
-  /** Must precede the change of the worker's membership. */
-  void onWorkerRemoved(WorkerState worker) {
-    if (worker.isSilent(context.getTickMillis()) && !isOverdue(worker)) {
-      removedWorkers.add(worker);
-    }
-  }
-
-  void onRegistration(WorkerDescription worker) {
-    removedWorkers.removeIf(removed ->
-        removed.entry.shufflePort() == worker.getShufflePort()
-            && removed.entry.host().equals(worker.getHost()));
-  }
-
   /** Starts a resignation if one is due. Returns whether one is in progress. */
   boolean tryResign(Collection<WorkerState> workers) {
-    List<WorkerState> members = Stream.concat(workers.stream(), removedWorkers.stream()).toList();
     long nowMillis = context.getTickMillis();
     if (!isResigning
         && nowMillis >= nextResignationMillis
-        && (workers.stream().anyMatch(worker -> worker.hasExpired(nowMillis))
-            || members.stream().anyMatch(this::isOverdue))
-        && 2 * countUnreachable(members) > members.size()) {
+        && workers.stream().anyMatch(worker -> worker.hasExpired(nowMillis) || isOverdue(worker))
+        && 2 * countUnreachable(workers) > workers.size()) {
       isResigning = true;
       context.appendRecord(
           LogRecord.newBuilder().setIsolatedEpoch(context.environment.epoch()),
@@ -60,7 +38,6 @@ final class ResignationPolicy {
             nextResignationMillis = context.getTickMillis() + silenceMillis;
           });
     }
-    removedWorkers.removeIf(this::isOverdue);
     return isResigning;
   }
 
@@ -69,15 +46,14 @@ final class ResignationPolicy {
   }
 
   /** Workers that never attached count unless the previous leader also missed most workers. */
-  private long countUnreachable(List<WorkerState> workers) {
+  private long countUnreachable(Collection<WorkerState> workers) {
     long isolatedEpoch = context.state.getIsolatedEpoch();
     boolean countsUnattached =
         isolatedEpoch == 0 || isolatedEpoch < context.environment.epoch() - 1;
-    return removedWorkers.size()
-        + workers.stream()
-            .filter(worker ->
-                worker.isSilent(context.getTickMillis())
-                    || (countsUnattached && !worker.getRegistration().hasWorker()))
-            .count();
+    return workers.stream()
+        .filter(worker ->
+            worker.isSilent(context.getTickMillis())
+                || (countsUnattached && !worker.getRegistration().hasWorker()))
+        .count();
   }
 }

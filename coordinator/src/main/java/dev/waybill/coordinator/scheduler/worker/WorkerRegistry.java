@@ -53,9 +53,6 @@ public final class WorkerRegistry {
 
     /** {@code hasCrashed} tells whether the worker's end closed its last connection. */
     void onWorkerRemoved(WorkerState worker, boolean hasCrashed);
-
-    /** The worker stays registered, but other workers must repeat its attempts and outputs. */
-    void onWorkerQuarantined(WorkerState worker);
   }
 
   private final SchedulerContext context;
@@ -152,10 +149,10 @@ public final class WorkerRegistry {
     onStatusChanged();
   }
 
-  /** Excludes {@code worker}, cancels its attempts and discards its outputs. */
+  /** Excludes {@code worker} and records why. Its attempts and outputs stay. */
   public void quarantineWorker(WorkerState worker, Exclusion exclusion, long durationMillis) {
     LOGGER.warn(
-        "Worker {} at {}:{} is {} and receives no tasks; its outputs are recomputed",
+        "Worker {} at {}:{} is {} and receives no tasks",
         worker.getId(),
         worker.entry.host(),
         worker.entry.shufflePort(),
@@ -165,13 +162,12 @@ public final class WorkerRegistry {
     context.recordEvent(
         ClusterEvent.Kind.WORKER_QUARANTINED,
         describeWorker(worker) + " is " + exclusion,
-        () -> listener.onWorkerQuarantined(worker));
+        () -> {});
   }
 
   public void handleRegistration(WorkerChannel channel, Registration registration) {
     WorkerState known =
         workersByIncarnation.get(MetadataMessages.decodeIncarnation(registration.getWorker()));
-    resignation.onRegistration(registration.getWorker());
     storeConflicts.onRegistration(registration);
     String reason = findRefusalReason(registration);
     if (reason != null) {
@@ -274,7 +270,6 @@ public final class WorkerRegistry {
             + (isDrained ? " left after draining" : " was removed because " + reason);
     LOGGER.info("{}", description);
     boolean hasCrashed = !isDrained && worker.getMembership() == Membership.CLOSED_BY_WORKER;
-    resignation.onWorkerRemoved(worker);
     worker.onRemoval();
     onStatusChanged();
     workersById.remove(worker.getId());

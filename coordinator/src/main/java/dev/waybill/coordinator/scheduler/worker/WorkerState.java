@@ -186,6 +186,13 @@ public final class WorkerState {
         && !hasExclusion(Exclusion.SLOW, nowMillis);
   }
 
+  /** Returns whether readers should not count on this worker's outputs now. */
+  public boolean isSuspect(long nowMillis) {
+    return !isResponsive(nowMillis)
+        || hasExclusion(Exclusion.UNREACHABLE, nowMillis)
+        || hasExclusion(Exclusion.SLOW, nowMillis);
+  }
+
   /** Returns whether messages of this worker have stopped without a sign that its process ended. */
   boolean isSilent(long nowMillis) {
     return getStatus(nowMillis) == WorkerInfo.Status.SUSPECTED

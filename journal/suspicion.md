@@ -1,0 +1,41 @@
+# Suspicion without discarded work
+
+## Problem
+
+With `60ec7046` and no fault, the loaded night quarantined 8 of 32 workers, and the terabyte night 101 of 400. Each quarantine
+discarded the worker's outputs and canceled every running reader of them, in all queries. Its buckets counted as lost 2.5 s later,
+and their repair scanned whole tables. The hosts were 90% busy, so no quarantine could have gained anything.
+
+[The detectors](link-failures.md) had been tuned twice against false alarms, and a build without them was no faster. So the aim here is
+not a better detector but a cheap mistake.
+
+## Options
+
+| Design | Decision |
+|---|---|
+| Longer timeouts | A real partition then stops the cluster for as long. A build with 60 s still restarted 35 queries for other causes |
+| A short exclusion first, and the quarantine if the worker stays slow while idle | Not built. Within those seconds all of its pending scans would go to other caches and download their files again |
+| Launch readers on the old table while a replacement is computed | Not built. They fill every slot and queue while they wait, so the replacement cannot start |
+| **Withhold an awaited output: its task is pending again, running readers keep it, and it returns if the suspicion ends first** | Built. The lineage logic for lost outputs applies unchanged |
+
+The two steps that repeat other work use the rule of the ski-rental problem, which is within twice the best choice: wait as long as the
+step would cost. One is the recomputation of released inputs, and the other the restart of a reader.
+
+Three changes also make suspicion rarer:
+
+- A reader no longer fails after 2 s of silence. It reports the source in its heartbeat and waits.
+- A worker reports a slow source only while it has an idle slot. Before, a pending prefetch counted as waiting although the core was busy.
+- A silent worker is removed only at its timeout. Before, one failed fetch removed it after 3 s, which also required the
+  resignation policy to remember removed workers.
+
+## Probes
+
+One failed fetch opened W² connections within 1.5 s, 160,000 on 400 workers, and each late one excluded a worker. Sampling links at
+random would let the greedy selection mix the sides of a partition. Instead 16 landmarks probe all of their links, 12,800 connections, and the
+selection starts from the landmark with the fewest failures, which by itself excludes the whole other side. In the simulation of 100
+workers, one round finds sides of 1, 5 and 40 exactly.
+
+## Wrong guess
+
+Once readers kept waiting, the slow-source detector saw the sources across a partition as slow, and quarantined a healthy worker of the larger
+side. It had been protected only by fetches failing before its third second. It now skips every interval with an unreachable source.
