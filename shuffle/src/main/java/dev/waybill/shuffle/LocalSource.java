@@ -31,7 +31,7 @@ final class LocalSource extends WorkerSource {
     return cancellationCheck -> {
       try (ServedChunk chunk =
           Futures.awaitResult(
-                  store.resolveOutputs(outputs, request.range().sliceWidth(), request.maxBytes()),
+                  store.resolveOutputs(outputs, request.pattern(), request.maxBytes()),
                   TaskState.DISK,
                   cancellationCheck)
               .serveChunk(request, listener)) {

@@ -1,7 +1,9 @@
 package dev.waybill.shuffle;
 
+import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.thread.ThreadPools;
 import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
 import dev.waybill.metadata.FetchActivity;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.OutputSource;
@@ -14,12 +16,14 @@ import dev.waybill.shuffle.output.RunMerger;
 import dev.waybill.shuffle.page.ArrayPool;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.Projection;
+import dev.waybill.shuffle.page.ReadPattern;
 import dev.waybill.shuffle.read.ChunkSource;
 import dev.waybill.shuffle.read.ReaderFactory;
 import dev.waybill.shuffle.read.ShuffleReader;
 import dev.waybill.shuffle.read.StagedInput;
 import dev.waybill.shuffle.run.BlockPool;
 import dev.waybill.shuffle.run.DiskSpace;
+import dev.waybill.shuffle.run.EncodedRun;
 import dev.waybill.shuffle.run.Run;
 import dev.waybill.shuffle.run.RunSet;
 import dev.waybill.shuffle.run.RunStorage;
@@ -44,8 +48,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 
 /** The shuffle of one worker: it stores and serves outputs, and reads inputs. Thread-safe. */
 public final class ShuffleService implements AutoCloseable {
@@ -144,7 +148,7 @@ public final class ShuffleService implements AutoCloseable {
       OutputSet outputs, BiFunction<long[], long[], T> factory) {
     return CompletableFuture.completedFuture(outputs)
         .thenComposeAsync(
-            set -> store.resolveOutputs(set, Integer.MAX_VALUE, 0), statisticsExecutor)
+            set -> store.resolveOutputs(set, ReadPattern.SEQUENTIAL, 0), statisticsExecutor)
         .thenApplyAsync(resolved -> resolved.computeTotals(factory), statisticsExecutor);
   }
 
@@ -166,17 +170,15 @@ public final class ShuffleService implements AutoCloseable {
     return new ShuffleInput(table.getPartitionCount(), sources);
   }
 
-  /**
-   * Returns whether {@link #openReader} would exceed the fetch window, so the caller must stage.
-   */
-  public boolean requiresStaging(ShuffleInput input, PartitionRange range) {
+  /** Returns whether a reader of {@code range} needs more memory than the fetch window. */
+  public boolean exceedsFetchWindow(ShuffleInput input, PartitionRange range) {
     return range.getSliceCount() > 1 && !readerFactory.canBufferAllSources(input.sources().size());
   }
 
   /** Returns a reader whose methods throw {@link FetchFailedException} if a source fails. */
   public ShuffleReader openReader(
       ShuffleInput input, Projection projection, PartitionRange range, Runnable cancellationCheck) {
-    return openReader(input, projection, range, 0, cancellationCheck);
+    return openReader(input, projection, range, ReadPattern.of(range), 0, cancellationCheck);
   }
 
   /** Returns a reader that buffers {@code extraBytes} more than the fetch window. */
@@ -184,75 +186,54 @@ public final class ShuffleService implements AutoCloseable {
       ShuffleInput input,
       Projection projection,
       PartitionRange range,
+      ReadPattern pattern,
       long extraBytes,
       Runnable cancellationCheck) {
     return readerFactory
         .enlargeWindow(extraBytes)
-        .createReader(input.sources(), projection, range, cancellationCheck);
+        .createReader(input.sources(), projection, range, pattern, cancellationCheck);
+  }
+
+  /** Performs {@code fetch}, and stores its pages without decoding them. */
+  public StagedInput stagePages(StageId stageId, RangeFetch fetch, Runnable cancellationCheck) {
+    return stageInput(
+        stageId,
+        fetch,
+        fetch.projection(),
+        fetch.end() - fetch.start(),
+        cancellationCheck,
+        (reader, storage) -> {
+          List<Run> runs = new ArrayList<>();
+          var buffer = new ByteOutput();
+          reader.copyPages((data, start, end, salt) ->
+              runs.add(storage.appendRun(EncodedRun.copyPages(data, start, end, salt, buffer))));
+          return runs;
+        });
   }
 
   /**
-   * Returns a reader of {@code [start, end)} as one slice, with about {@code sourceBytes} on each
-   * source.
-   */
-  public ShuffleReader openSliceReader(
-      ShuffleInput input,
-      Projection projection,
-      int start,
-      int end,
-      long sourceBytes,
-      Runnable cancellationCheck) {
-    return readerFactory
-        .fitChunks(sourceBytes)
-        .createReader(
-            input.sources(),
-            projection,
-            PartitionRange.ofSingleSlice(start, end),
-            cancellationCheck);
-  }
-
-  /**
-   * Fetches the partitions {@code [start, end)} once from each source, into local storage that is
-   * charged to the reading stage {@code stageId}.
-   */
-  public StagedInput stageInput(
-      StageId stageId,
-      ShuffleInput input,
-      Projection projection,
-      int start,
-      int end,
-      long sourceBytes,
-      Runnable cancellationCheck) {
-    try (ShuffleReader reader =
-        openSliceReader(input, projection, start, end, sourceBytes, cancellationCheck)) {
-      return stageRows(
-          stageId,
-          projection.types(),
-          input.partitionCount(),
-          end - start,
-          reader::copyRows,
-          cancellationCheck);
-    }
-  }
-
-  /**
-   * Stores what {@code producer} writes to {@code usedCount} of {@code partitionCount} partitions.
+   * Performs {@code fetch}, and stores the rows of {@code types} that {@code partitioner} writes to
+   * {@code partitionCount} new partitions for each batch.
    */
   public StagedInput stageRows(
       StageId stageId,
+      RangeFetch fetch,
       List<Type> types,
       int partitionCount,
-      int usedCount,
-      Consumer<ShuffleWriter> producer,
+      BiConsumer<Batch, ShuffleWriter> partitioner,
       Runnable cancellationCheck) {
-    RunStorage storage = storageFactory.createStorage(stageId, cancellationCheck);
-    try {
-      List<Run> runs = writerFactory.writeRuns(types, partitionCount, storage, producer);
-      return new StagedInput(storage, new RunSet(runs, usedCount, 0), types, readerFactory);
-    } catch (RuntimeException | Error e) {
-      storage.release();
-      throw e;
-    }
+    return stageInput(
+        stageId,
+        fetch,
+        Projection.ofAllColumns(types),
+        partitionCount,
+        cancellationCheck,
+        (reader, storage) ->
+            writerFactory.writeRuns(
+                types,
+                partitionCount,
+                storage,
+                writer -> reader.readSlice(0, batch -> partitioner.accept(batch, writer))));
   }
 
   public void setFileSource(FileSource source) {
@@ -289,6 +270,32 @@ public final class ShuffleService implements AutoCloseable {
     return worker.incarnation().equals(store.getIncarnation())
         ? new LocalSource(worker, outputs, store, listener)
         : new RemoteSource(worker, outputs, client);
+  }
+
+  /** Returns the runs that {@code copier} stores, whose files are charged to {@code stageId}. */
+  private StagedInput stageInput(
+      StageId stageId,
+      RangeFetch fetch,
+      Projection projection,
+      int partitionCount,
+      Runnable cancellationCheck,
+      BiFunction<ShuffleReader, RunStorage, List<Run>> copier) {
+    RunStorage storage = storageFactory.createStorage(stageId, cancellationCheck);
+    try (ShuffleReader reader =
+        readerFactory
+            .fitChunks(fetch.sourceBytes())
+            .createReader(
+                fetch.input().sources(),
+                fetch.projection(),
+                PartitionRange.ofSingleSlice(fetch.start(), fetch.end()),
+                fetch.pattern(),
+                cancellationCheck)) {
+      var runs = new RunSet(copier.apply(reader, storage), partitionCount, 0);
+      return new StagedInput(storage, runs, projection, reader.getFetchedBytes(), readerFactory);
+    } catch (RuntimeException | Error e) {
+      storage.release();
+      throw e;
+    }
   }
 
   private void stopEventLoops() {

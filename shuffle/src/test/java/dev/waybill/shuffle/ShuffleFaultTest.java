@@ -25,6 +25,7 @@ import dev.waybill.shuffle.page.Chunk;
 import dev.waybill.shuffle.page.ChunkRequest;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.Projection;
+import dev.waybill.shuffle.page.ReadPattern;
 import dev.waybill.shuffle.read.ChunkSource;
 import dev.waybill.shuffle.read.ShuffleReader;
 import dev.waybill.shuffle.run.RunSet;
@@ -127,7 +128,13 @@ class ShuffleFaultTest {
     long[] ids = createIds(0, 100_000);
     writer.writeOutput(0, PARTITION_COUNT, ids);
     var outputs = OutputSet.of(writer.getEntry().incarnation(), SHUFFLE_ID, new int[1], new int[1]);
-    RunSet output = writer.service.getStore().resolveOutputs(outputs, 1, 0).join().runs();
+    RunSet output =
+        writer
+            .service
+            .getStore()
+            .resolveOutputs(outputs, new ReadPattern(PARTITION_COUNT, 1), 0)
+            .join()
+            .runs();
     int maxChunkBytes =
         ArrayPool.roundLengthDown((int) ON_DISK.fetchWindowBytes() / 2) - ByteOutput.PADDING_BYTES;
     var firstRequest =

@@ -16,6 +16,7 @@ import dev.waybill.metadata.LocationTable;
 import dev.waybill.shuffle.output.OutputSet;
 import dev.waybill.shuffle.output.OutputWriter;
 import dev.waybill.shuffle.page.PartitionRange;
+import dev.waybill.shuffle.page.ReadPattern;
 import dev.waybill.shuffle.run.FileByteStore;
 import dev.waybill.shuffle.run.Run;
 import dev.waybill.shuffle.run.RunSet;
@@ -167,7 +168,12 @@ class ShuffleOnDiskTest {
             SHUFFLE_ID,
             IntStream.range(0, MAP_COUNT).toArray(),
             new int[MAP_COUNT]);
-    return source.service.getStore().resolveOutputs(outputs, PARTITION_COUNT, 0).join().runs();
+    return source
+        .service
+        .getStore()
+        .resolveOutputs(outputs, ReadPattern.SEQUENTIAL, 0)
+        .join()
+        .runs();
   }
 
   private void assertMapsAreRead(int mapStart, int mapEnd) {

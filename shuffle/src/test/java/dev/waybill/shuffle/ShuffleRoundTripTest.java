@@ -18,6 +18,7 @@ import dev.waybill.metadata.LocationTable;
 import dev.waybill.shuffle.output.OutputSet;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.Projection;
+import dev.waybill.shuffle.page.ReadPattern;
 import dev.waybill.shuffle.read.ShuffleReader;
 import dev.waybill.shuffle.read.StagedInput;
 import java.nio.file.Path;
@@ -135,8 +136,11 @@ class ShuffleRoundTripTest {
     ShuffleInput input = reader.createInput(writeShuffle(90, 2000, 50_000));
 
     try (StagedInput staged =
-        reader.service.stageInput(
-            SHUFFLE_ID, input, Projection.ofAllColumns(TYPES), 100, 150, 0, () -> {})) {
+        reader.service.stagePages(
+            SHUFFLE_ID,
+            new RangeFetch(
+                input, Projection.ofAllColumns(TYPES), 100, 150, new ReadPattern(50, 1), 0),
+            () -> {})) {
       for (int partition = 100; partition < 150; partition++) {
         var range = PartitionRange.ofSingleSlice(partition, partition + 1);
         assertThat(readAllSlices(staged.openReader(range, () -> {}), range))
@@ -146,6 +150,31 @@ class ShuffleRoundTripTest {
 
     assertThat(memoryWorker.servedChunkCount).hasValue(1);
     assertThat(diskWorker.servedChunkCount).hasValue(1);
+  }
+
+  /** Covers own and shared pages, merged and unmerged runs, and sources of several chunks. */
+  @ParameterizedTest
+  @CsvSource({"3, 12, 400000", "6, 200, 200000", "30, 1000, 200000", "90, 8000, 100000"})
+  void readsAnyPartOfCopiedPages(int mapCount, int partitionCount, int rowCount) {
+    ShuffleInput input = reader.createInput(writeShuffle(mapCount, partitionCount, rowCount));
+    var random = new Random(partitionCount);
+    for (int iteration = 0; iteration < 4; iteration++) {
+      int start = random.nextInt(partitionCount / 2);
+      int end = start + 1 + random.nextInt(partitionCount / 2);
+      ReadPattern pattern = iteration % 2 == 0 ? ReadPattern.SEQUENTIAL : new ReadPattern(1, 1);
+      var fetch = new RangeFetch(input, Projection.ofAllColumns(TYPES), start, end, pattern, 0);
+      try (StagedInput staged = reader.service.stagePages(SHUFFLE_ID, fetch, () -> {})) {
+        int middle = start + random.nextInt(end - start);
+        for (PartitionRange range :
+            List.of(
+                new PartitionRange(start, end, 1),
+                new PartitionRange(middle, end, 7),
+                new PartitionRange(start, middle + 1, 50))) {
+          assertThat(readAllSlices(staged.openReader(range, () -> {}), range))
+              .isEqualTo(filterIds(rowCount, partitionCount, range.start(), range.end()));
+        }
+      }
+    }
   }
 
   /** Failure case 12. */

@@ -9,11 +9,12 @@ import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.protocol.worker.StageContext;
+import dev.waybill.protocol.worker.TaskAssignment;
 import dev.waybill.shuffle.ShuffleInput;
 import dev.waybill.shuffle.ShuffleService;
 import dev.waybill.shuffle.output.ShuffleOutputs;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ final class RunningStage {
   private final StageContext context;
   private final ShuffleService shuffle;
   private final @Nullable ShuffleOutputs outputs;
-  private final List<ShuffleRead> partitionedReads;
+  private final Map<ShuffleRead, SharedFetches> sharedFetches = new LinkedHashMap<>();
   private final boolean readsBuckets;
   private final SharedValues<Integer> sharedValues = new SharedValues<>();
   private final Map<StageId, CachedInput> inputsByShuffleId = new HashMap<>();
@@ -44,7 +45,10 @@ final class RunningStage {
                     context.stageId(),
                     Column.getTypes(stage.root().outputs()),
                     stage.output().partitionCount());
-    partitionedReads = ShuffleRead.findPartitionedReads(stage.root());
+    if (!context.subdivision().dividesPartitions()) {
+      ShuffleRead.findPartitionedReads(stage.root())
+          .forEach(read -> sharedFetches.put(read, new SharedFetches()));
+    }
   }
 
   StageContext getContext() {
@@ -64,16 +68,33 @@ final class RunningStage {
     return context.inputBytes().getOrDefault(read.stageId(), Long.MAX_VALUE);
   }
 
-  /** Returns the mean bytes per source and partition of the largest partitioned input. */
-  double estimateSourceBytesPerPartition(Map<PlanStageId, LocationTable> tables) {
-    double maxBytes = 0;
-    for (ShuffleRead read : partitionedReads) {
-      LocationTable table = Objects.requireNonNull(tables.get(read.stageId()));
-      maxBytes =
-          Math.max(
-              maxBytes, FetchGroup.estimateSourceBytesPerPartition(table, getShuffleBytes(read)));
-    }
-    return maxBytes;
+  /** Returns the mean bytes that one source of {@code table} holds of one partition. */
+  double estimateSourceBytesPerPartition(ShuffleRead read, LocationTable table) {
+    return (double) getShuffleBytes(read)
+        / table.getPartitionCount()
+        / Math.max(1, table.getWorkers().size());
+  }
+
+  /** Returns the ranges that {@code task} shares with its neighbors, which the caller releases. */
+  Map<ShuffleRead, SharedFetches.Range> joinSharedFetches(
+      TaskAssignment task, Map<PlanStageId, LocationTable> tables) {
+    Map<ShuffleRead, SharedFetches.Range> ranges = new HashMap<>();
+    sharedFetches.forEach((read, fetches) -> {
+      if (!TaskInputReader.isSplit(read, task.input())) {
+        double bytesPerPartition =
+            estimateSourceBytesPerPartition(
+                read, Objects.requireNonNull(tables.get(read.stageId())));
+        ranges.compute(
+            read, (_, _) -> fetches.joinRange(task.input(), task.fetchRange(), bytesPerPartition));
+      }
+    });
+    return ranges;
+  }
+
+  /** Frees the shared values and local copies, once the attempts that use them have ended. */
+  void release() {
+    sharedFetches.values().forEach(SharedFetches::close);
+    sharedValues.release();
   }
 
   SharedValues<Integer> getSharedValues() {

@@ -1,5 +1,7 @@
 package dev.waybill.worker;
 
+import static dev.waybill.shuffle.read.ReaderFactory.MIN_CHUNK_BYTES;
+
 import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.common.memory.MemoryReservation;
 import dev.waybill.common.type.Type;
@@ -10,10 +12,12 @@ import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.Subdivision;
 import dev.waybill.protocol.TaskInput;
+import dev.waybill.shuffle.RangeFetch;
 import dev.waybill.shuffle.ShuffleInput;
 import dev.waybill.shuffle.ShuffleService;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.Projection;
+import dev.waybill.shuffle.page.ReadPattern;
 import dev.waybill.shuffle.read.ShuffleReader;
 import dev.waybill.shuffle.read.StagedInput;
 import java.util.IdentityHashMap;
@@ -33,30 +37,39 @@ final class TaskInputReader implements AutoCloseable {
   /** A window takes at most a third of the memory that is available to the task. */
   private static final int OPERATOR_HEADROOM_FACTOR = 3;
 
+  /** The bytes of a reader that {@code isLocalCopy} were counted when the copy was fetched. */
+  private record InputReader(ShuffleReader slices, boolean isLocalCopy) {
+    long getFetchedBytes() {
+      return isLocalCopy ? 0 : slices.getFetchedBytes();
+    }
+  }
+
   private final ShuffleService shuffle;
   private final RunningStage stage;
   private final Map<PlanStageId, LocationTable> tables;
   private final TaskInput task;
-  private final FetchGroup group;
-  private final SharedValues<ShuffleRead> groupInputs;
-  private final IdentityHashMap<ShuffleRead, ShuffleReader> idleReaders = new IdentityHashMap<>();
+  private final Map<ShuffleRead, SharedFetches.Range> sharedRanges;
+  private final IdentityHashMap<ShuffleRead, InputReader> idleReaders = new IdentityHashMap<>();
   private final ResourceStack resources = new ResourceStack();
   private long fetchedBytes;
 
+  /** Takes ownership of one reference to the copy of each of {@code sharedRanges}. */
   TaskInputReader(
       ShuffleService shuffle,
       RunningStage stage,
       Map<PlanStageId, LocationTable> tables,
       TaskInput task,
-      FetchGroup group,
-      SharedValues<ShuffleRead> groupInputs) {
+      Map<ShuffleRead, SharedFetches.Range> sharedRanges) {
     this.shuffle = shuffle;
     this.stage = stage;
     this.tables = tables;
     this.task = task;
-    this.group = group;
-    this.groupInputs = groupInputs;
-    groupInputs.retain();
+    this.sharedRanges = sharedRanges;
+  }
+
+  /** Returns whether {@code task} reads only some maps of {@code read}. */
+  static boolean isSplit(ShuffleRead read, TaskInput task) {
+    return read.mode() == ShuffleRead.Mode.SPLITTABLE && task.hasMapRange();
   }
 
   int getSliceCount() {
@@ -73,13 +86,13 @@ final class TaskInputReader implements AutoCloseable {
       MemoryPool pool,
       Runnable cancellationCheck) {
     // The sink may start the same read, which then needs a reader of its own.
-    ShuffleReader reader = idleReaders.remove(read);
+    InputReader reader = idleReaders.remove(read);
     if (reader == null) {
       reader = openReader(read, pool, cancellationCheck);
     }
     long previousBytes = reader.getFetchedBytes();
     try {
-      reader.readSlice(read.mode() == ShuffleRead.Mode.BROADCAST ? 0 : sliceIndex, sink);
+      reader.slices().readSlice(read.mode() == ShuffleRead.Mode.BROADCAST ? 0 : sliceIndex, sink);
     } finally {
       fetchedBytes += reader.getFetchedBytes() - previousBytes;
       idleReaders.put(read, reader);
@@ -110,13 +123,13 @@ final class TaskInputReader implements AutoCloseable {
 
   @Override
   public void close() {
-    idleReaders.values().forEach(ShuffleReader::close);
+    idleReaders.values().forEach(reader -> reader.slices().close());
     idleReaders.clear();
     resources.close();
-    groupInputs.release();
+    sharedRanges.values().forEach(range -> range.copy().release());
   }
 
-  private ShuffleReader openReader(ShuffleRead read, MemoryPool pool, Runnable cancellationCheck) {
+  private InputReader openReader(ShuffleRead read, MemoryPool pool, Runnable cancellationCheck) {
     LocationTable table = tables.get(read.stageId());
     if (table == null) {
       throw new IllegalStateException(
@@ -124,103 +137,110 @@ final class TaskInputReader implements AutoCloseable {
     }
     var projection = new Projection(Column.getTypes(read.outputs()), read.columnIndexes());
     if (read.mode() == ShuffleRead.Mode.BROADCAST) {
-      return shuffle.openReader(
-          stage.getInput(table),
-          projection,
-          PartitionRange.ofSingleSlice(0, table.getPartitionCount()),
-          cancellationCheck);
+      return new InputReader(
+          shuffle.openReader(
+              stage.getInput(table),
+              projection,
+              PartitionRange.ofSingleSlice(0, table.getPartitionCount()),
+              cancellationCheck),
+          false);
+    }
+    ShuffleInput input =
+        isSplit(read, task)
+            ? shuffle.createInput(table, task.mapStart(), task.mapEnd())
+            : stage.getInput(table);
+    SharedFetches.Range shared = sharedRanges.get(read);
+    int start = shared == null ? task.partitionStart() : shared.start();
+    int end = shared == null ? task.partitionEnd() : shared.end();
+    long sourceBytes = (long) (stage.estimateSourceBytesPerPartition(read, table) * (end - start));
+    // The narrow task of a skewed partition must not make the sources merge.
+    int fetchWidth =
+        shared == null
+            ? Math.ceilDiv(table.getPartitionCount(), stage.getContext().taskCount())
+            : end - start;
+    if (stage.getContext().subdivision().dividesPartitions()) {
+      var assigner =
+          new SliceAssigner(
+              projection,
+              Objects.requireNonNull(
+                  stage.getContext().subdivision().keysByInput().get(read.stageId())),
+              getSliceCount());
+      var fetch =
+          new RangeFetch(
+              input,
+              assigner.getFetchedProjection(),
+              start,
+              end,
+              new ReadPattern(fetchWidth, fetchWidth),
+              sourceBytes);
+      StagedInput slices =
+          resources.addResource(
+              shuffle.stageRows(
+                  stage.getContext().stageId(),
+                  fetch,
+                  projection.types(),
+                  getSliceCount(),
+                  assigner::writeBatch,
+                  cancellationCheck));
+      fetchedBytes += slices.getFetchedBytes();
+      return new InputReader(
+          slices.openReader(new PartitionRange(0, getSliceCount(), 1), cancellationCheck), true);
     }
     var range =
         new PartitionRange(task.partitionStart(), task.partitionEnd(), task.partitionsPerSlice());
-    boolean isSplit = read.mode() == ShuffleRead.Mode.SPLITTABLE && task.hasMapRange();
-    ShuffleInput input =
-        isSplit
-            ? shuffle.createInput(table, task.mapStart(), task.mapEnd())
-            : stage.getInput(table);
-    double bytesPerPartition =
-        FetchGroup.estimateSourceBytesPerPartition(table, stage.getShuffleBytes(read));
-    long sourceBytes = (long) (bytesPerPartition * (range.end() - range.start()));
-    if (stage.getContext().subdivision().dividesPartitions()) {
-      return openSubdividedReader(read, input, projection, sourceBytes, cancellationCheck);
+    var pattern =
+        new ReadPattern(
+            fetchWidth,
+            Math.min(
+                range.sliceWidth(), shared == null ? fetchWidth : range.end() - range.start()));
+    if (shared == null) {
+      boolean exceedsWindow = shuffle.exceedsFetchWindow(input, range);
+      int sourceCount = input.sources().size();
+      // A chunk has a piece of each run of its source, so the pieces of a fixed chunk size shrink
+      // as the input grows.
+      long extraBytes =
+          exceedsWindow
+              ? reserveChunks(
+                  Math.max(MIN_CHUNK_BYTES, 2 * Math.min(MAX_CHUNK_BYTES, sourceBytes)),
+                  MIN_CHUNK_BYTES,
+                  sourceCount,
+                  pool)
+              : reserveChunks(
+                  stage.getShuffleBytes(read) / Math.max(1, sourceCount) / CHUNKS_PER_SOURCE,
+                  MIN_LARGE_CHUNK_BYTES,
+                  sourceCount,
+                  pool);
+      if (extraBytes > 0 || !exceedsWindow) {
+        return new InputReader(
+            shuffle.openReader(input, projection, range, pattern, extraBytes, cancellationCheck),
+            false);
+      }
     }
-    if (!isSplit && group.isFetchShared(bytesPerPartition)) {
-      Supplier<StagedInput> factory =
-          () ->
-              shuffle.stageInput(
+    Supplier<StagedInput> copier =
+        () -> {
+          StagedInput pages =
+              shuffle.stagePages(
                   stage.getContext().stageId(),
-                  input,
-                  projection,
-                  group.getPartitionStart(),
-                  group.getPartitionEnd(),
-                  (long)
-                      (bytesPerPartition * (group.getPartitionEnd() - group.getPartitionStart())),
+                  new RangeFetch(input, projection, start, end, pattern, sourceBytes),
                   cancellationCheck);
-      return groupInputs
-          .getValue(read, StagedInput.class, factory, cancellationCheck)
-          .openReader(range, cancellationCheck);
-    }
-    if (shuffle.requiresStaging(input, range)) {
-      StagedInput stagedInput =
-          shuffle.stageInput(
-              stage.getContext().stageId(),
-              input,
-              projection,
-              range.start(),
-              range.end(),
-              sourceBytes,
-              cancellationCheck);
-      return resources.addResource(stagedInput).openReader(range, cancellationCheck);
-    }
-    long extraBytes = reserveLargeChunks(stage.getShuffleBytes(read), input.sources().size(), pool);
-    return shuffle.openReader(input, projection, range, extraBytes, cancellationCheck);
-  }
-
-  /** Fetches the task's rows once, into a local copy that is ordered by slice. */
-  private ShuffleReader openSubdividedReader(
-      ShuffleRead read,
-      ShuffleInput input,
-      Projection projection,
-      long sourceBytes,
-      Runnable cancellationCheck) {
-    int sliceCount = getSliceCount();
-    var assigner =
-        new SliceAssigner(
-            projection,
-            Objects.requireNonNull(
-                stage.getContext().subdivision().keysByInput().get(read.stageId())),
-            sliceCount);
-    try (ShuffleReader reader =
-        shuffle.openSliceReader(
-            input,
-            assigner.getFetchedProjection(),
-            task.partitionStart(),
-            task.partitionEnd(),
-            sourceBytes,
-            cancellationCheck)) {
-      StagedInput slices =
-          shuffle.stageRows(
-              stage.getContext().stageId(),
-              projection.types(),
-              sliceCount,
-              sliceCount,
-              writer -> reader.readSlice(0, batch -> assigner.writeBatch(batch, writer)),
-              cancellationCheck);
-      return resources
-          .addResource(slices)
-          .openReader(new PartitionRange(0, sliceCount, 1), cancellationCheck);
-    }
+          fetchedBytes += pages.getFetchedBytes();
+          return pages;
+        };
+    StagedInput copy =
+        shared == null
+            ? resources.addResource(copier.get())
+            : shared.copy().getValue(true, StagedInput.class, copier, cancellationCheck);
+    return new InputReader(copy.openReader(range, cancellationCheck), true);
   }
 
   /**
-   * Reserves two chunks per source for a large input, and returns their size or 0. A chunk has a
-   * piece of each run of its source, so the pieces of a fixed chunk size shrink as the input grows.
+   * Reserves two chunks per source, and returns their size or 0. The chunks are the largest from
+   * {@code preferredBytes} down to {@code minBytes} that fit.
    */
-  private long reserveLargeChunks(long shuffleBytes, int sourceCount, MemoryPool pool) {
-    long preferredBytes =
-        Math.min(MAX_CHUNK_BYTES, shuffleBytes / Math.max(1, sourceCount) / CHUNKS_PER_SOURCE);
+  private long reserveChunks(long preferredBytes, long minBytes, int sourceCount, MemoryPool pool) {
     MemoryReservation reservation = resources.addResource(pool.createReservation());
-    for (long chunkBytes = Long.highestOneBit(preferredBytes);
-        chunkBytes >= MIN_LARGE_CHUNK_BYTES;
+    for (long chunkBytes = Long.highestOneBit(Math.min(MAX_CHUNK_BYTES, preferredBytes));
+        chunkBytes >= minBytes;
         chunkBytes /= 2) {
       long windowBytes = 2 * chunkBytes * sourceCount;
       if (windowBytes <= MAX_WINDOW_BYTES

@@ -128,19 +128,25 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
       List<TaskAssignment> tasks) {
     RunningStage stage =
         stages.computeIfAbsent(context.stageId(), _ -> new RunningStage(context, shuffle));
-    double bytesPerPartition = stage.estimateSourceBytesPerPartition(inputTables);
-    // The first task of a group fetches for all. It starts early, so that fetching and computing
-    // overlap.
+    // The first task of a shared fetch starts early, so that fetching and computing overlap.
     List<TaskThreads.Task> orderedAttempts = new ArrayList<>();
     Deque<List<TaskThreads.Task>> deferredGroups = new ArrayDeque<>();
-    for (FetchGroup group : FetchGroup.groupTasks(tasks, bytesPerPartition, threadCount)) {
-      List<TaskThreads.Task> groupAttempts = createAttempts(stage, inputTables, group);
-      orderedAttempts.add(groupAttempts.removeFirst());
-      deferredGroups.addLast(groupAttempts);
-      int maxDeferredCount = group.isFetchShared(bytesPerPartition) ? threadCount / 2 : 0;
-      while (deferredGroups.size() > maxDeferredCount) {
-        orderedAttempts.addAll(deferredGroups.removeFirst());
+    Map<ShuffleRead, SharedFetches.Range> previousRanges = Map.of();
+    for (TaskAssignment task : tasks) {
+      Map<ShuffleRead, SharedFetches.Range> ranges = stage.joinSharedFetches(task, inputTables);
+      TaskThreads.Task attempt =
+          createAttempt(
+              stage, task, new TaskInputReader(shuffle, stage, inputTables, task.input(), ranges));
+      if (!ranges.isEmpty() && ranges.equals(previousRanges)) {
+        deferredGroups.getLast().add(attempt);
+      } else {
+        while (deferredGroups.size() > (ranges.isEmpty() ? 0 : threadCount / 2)) {
+          orderedAttempts.addAll(deferredGroups.removeFirst());
+        }
+        orderedAttempts.add(attempt);
+        deferredGroups.addLast(new ArrayList<>());
       }
+      previousRanges = ranges;
     }
     deferredGroups.forEach(orderedAttempts::addAll);
     if (stage.readsBuckets()) {
@@ -169,7 +175,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
   public void finishStage(StageId stageId) {
     RunningStage stage = stages.remove(stageId);
     if (stage != null) {
-      stage.getSharedValues().release();
+      stage.release();
     }
     if (stages.isEmpty()) {
       environment.frameCache().clear();
@@ -250,30 +256,21 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
     Optional.ofNullable(mountGuard).ifPresent(MountGuard::close);
   }
 
-  private List<TaskThreads.Task> createAttempts(
-      RunningStage stage, Map<PlanStageId, LocationTable> inputTables, FetchGroup group) {
-    var groupInputs = new SharedValues<ShuffleRead>();
-    List<TaskThreads.Task> groupAttempts = new ArrayList<>();
-    for (TaskAssignment task : group.tasks()) {
-      var inputs =
-          new TaskInputReader(shuffle, stage, inputTables, task.input(), group, groupInputs);
-      var attempt = new TaskAttempt(environment, stage, task, inputs);
-      attempts.put(task.id(), attempt);
-      groupAttempts.add(
-          new TaskThreads.Task() {
-            @Override
-            public void run(boolean hasSlot) {
-              runAttempt(stage, task, attempt, hasSlot);
-            }
+  private TaskThreads.Task createAttempt(
+      RunningStage stage, TaskAssignment task, TaskInputReader inputs) {
+    var attempt = new TaskAttempt(environment, stage, task, inputs);
+    attempts.put(task.id(), attempt);
+    return new TaskThreads.Task() {
+      @Override
+      public void run(boolean hasSlot) {
+        runAttempt(stage, task, attempt, hasSlot);
+      }
 
-            @Override
-            public void preempt() {
-              attempt.preempt();
-            }
-          });
-    }
-    groupInputs.release();
-    return groupAttempts;
+      @Override
+      public void preempt() {
+        attempt.preempt();
+      }
+    };
   }
 
   private void runAttempt(

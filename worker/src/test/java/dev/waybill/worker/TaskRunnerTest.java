@@ -21,6 +21,7 @@ import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.FetchRange;
 import dev.waybill.protocol.TaskInput;
 import dev.waybill.protocol.worker.StageContext;
 import dev.waybill.protocol.worker.TaskAssignment;
@@ -110,7 +111,7 @@ class TaskRunnerTest {
 
   @Test
   void limitsBytesOfSharedFetch() throws IOException {
-    runResultStage(runMapStage(100), PARTITION_COUNT * 100L * 1024);
+    runResultStage(runMapStage(100), PARTITION_COUNT * 36L * 1024);
 
     assertThat(readResultKeys()).isEqualTo(LongStream.range(0, 100).toArray());
     assertThat(Files.readAllLines(root.resolve("fetches.log"))).hasSize(3);
@@ -231,6 +232,7 @@ class TaskRunnerTest {
           new TaskAssignment(
               new AttemptId(stage.stageId(), tasks.size(), 0),
               input,
+              new FetchRange(0, inputs.getLast().partitionEnd()),
               outcomes.getLast()::complete));
     }
     runner.launchTasks(stage, tables, tasks);

@@ -7,6 +7,7 @@ import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.protocol.transport.TransportSecurity;
+import dev.waybill.shuffle.RangeFetch;
 import dev.waybill.shuffle.ShuffleInput;
 import dev.waybill.shuffle.ShuffleLimits;
 import dev.waybill.shuffle.ShuffleService;
@@ -15,6 +16,7 @@ import dev.waybill.shuffle.output.OutputWriter;
 import dev.waybill.shuffle.output.ShuffleOutputs;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.Projection;
+import dev.waybill.shuffle.page.ReadPattern;
 import dev.waybill.shuffle.read.ShuffleReader;
 import dev.waybill.shuffle.read.StagedInput;
 import dev.waybill.shuffle.run.DiskSpace;
@@ -46,6 +48,7 @@ public final class ShuffleBenchmarkCommand implements Runnable {
   private static final int DISTINCT_PARTITIONING_COUNT = 61;
 
   private final String secret = UUID.randomUUID().toString();
+  private long fetchedBytes;
 
   @Option(
       names = "--columns",
@@ -116,8 +119,9 @@ public final class ShuffleBenchmarkCommand implements Runnable {
     double readMedian = computeMedian(readNanos);
     System.out.printf(
         Locale.ROOT,
-        "%.1f B/row, %d B/block; median CPU ns/row: write %.2f, read %.2f; %.2f ns/value%n",
+        "%.1f B/row written, %.1f fetched, %d B/block; median CPU ns/row: write %.2f, read %.2f; %.2f ns/value%n",
         (double) byteCount / rowCount,
+        (double) fetchedBytes / rowCount,
         byteCount / mapCount / partitionCount,
         writeMedian,
         readMedian,
@@ -176,17 +180,24 @@ public final class ShuffleBenchmarkCommand implements Runnable {
   private long readShuffle(ShuffleService service, LocationTable table) {
     ShuffleInput input = service.createInput(table, 0, mapCount);
     Projection projection = Projection.ofAllColumns(getTypes());
+    var pattern = new ReadPattern(partitionsPerTask, 1);
     long rowCount = 0;
+    fetchedBytes = 0;
     for (int start = 0; start < partitionCount; start += partitionsPerTask) {
       var range = new PartitionRange(start, Math.min(partitionCount, start + partitionsPerTask), 1);
       if (isStaged) {
         try (StagedInput staged =
-            service.stageInput(
-                new StageId(0), input, projection, start, range.end(), 0, () -> {})) {
+            service.stagePages(
+                new StageId(0),
+                new RangeFetch(input, projection, start, range.end(), pattern, Integer.MAX_VALUE),
+                () -> {})) {
+          fetchedBytes += staged.getFetchedBytes();
           rowCount += countRows(staged.openReader(range, () -> {}), range);
         }
       } else {
-        rowCount += countRows(service.openReader(input, projection, range, () -> {}), range);
+        ShuffleReader reader = service.openReader(input, projection, range, pattern, 0, () -> {});
+        rowCount += countRows(reader, range);
+        fetchedBytes += reader.getFetchedBytes();
       }
     }
     return rowCount;

@@ -20,13 +20,14 @@ public record StageContext(
     Stage stage,
     QuerySettings settings,
     Map<PlanStageId, Long> inputBytes,
-    Subdivision subdivision) {
+    Subdivision subdivision,
+    int taskCount) {
   public StageContext(
       StageId stageId,
       String queryId,
       Stage stage,
       QuerySettings settings,
       Map<PlanStageId, Long> inputBytes) {
-    this(stageId, queryId, stage, settings, inputBytes, Subdivision.NONE);
+    this(stageId, queryId, stage, settings, inputBytes, Subdivision.NONE, 1);
   }
 }

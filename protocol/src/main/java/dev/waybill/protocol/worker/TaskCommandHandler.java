@@ -12,6 +12,7 @@ import dev.waybill.plan.expression.CastException;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.stage.Subdivision;
 import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.FetchRange;
 import dev.waybill.protocol.MetadataMessages;
 import dev.waybill.protocol.TaskMessages;
 import dev.waybill.protocol.message.CancelTask;
@@ -71,7 +72,8 @@ final class TaskCommandHandler implements AutoCloseable {
                         Collectors.toMap(
                             input -> new PlanStageId(input.getPlanStageId()),
                             StageDefinition.Input::getTotalBytes)),
-                decodeSubdivision());
+                decodeSubdivision(),
+                definition.getTaskCount());
       }
       return context;
     }
@@ -137,6 +139,7 @@ final class TaskCommandHandler implements AutoCloseable {
           new TaskAssignment(
               id,
               TaskMessages.decodeInput(task),
+              new FetchRange(launch.getFetchStart(), launch.getFetchEnd()),
               outcome -> runOnControlThread(() -> reportOutcome(id, outcome, tables.values()))));
     }
     try {

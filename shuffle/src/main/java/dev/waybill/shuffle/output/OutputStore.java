@@ -3,6 +3,7 @@ package dev.waybill.shuffle.output;
 import dev.waybill.common.type.Type;
 import dev.waybill.metadata.StageId;
 import dev.waybill.shuffle.page.ChunkRequest;
+import dev.waybill.shuffle.page.ReadPattern;
 import dev.waybill.shuffle.run.ChunkPlan;
 import dev.waybill.shuffle.run.RunSet;
 import dev.waybill.shuffle.run.RunStorage;
@@ -104,13 +105,13 @@ public final class OutputStore implements AutoCloseable {
   }
 
   /**
-   * Finds {@code outputs} for a reader of slices of {@code sliceWidth} in chunks of {@code
-   * chunkBytes}. The result is incomplete only during a merge.
+   * Finds {@code outputs} for readers with {@code pattern} and chunks of {@code chunkBytes}. The
+   * result is incomplete only during a merge.
    *
    * @throws FetchRefusedException if this incarnation does not hold all of {@code outputs}
    */
   public CompletableFuture<ResolvedOutputs> resolveOutputs(
-      OutputSet outputs, int sliceWidth, int chunkBytes) {
+      OutputSet outputs, ReadPattern pattern, int chunkBytes) {
     if (!outputs.incarnation().equals(incarnation)) {
       throw new FetchRefusedException(
           FetchStatus.INCARNATION_MISMATCH,
@@ -123,7 +124,7 @@ public final class OutputStore implements AutoCloseable {
           FetchStatus.OUTPUT_LOST, "The worker holds no output of shuffle " + outputs.shuffleId());
     }
     return shuffle
-        .resolveRuns(outputs, sliceWidth, chunkBytes)
+        .resolveRuns(outputs, pattern, chunkBytes)
         .thenApply(runs -> new ResolvedOutputs(incarnation, outputs, shuffle, runs));
   }
 

@@ -59,12 +59,9 @@ public final class OutputWriter implements AutoCloseable {
 
   private void storeRun(EncodedRun encodedRun) {
     byteCount += encodedRun.getPageBytes();
-    Run run = storage.tryAppendToMemory(encodedRun);
-    MergedSegment segment = run == null ? shuffle.tryAddToSegment(writerId, encodedRun) : null;
+    MergedSegment segment = shuffle.storeRun(writerId, encodedRun, runs);
     if (segment != null) {
       segments.add(segment);
-    } else {
-      runs.add(run != null ? run : storage.appendRun(encodedRun));
     }
   }
 }

@@ -11,6 +11,8 @@ import dev.waybill.common.vector.Vector;
 import dev.waybill.shuffle.page.BatchAssembler;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.Projection;
+import dev.waybill.shuffle.page.ReadPattern;
+import dev.waybill.shuffle.page.ShufflePage;
 import dev.waybill.shuffle.read.Futures;
 import dev.waybill.shuffle.read.ReaderFactory;
 import dev.waybill.shuffle.run.EncodedRun;
@@ -50,6 +52,17 @@ public final class RunMerger {
   private static final int MIN_RUN_COUNT = 8;
   private static final int MIN_SLICE_COUNT = 16;
 
+  /** A fetch from shared pages also receives, or the server trims, about one page of each run. */
+  private static final int MIN_FETCHED_ROWS_PER_RUN = 6 * ShufflePage.LARGE_BLOCK_ROWS;
+
+  private static final int MIN_FETCHED_RUN_COUNT = 4;
+
+  /** A shuffle with more bytes on each worker is read by a task in every slot of the cluster. */
+  private static final long LARGE_SHUFFLE_BYTES = 16 << 20;
+
+  /** Only a cluster of hundreds of slots, or a table of as many buckets, has more partitions. */
+  private static final int MAX_UNMERGED_BLOCK_COUNT = 1024;
+
   /** Readers of a large shuffle request chunks of about this many times the usual size. */
   private static final int LARGE_CHUNK_FACTOR = 4;
 
@@ -79,8 +92,36 @@ public final class RunMerger {
     this.isPageCacheFull = isPageCacheFull;
   }
 
-  /** Returns whether merging costs less than reading {@code sliceCount} slices from each run. */
-  boolean isMergeBeneficial(RunSet runs, int sliceCount, int chunkBytes) {
+  /** Returns whether merging costs less than reading each run with {@code pattern}. */
+  boolean isMergeBeneficial(RunSet runs, int partitionCount, ReadPattern pattern, int chunkBytes) {
+    return hasFragmentedFetches(runs, partitionCount, pattern.fetchWidth())
+        || hasFragmentedSlices(
+            runs, Math.ceilDiv(partitionCount, pattern.decodeWidth()), chunkBytes);
+  }
+
+  /**
+   * Returns whether readers will have {@code run} merged, because it follows {@code precedingBytes}
+   * of a shuffle with many partitions. Merging it before it is stored keeps no second copy.
+   */
+  static boolean isMergeExpected(EncodedRun run, long precedingBytes) {
+    return precedingBytes >= LARGE_SHUFFLE_BYTES
+        && run.blockCount() > MAX_UNMERGED_BLOCK_COUNT
+        && run.rowCount() / run.blockCount() < ShufflePage.LARGE_BLOCK_ROWS;
+  }
+
+  private boolean hasFragmentedFetches(RunSet runs, int partitionCount, int fetchWidth) {
+    int runCount = runs.getRuns().size();
+    int fetchCount = Math.ceilDiv(partitionCount, fetchWidth);
+    return thresholdBytes > 0
+        && runCount >= MIN_FETCHED_RUN_COUNT
+        && fetchCount >= MIN_SLICE_COUNT
+        && runs.getRowCount() / runCount
+            < Math.min(
+                (long) partitionCount * ShufflePage.LARGE_BLOCK_ROWS,
+                (long) fetchCount * MIN_FETCHED_ROWS_PER_RUN);
+  }
+
+  private boolean hasFragmentedSlices(RunSet runs, int sliceCount, int chunkBytes) {
     int runCount = runs.getRuns().size();
     if (runCount < MIN_RUN_COUNT || sliceCount < MIN_SLICE_COUNT) {
       return false;

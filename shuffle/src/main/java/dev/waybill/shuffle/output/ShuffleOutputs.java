@@ -3,6 +3,7 @@ package dev.waybill.shuffle.output;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.metadata.StageId;
+import dev.waybill.shuffle.page.ReadPattern;
 import dev.waybill.shuffle.read.Futures;
 import dev.waybill.shuffle.run.ChunkPlan;
 import dev.waybill.shuffle.run.EncodedRun;
@@ -23,6 +24,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +71,7 @@ public final class ShuffleOutputs {
   private final RunMerger.Target mergeTarget;
   private final SegmentBuffer segmentBuffer;
   private final AtomicInteger writerCount = new AtomicInteger();
+  private final AtomicLong writtenBytes = new AtomicLong();
   private final Map<Long, Output> outputsById = new HashMap<>();
   private final LinkedHashMap<Long, ResolvedSet> setsByDigest =
       new LinkedHashMap<>(16, 0.75f, true);
@@ -116,11 +120,26 @@ public final class ShuffleOutputs {
     }
   }
 
-  /** Returns the segment that has taken {@code run}, or null if the caller must store it. */
-  @Nullable MergedSegment tryAddToSegment(int writerId, EncodedRun run) {
-    if (!merger.isMergeBeforeWriteBeneficial(run, storage.getRunCount())) {
+  /** Returns the segment that has taken {@code run}, or null after adding it to {@code ownRuns}. */
+  @Nullable MergedSegment storeRun(int writerId, EncodedRun run, List<Run> ownRuns) {
+    boolean isMergeExpected =
+        RunMerger.isMergeExpected(run, writtenBytes.getAndAdd(run.getPageBytes()));
+    Run memoryRun = isMergeExpected ? null : storage.tryAppendToMemory(run);
+    if (memoryRun != null) {
+      ownRuns.add(memoryRun);
       return null;
     }
+    MergedSegment segment =
+        isMergeExpected || merger.isMergeBeforeWriteBeneficial(run, storage.getRunCount())
+            ? tryAddToSegment(writerId, run)
+            : null;
+    if (segment == null) {
+      ownRuns.add(storage.appendRun(run));
+    }
+    return segment;
+  }
+
+  private @Nullable MergedSegment tryAddToSegment(int writerId, EncodedRun run) {
     // The last attempt follows the failure to free memory, which another writer may just have
     // freed.
     for (boolean mayFreeMemory = true; ; ) {
@@ -158,16 +177,18 @@ public final class ShuffleOutputs {
   }
 
   /**
-   * Returns the runs that hold {@code outputs}, merged if slices of {@code sliceWidth} are small.
+   * Returns the runs that hold {@code outputs}, merged if {@code pattern} reads small pieces of
+   * them.
    */
   synchronized CompletableFuture<RunSet> resolveRuns(
-      OutputSet outputs, int sliceWidth, int chunkBytes) {
+      OutputSet outputs, ReadPattern pattern, int chunkBytes) {
     ResolvedSet set = resolveSet(outputs);
-    int sliceCount = Math.ceilDiv(partitionCount, sliceWidth);
-    if (merger.isMergeBeneficial(set.ownRuns, sliceCount, chunkBytes)) {
+    Predicate<RunSet> isMergeBeneficial =
+        runs -> merger.isMergeBeneficial(runs, partitionCount, pattern, chunkBytes);
+    if (isMergeBeneficial.test(set.ownRuns)) {
       if (set.mergedRuns == null) {
         set.mergedRuns =
-            mergeOutputs(set.outputIds, sliceCount, chunkBytes)
+            mergeOutputs(set.outputIds, isMergeBeneficial)
                 .thenApply(runs -> new RunSet(runs, partitionCount, set.ownRuns.getOutputDigest()))
                 .thenCombine(set.segmentRuns, RunSet::withAdditionalRuns);
       }
@@ -249,11 +270,11 @@ public final class ShuffleOutputs {
 
   /** Reuses earlier merges and merges each output at most once, so storage at most doubles. */
   private CompletableFuture<List<Run>> mergeOutputs(
-      long[] outputIds, int sliceCount, int chunkBytes) {
+      long[] outputIds, Predicate<RunSet> isMergeBeneficial) {
     Set<Long> remainingIds = new LinkedHashSet<>(boxIds(outputIds));
     List<Long> unmergedIds = new ArrayList<>(remainingIds);
     unmergedIds.removeAll(mergedOutputIds);
-    if (merger.isMergeBeneficial(collectRuns(unmergedIds), sliceCount, chunkBytes)) {
+    if (isMergeBeneficial.test(collectRuns(unmergedIds))) {
       startMergeGroups(unmergedIds);
     }
     List<CompletableFuture<List<Run>>> parts = new ArrayList<>();

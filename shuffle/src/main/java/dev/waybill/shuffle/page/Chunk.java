@@ -46,6 +46,12 @@ public final class Chunk {
     int salt();
   }
 
+  /** Receives the consecutive pages {@code data[start, end)} of a run that has {@code salt}. */
+  @FunctionalInterface
+  public interface SegmentSink {
+    void addSegment(byte[] data, int start, int end, int salt);
+  }
+
   private record TrimmedSegment(int byteLength, int salt) implements SegmentEntry {}
 
   private final byte[] data;
@@ -111,6 +117,15 @@ public final class Chunk {
 
   public int getByteLength() {
     return byteLength;
+  }
+
+  /** Passes the non-empty segments of this unread chunk to {@code sink}. */
+  public void copySegments(SegmentSink sink) {
+    for (int index = 0; index < segmentEnds.length; index++) {
+      if (segmentPositions[index] < segmentEnds[index]) {
+        sink.addSegment(data, segmentPositions[index], segmentEnds[index], segmentSalts[index]);
+      }
+    }
   }
 
   /** Decodes the rows of the partitions {@code [start, end)}, which must ascend between calls. */

@@ -16,6 +16,9 @@ import dev.waybill.common.io.LittleEndian;
  * </pre>
  */
 public final class ShufflePage {
+  /** A block with this many rows has its own pages. Smaller blocks share one of twice that. */
+  public static final int LARGE_BLOCK_ROWS = 128;
+
   private static final int LENGTH_OFFSET = 4;
   private static final int FIRST_PARTITION_OFFSET = 8;
   private static final int LAST_PARTITION_OFFSET = 12;
@@ -56,15 +59,15 @@ public final class ShufflePage {
     }
   }
 
-  static int getLength(byte[] data, int pageOffset) {
+  public static int getLength(byte[] data, int pageOffset) {
     return LittleEndian.getInt(data, pageOffset + LENGTH_OFFSET);
   }
 
-  static int getFirstPartition(byte[] data, int pageOffset) {
+  public static int getFirstPartition(byte[] data, int pageOffset) {
     return LittleEndian.getInt(data, pageOffset + FIRST_PARTITION_OFFSET);
   }
 
-  static int getLastPartition(byte[] data, int pageOffset) {
+  public static int getLastPartition(byte[] data, int pageOffset) {
     return LittleEndian.getInt(data, pageOffset + LAST_PARTITION_OFFSET);
   }
 }

@@ -5,13 +5,14 @@ import dev.waybill.shuffle.page.ArrayPool;
 import dev.waybill.shuffle.page.BatchAssembler;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.Projection;
+import dev.waybill.shuffle.page.ReadPattern;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Creates readers that each buffer about {@code windowBytes} in arrays of {@code pool}. */
 public record ReaderFactory(
     ArrayPool pool, long windowBytes, int minChunkBytes, int chunkLimitBytes) {
-  private static final int MIN_CHUNK_BYTES = 64 * 1024;
+  public static final int MIN_CHUNK_BYTES = 64 * 1024;
   private static final int MAX_CHUNK_BYTES = 1024 * 1024;
   private static final int MIN_CONCURRENT_CHUNK_COUNT = 24;
 
@@ -58,10 +59,20 @@ public record ReaderFactory(
       Projection projection,
       PartitionRange range,
       Runnable cancellationCheck) {
+    return createReader(sources, projection, range, ReadPattern.of(range), cancellationCheck);
+  }
+
+  /** Returns a reader of one of several ranges, which together have {@code pattern}. */
+  public ShuffleReader createReader(
+      List<ChunkSource> sources,
+      Projection projection,
+      PartitionRange range,
+      ReadPattern pattern,
+      Runnable cancellationCheck) {
     int maxChunkBytes = getMaxChunkBytes(sources.size());
     List<SourceCursor> cursors = new ArrayList<>(sources.size());
     for (ChunkSource source : sources) {
-      cursors.add(new SourceCursor(source, range, maxChunkBytes, pool, cancellationCheck));
+      cursors.add(new SourceCursor(source, range, pattern, maxChunkBytes, pool, cancellationCheck));
     }
     int prefetchedSourceCount = Math.clamp(windowBytes / maxChunkBytes - 1, 1, Short.MAX_VALUE);
     return new ShuffleReader(cursors, new BatchAssembler(projection), range, prefetchedSourceCount);

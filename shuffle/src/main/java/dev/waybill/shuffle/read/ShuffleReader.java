@@ -2,13 +2,14 @@ package dev.waybill.shuffle.read;
 
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.shuffle.page.BatchAssembler;
+import dev.waybill.shuffle.page.Chunk;
 import dev.waybill.shuffle.page.PartitionRange;
-import dev.waybill.shuffle.write.ShuffleWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** Reads the slices of a partition range from all sources, as full batches. Not thread-safe. */
 public final class ShuffleReader implements AutoCloseable {
@@ -43,17 +44,22 @@ public final class ShuffleReader implements AutoCloseable {
     nextSliceIndex = Integer.MAX_VALUE;
     int start = range.getSliceStart(sliceIndex);
     int end = range.getSliceStart(sliceIndex + 1);
-    readSources(start, end, sink);
+    readSources(start, end, chunk -> chunk.decodeSlice(start, end, assembler, sink));
     assembler.flushRows(sink);
     nextSliceIndex = sliceIndex + 1;
   }
 
-  /** Writes every row of the range to the same partition of {@code writer}. */
-  public void copyRows(ShuffleWriter writer) {
-    int[] partitionIndexes = assembler.trackPartitions();
-    for (int sliceIndex = 0; sliceIndex < range.getSliceCount(); sliceIndex++) {
-      readSlice(sliceIndex, batch -> writer.writeBatch(batch, partitionIndexes));
+  /**
+   * Passes each page of an unread range of one slice to {@code sink} once, without decoding it. A
+   * page may also have rows outside the range.
+   */
+  public void copyPages(Chunk.SegmentSink sink) {
+    if (range.getSliceCount() != 1 || nextSliceIndex != 0) {
+      throw new IllegalStateException(
+          "Cannot copy the pages of %s from slice %d".formatted(range, nextSliceIndex));
     }
+    nextSliceIndex = Integer.MAX_VALUE;
+    readSources(range.start(), range.end(), chunk -> chunk.copySegments(sink));
   }
 
   public long getFetchedBytes() {
@@ -71,7 +77,7 @@ public final class ShuffleReader implements AutoCloseable {
   }
 
   /** Takes one chunk from each active source in turn, so that all their links stay busy. */
-  private void readSources(int start, int end, BatchSink sink) {
+  private void readSources(int start, int end, Consumer<Chunk> consumer) {
     Deque<SourceCursor> activeCursors = new ArrayDeque<>();
     Iterator<SourceCursor> remainingCursors = cursors.iterator();
     while (remainingCursors.hasNext() || !activeCursors.isEmpty()) {
@@ -80,7 +86,7 @@ public final class ShuffleReader implements AutoCloseable {
         activeCursors.getLast().prefetchSlice(start);
       }
       SourceCursor cursor = activeCursors.removeFirst();
-      if (!cursor.readNextChunk(start, end, assembler, sink)) {
+      if (!cursor.readNextChunk(start, end, consumer)) {
         activeCursors.addLast(cursor);
       }
     }

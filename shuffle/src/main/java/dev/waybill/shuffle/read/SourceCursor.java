@@ -3,12 +3,12 @@ package dev.waybill.shuffle.read;
 import dev.waybill.common.encoding.CorruptPageException;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
-import dev.waybill.common.vector.BatchSink;
 import dev.waybill.shuffle.page.ArrayPool;
-import dev.waybill.shuffle.page.BatchAssembler;
 import dev.waybill.shuffle.page.Chunk;
 import dev.waybill.shuffle.page.ChunkRequest;
 import dev.waybill.shuffle.page.PartitionRange;
+import dev.waybill.shuffle.page.ReadPattern;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A reader's position in one source. It holds at most one chunk and one prefetched chunk. */
@@ -17,6 +17,7 @@ final class SourceCursor {
 
   private final ChunkSource source;
   private final PartitionRange range;
+  private final ReadPattern pattern;
   private final int maxChunkBytes;
   private final ArrayPool pool;
   private final Runnable cancellationCheck;
@@ -29,11 +30,13 @@ final class SourceCursor {
   SourceCursor(
       ChunkSource source,
       PartitionRange range,
+      ReadPattern pattern,
       int maxChunkBytes,
       ArrayPool pool,
       Runnable cancellationCheck) {
     this.source = source;
     this.range = range;
+    this.pattern = pattern;
     this.maxChunkBytes = maxChunkBytes;
     this.pool = pool;
     this.cancellationCheck = cancellationCheck;
@@ -54,10 +57,10 @@ final class SourceCursor {
   }
 
   /**
-   * Decodes one chunk of the prefetched slice {@code [start, end)}; returns whether it was the
-   * last.
+   * Passes one chunk of the prefetched slice {@code [start, end)} to {@code consumer}; returns
+   * whether it was the last.
    */
-  boolean readNextChunk(int start, int end, BatchAssembler assembler, BatchSink sink) {
+  boolean readNextChunk(int start, int end, Consumer<Chunk> consumer) {
     Chunk chunk = currentChunk != null ? currentChunk : takeChunk(start, nextCursor);
     Chunk.Header header = chunk.getHeader();
     if (nextCursor != 0 && header.layoutId() != layoutId) {
@@ -67,7 +70,7 @@ final class SourceCursor {
     }
     layoutId = header.layoutId();
     nextCursor = header.nextCursor();
-    chunk.decodeSlice(start, end, assembler, sink);
+    consumer.accept(chunk);
     if (header.partitionEnd() == end) {
       releaseChunk();
     }
@@ -85,7 +88,7 @@ final class SourceCursor {
     if (prefetch == null
         || prefetch.request().range().start() != start
         || prefetch.request().cursor() != cursor) {
-      var request = new ChunkRequest(range.withStart(start), cursor, maxChunkBytes);
+      var request = new ChunkRequest(range.withStart(start), cursor, maxChunkBytes, pattern);
       prefetch = new Prefetch(request, source.requestChunk(request));
     }
     return prefetch;

@@ -5,6 +5,7 @@ import dev.waybill.shuffle.output.OutputSet;
 import dev.waybill.shuffle.page.Checksums;
 import dev.waybill.shuffle.page.ChunkRequest;
 import dev.waybill.shuffle.page.PartitionRange;
+import dev.waybill.shuffle.page.ReadPattern;
 import java.nio.ByteBuffer;
 import java.util.UUID;
 
@@ -13,7 +14,7 @@ record FetchRequest(int requestId, ChunkRequest chunk, OutputSet outputs) {
   /** Suffices for two million map outputs on one worker. */
   static final int MAX_FRAME_BYTES = 16 * 1024 * 1024;
 
-  private static final int FIXED_BYTES = 7 * Integer.BYTES + 5 * Long.BYTES;
+  private static final int FIXED_BYTES = 9 * Integer.BYTES + 5 * Long.BYTES;
 
   byte[] encodeFrame() {
     ByteBuffer buffer = ByteBuffer.allocate(FIXED_BYTES + outputs.outputIds().length * Long.BYTES);
@@ -23,6 +24,7 @@ record FetchRequest(int requestId, ChunkRequest chunk, OutputSet outputs) {
         .putInt(chunk.range().end())
         .putInt(chunk.range().sliceWidth());
     buffer.putLong(chunk.cursor()).putInt(chunk.maxBytes());
+    buffer.putInt(chunk.pattern().fetchWidth()).putInt(chunk.pattern().decodeWidth());
     buffer.putLong(outputs.incarnation().getMostSignificantBits());
     buffer.putLong(outputs.incarnation().getLeastSignificantBits());
     buffer.putLong(outputs.shuffleId().value()).putLong(outputs.digest());
@@ -37,7 +39,12 @@ record FetchRequest(int requestId, ChunkRequest chunk, OutputSet outputs) {
     ByteBuffer buffer = ByteBuffer.wrap(body).position(Integer.BYTES);
     int requestId = buffer.getInt();
     var range = new PartitionRange(buffer.getInt(), buffer.getInt(), buffer.getInt());
-    var chunk = new ChunkRequest(range, buffer.getLong(), buffer.getInt());
+    var chunk =
+        new ChunkRequest(
+            range,
+            buffer.getLong(),
+            buffer.getInt(),
+            new ReadPattern(buffer.getInt(), buffer.getInt()));
     var incarnation = new UUID(buffer.getLong(), buffer.getLong());
     var shuffleId = new StageId(buffer.getLong());
     long digest = buffer.getLong();

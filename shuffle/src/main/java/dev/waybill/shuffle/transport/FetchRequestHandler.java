@@ -129,8 +129,7 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
       return environment
           .storeSupplier()
           .get()
-          .resolveOutputs(
-              request.outputs(), request.chunk().range().sliceWidth(), request.chunk().maxBytes());
+          .resolveOutputs(request.outputs(), request.chunk().pattern(), request.chunk().maxBytes());
     } catch (FetchRefusedException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -189,7 +188,10 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     ChunkRequest request = fetch.chunk();
     var limitedRequest =
         new ChunkRequest(
-            request.range(), request.cursor(), (int) Math.min(request.maxBytes(), maxBytes));
+            request.range(),
+            request.cursor(),
+            (int) Math.min(request.maxBytes(), maxBytes),
+            request.pattern());
     try (ServedChunk chunk =
         Futures.awaitResult(outputs, () -> {}).serveChunk(limitedRequest, environment.listener())) {
       return encoder.encodeResponse(requestId, chunk);

@@ -1,5 +1,7 @@
 package dev.waybill.shuffle.write;
 
+import static dev.waybill.shuffle.page.ShufflePage.LARGE_BLOCK_ROWS;
+
 import dev.waybill.common.encoding.PageEncoder;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.vector.Batch;
@@ -10,12 +12,9 @@ import dev.waybill.shuffle.run.PageIndex;
 
 /** Divides the sorted rows of one run into pages. */
 final class RunEncoder {
-  /**
-   * A block with this many rows or bytes has its own pages. Smaller blocks share one of twice that.
-   */
-  private static final int LARGE_BLOCK_ROWS = 128;
-
+  /** A block with this many bytes has its own pages, however few rows it has. */
   private static final int LARGE_BLOCK_BYTES = 8 * 1024;
+
   private static final int MAX_PAGE_BYTES = 128 * 1024;
 
   private final PageEncoder pageEncoder;

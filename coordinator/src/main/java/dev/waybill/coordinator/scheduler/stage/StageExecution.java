@@ -125,7 +125,7 @@ public final class StageExecution {
     tasks = new StageTasks(layout, (int) context.getEpochsSince(id));
     outputs = new StageOutputs(id, layout.getTaskCount(), plan.stage().output().partitionCount());
     counters = new StageCounters(layout.getTaskCount(), context.getWallClockMillis());
-    definitionFrame = encodeDefinition(id, definition);
+    definitionFrame = encodeDefinition(id, definition, layout.getTaskCount());
     inputs.forEach(input -> input.readerCount++);
   }
 
@@ -463,11 +463,12 @@ public final class StageExecution {
     }
   }
 
-  private static byte[] encodeDefinition(StageId id, Definition definition) {
+  private static byte[] encodeDefinition(StageId id, Definition definition, int taskCount) {
     var message =
         StageDefinition.newBuilder()
             .setStageId(id.value())
             .setQueryId(definition.queryId())
+            .setTaskCount(taskCount)
             .setPlan(definition.plan().encodedStage())
             .setSlicesPerPartition(definition.layout().getRanges().getSlicesPerPartition())
             .putAllSettings(definition.settings().overrides());

@@ -12,6 +12,7 @@ import dev.waybill.coordinator.scheduler.worker.WorkerChannel;
 import dev.waybill.coordinator.scheduler.worker.WorkerPool;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.FetchRange;
 import dev.waybill.protocol.MetadataMessages;
 import dev.waybill.protocol.TaskMessages;
 import dev.waybill.protocol.message.CancelTask;
@@ -28,13 +29,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends attempts, keeping the stage, the worker and the worker pool consistent. */
 public final class TaskLauncher {
   /** An upper bound on the bytes of a launch besides its tasks and table versions. */
-  private static final int LAUNCH_HEADER_BYTES = 32;
+  private static final int LAUNCH_HEADER_BYTES = 44;
 
   /** An upper bound on the tag and length of a task, and on a table version. */
   private static final int FIELD_BYTES = 5;
@@ -132,7 +134,8 @@ public final class TaskLauncher {
                 stage.id,
                 stage.definitionFrame,
                 stage.inputs.stream().map(input -> input.outputs.getPublishedTable()).toList(),
-                tasks);
+                tasks,
+                findFetchRange(stage, tasks, worker));
     context.addToCounter(
         stage.layout instanceof ScanLayout ? Metric.SCAN_LAUNCH_BYTES : Metric.REDUCE_LAUNCH_BYTES,
         launchBytes);
@@ -218,6 +221,34 @@ public final class TaskLauncher {
                       .setTaskIndex(attempt.getTaskIndex())
                       .setAttempt(attempt.id().attempt())));
     }
+  }
+
+  /**
+   * Returns the partitions of {@code tasks}, and of the adjacent pending buckets of their owner.
+   */
+  private FetchRange findFetchRange(
+      StageExecution stage, List<TaskLaunch> tasks, WorkerState worker) {
+    if (!(stage.layout instanceof PartitionLayout layout)) {
+      return new FetchRange(0, 0);
+    }
+    int firstIndex = tasks.stream().mapToInt(TaskLaunch::getTaskIndex).min().orElseThrow();
+    int lastIndex = tasks.stream().mapToInt(TaskLaunch::getTaskIndex).max().orElseThrow();
+    if (stage.plan.readsBuckets()) {
+      List<Long> ownerIds = context.state.getBuckets().getOwners(layout.getTaskCount());
+      IntPredicate isExpected =
+          index ->
+              index >= 0
+                  && stage.tasks.getPendingTasks().containsTask(index)
+                  && ownerIds.get(index) == worker.getCacheId();
+      while (isExpected.test(firstIndex - 1)) {
+        firstIndex--;
+      }
+      while (isExpected.test(lastIndex + 1)) {
+        lastIndex++;
+      }
+    }
+    return new FetchRange(
+        layout.getInput(firstIndex).partitionStart(), layout.getInput(lastIndex).partitionEnd());
   }
 
   private void addLoad(StageExecution stage, WorkerState worker, int attemptCount, long weight) {

@@ -3,6 +3,7 @@ package dev.waybill.coordinator.scheduler.worker;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.metadata.StageId;
+import dev.waybill.protocol.FetchRange;
 import dev.waybill.protocol.message.CoordinatorMessage;
 import dev.waybill.protocol.message.LaunchTasks;
 import dev.waybill.protocol.message.TaskLaunch;
@@ -72,7 +73,8 @@ public final class WorkerChannel {
       StageId stageId,
       byte[] definitionFrame,
       List<PublishedTable> inputTables,
-      List<TaskLaunch> tasks) {
+      List<TaskLaunch> tasks,
+      FetchRange fetchRange) {
     if (definedStageIds.add(stageId)) {
       heldStageIds.add(stageId);
       sendFrame(definitionFrame);
@@ -81,6 +83,8 @@ public final class WorkerChannel {
         LaunchTasks.newBuilder()
             .setSequence(++launchCount)
             .setStageId(stageId.value())
+            .setFetchStart(fetchRange.start())
+            .setFetchEnd(fetchRange.end())
             .addAllTasks(tasks);
     for (PublishedTable table : inputTables) {
       sendTable(table.locations().getShuffleId(), table);

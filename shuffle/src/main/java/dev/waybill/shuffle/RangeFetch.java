@@ -1,0 +1,17 @@
+package dev.waybill.shuffle;
+
+import dev.waybill.shuffle.page.Projection;
+import dev.waybill.shuffle.page.ReadPattern;
+
+/**
+ * One fetch of the partitions {@code [start, end)} from every source of {@code input}.
+ *
+ * @param sourceBytes the expected size of the range on each source
+ */
+public record RangeFetch(
+    ShuffleInput input,
+    Projection projection,
+    int start,
+    int end,
+    ReadPattern pattern,
+    long sourceBytes) {}
