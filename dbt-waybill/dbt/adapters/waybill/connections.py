@@ -27,6 +27,7 @@ class WaybillCredentials(Credentials):
     token: str = field(default="", repr=False)
     tls_trust: Optional[str] = None
     retry_timeout_seconds: int = 120
+    target_type: str = "spark"
     settings: Dict[str, Any] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
@@ -43,7 +44,7 @@ class WaybillCredentials(Credentials):
         return self.coordinators
 
     def _connection_keys(self) -> Tuple[str, ...]:
-        return ("coordinators", "database", "schema", "settings")
+        return ("coordinators", "database", "schema", "settings", "target_type")
 
 
 class WaybillConnectionManager(SQLConnectionManager):

@@ -107,6 +107,14 @@ class AdapterTest(unittest.TestCase):
     def read_table(self, name, columns="night"):
         return read_rows(f"select {columns} from {self.schema}.{name}")
 
+    def test_selects_the_macros_and_branches_for_spark(self):
+        self.write_files({
+            "macros/name.sql": "{% macro default__name() %}default{% endmacro %}{% macro spark__name() %}spark{% endmacro %}",
+            "models/names.sql": "select '{{ adapter.dispatch('name')() }}' as macro, '{{ target.type }}' as type,"
+                                " {{ dbt.safe_cast(\"'x'\", 'int') }} as number, {{ assert_not_null('abs', -1) }} as size"})
+        self.assertEqual(self.run_dbt(), {})
+        self.assertEqual(self.read_table("names", "*"), [("spark", "spark", None, 1)])
+
     def test_keeps_history_in_the_default_schema(self):
         for self.schema in ("default", "Public"):
             name = self.schema.lower()

@@ -83,3 +83,15 @@
     {{ default__listagg(measure, delimiter_text, order_by_clause, none) }}
   {%- endif %}
 {%- endmacro %}
+
+{# A unit test's fixture gives a nested value as a quoted expression. #}
+{% macro waybill__safe_cast(field, type) -%}
+  {%- set is_nested = field is string and type.lower().startswith(('array', 'map', 'struct')) -%}
+  {%- set is_quoted = is_nested and field[:1] in ['"', "'"] -%}
+  try_cast({{ field[1:-1] | replace("\\'", "'") if is_quoted else field }} as {{ type }})
+{%- endmacro %}
+
+{# Packages call this macro of dbt-spark. It fails if `function` returns NULL for a value. #}
+{% macro assert_not_null(function, arg) -%}
+  if({{ function }}({{ arg }}) is null and ({{ arg }}) is not null, raise_error('{{ function }} returned NULL'), {{ function }}({{ arg }}))
+{%- endmacro %}

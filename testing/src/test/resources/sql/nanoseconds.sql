@@ -121,3 +121,7 @@ SELECT v::VARCHAR FROM (VALUES (TIMESTAMP_NS '2026-01-01 00:00:00.000000002'), (
 -- expected: 9999-12-31 00:00:00
 -- expected: NULL
 -- DuckDB: fails to convert the constant
+
+SELECT epoch_ns(ends), strftime(ends, '%n') FROM period_ends WHERE id = 1;
+-- expected: 1767225600000000002 | 000000002
+-- DuckDB: drops the nanoseconds of this format

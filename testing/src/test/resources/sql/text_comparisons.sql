@@ -66,13 +66,20 @@ FROM (VALUES ('2024-01-01 23:00:00'), ('2024-01-02'), ('2024-01-02 08:00:00'), (
 ORDER BY t;
 -- expected: true | true | false | false | false | false | false | false | false | false
 -- expected: false | true | true | true | false | true | true | false | false | false
--- expected: false | true | true | true | false | true | true | false | false | false
+-- expected: false | false | false | true | true | false | false | true | true | true
 -- expected: false | false | false | true | true | false | false | true | true | true
 -- DuckDB: refuses an ordering of text and a date
 
 SELECT t = d, t <> d, t IN (d, d + 2), t IS DISTINCT FROM d
 FROM (VALUES ('2024-01-02 08:00:00', DATE '2024-01-02')) v(t, d);
--- expected: true | false | true | false
+-- expected: false | true | false | true
+-- DuckDB: drops the time of day
+
+SELECT '2024-01-01 10:00:00' > DATE '2024-01-01', d < '2024-01-01 10:00:00', d = '2024-01-01 00:00:00',
+  d IN ('2024-01-01 10:00:00', '2024-01-02'), d BETWEEN '2024-01-01 10:00:00' AND '2024-01-02'
+FROM (VALUES (DATE '2024-01-01')) v(d);
+-- expected: true | true | true | false | false
+-- DuckDB: drops the time of day
 
 SELECT id, {'a': price} = {'a': 10}, [price] > [10], MAP {'a': price} = MAP {'a': 0.0}, [{'a': price}] < [{'a': 0}],
   list_contains([[price]], [10]), MAP {price: id}[10], [price] = ANY ([[10]]), [10] >= ALL (SELECT [price]), list_has_any([price], [10])

@@ -1,5 +1,8 @@
 package dev.waybill.function;
 
+import dev.waybill.common.error.ErrorCode;
+import java.util.function.UnaryOperator;
+import dev.waybill.common.error.WaybillException;
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.function.TypeCoercion.coerce;
 
@@ -96,18 +99,51 @@ public final class NanosecondRange {
         : product;
   }
 
+  /** Returns {@code value} in whole microseconds, in a form that no comparison undoes. */
+  public static Expression truncateValue(Expression value) {
+    return hasNanoseconds(value)
+        ? SpecialForms.createCast(SpecialForms.createCast(value, Type.TIMESTAMP), Type.TIMESTAMP)
+        : value;
+  }
+
   /**
-   * Returns {@code choice} for a TIMESTAMP column, with an error for a value that it would round.
+   * Returns {@code value} in whole microseconds, for an implicit conversion to the type {@code
+   * typeName}. The expression fails for a value that it would round.
    */
-  public static Expression requireWholeMicroseconds(Expression choice, String columnName) {
-    String message =
-        "Column %s has both nanoseconds and a date beyond the range of TIMESTAMP_NS, so no type holds it; cast it to TIMESTAMP, or use a date before 2262"
-            .formatted(columnName);
+  public static Expression requireWholeMicroseconds(Expression value, String typeName) {
+if (value.type().isNested() && value.type().containsType(Type.TIMESTAMP_NS::equals)) {
+      throw new WaybillException(
+          ErrorCode.INVALID_QUERY,
+          "Cannot convert %s to %s without an explicit cast".formatted(value.type(), typeName));
+    }
+    return hasNanoseconds(value)
+        ? truncateOrFail(
+            value,
+            "A value has nanoseconds, which the type %s does not hold. Cast it to that type, also where it is compared with the converted value"
+                .formatted(typeName))
+        : value;
+  }
+
+  /** Returns {@code choice} for a new TIMESTAMP column, with an error for a value that it would round. */
+  public static Expression storeChoice(Expression choice, String columnName) {
+    return truncateOrFail(
+        choice,
+        "Column %s has both nanoseconds and a value that may be beyond the range of TIMESTAMP_NS, so no type holds it; cast it to TIMESTAMP, or use a date before 2262"
+            .formatted(columnName));
+  }
+
+  private static Expression truncateOrFail(Expression value, String message) {
     return SpecialForms.createCase(
         List.of(
-            resolveCall("<>", choice, SpecialForms.createCast(choice, Type.TIMESTAMP)),
+            resolveCall("<>", value, truncateValue(value)),
             resolveCall(CoreFunction.ERROR, Literal.of(Type.VARCHAR, message)),
-            choice));
+            truncateValue(value)));
+  }
+
+  /** Applies {@code function} to a choice as a TIMESTAMP_NS, wherever that type holds its value. */
+  public static Expression applyToChoice(Expression choice, UnaryOperator<Expression> function) {
+    return SpecialForms.createCoalesce(
+        List.of(function.apply(extractNanoseconds(choice)), function.apply(truncateValue(choice))));
   }
 
   /** Returns {@code choice} as a TIMESTAMP_NS, or NULL beyond that range. */

@@ -42,6 +42,7 @@ public final class ScalarFunction {
   private FunctionHandle handle;
   private @Nullable KernelFactory sharedFactory;
   private List<Integer> validatedIndexes = List.of();
+private boolean readsNanoseconds;
   private Predicate<Call> failureCondition = _ -> true;
 
   ScalarFunction(FunctionHandle handle, List<String> names, String description) {
@@ -96,6 +97,15 @@ public final class ScalarFunction {
 
   /** Binds the overload with the cheapest implicit casts, or the first of several such. */
   public Expression resolveCall(List<Expression> arguments) {
+    if (readsNanoseconds) {
+      for (Expression choice : arguments) {
+        if (NanosecondRange.dropsNanoseconds(choice)) {
+          return NanosecondRange.applyToChoice(
+              choice,
+              value -> resolveCall(arguments.stream().map(argument -> argument.equals(choice) ? value : argument).toList()));
+        }
+      }
+    }
     Overload best = null;
     int bestCost = Signature.NO_MATCH;
     for (Overload overload : overloads) {
@@ -137,6 +147,12 @@ public final class ScalarFunction {
   /** Declares that the function receives NULL arguments and may return a value for them. */
   public ScalarFunction acceptNulls() {
     return declareProperties(false, handle.canFail());
+  }
+
+  /** Declares a TIMESTAMP_NS overload, which also receives a {@link NanosecondRange choice}. */
+  public ScalarFunction acceptNanoseconds() {
+    readsNanoseconds = true;
+    return this;
   }
 
   public ScalarFunction markInfallible() {

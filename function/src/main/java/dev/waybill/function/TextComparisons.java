@@ -1,5 +1,6 @@
 package dev.waybill.function;
 
+import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
 import dev.waybill.function.cast.ComparableNumber;
@@ -14,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares text with integers and decimals by its exact value, which a cast to their type would
+ * Compares text with integers, decimals and dates by its exact value, which a cast to their type would
  * round.
  */
 public final class TextComparisons {
@@ -67,11 +68,28 @@ public final class TextComparisons {
         .toList();
   }
 
+  /** Beside a DATE, converts each string literal that has a time of day to a TIMESTAMP. */
+  static List<Expression> convertTimeLiterals(List<Expression> operands) {
+    return operands.stream().noneMatch(operand -> operand.type().equals(Type.DATE))
+        ? operands
+        : operands.stream()
+            .map(operand ->
+                TypeCoercion.isStringLiteral(operand)
+                        && TypeCoercion.coerce(operand, Type.TIMESTAMP) instanceof Literal time
+                        && time.low() % Interval.MICROS_PER_DAY != 0
+                    ? time
+                    : operand)
+            .toList();
+  }
+
   /** Returns the type in which text compares with a value of {@code type}. */
-  static Type replaceExactNumbers(Type type) {
+  static Type resolveTypeBesideText(Type type) {
+    if (type.equals(Type.DATE)) {
+      return Type.TIMESTAMP;
+    }
     return type.isInteger() || type.isDecimal()
         ? Type.NUMBER_KEY
-        : NestedCasts.mapChildTypes(type, TextComparisons::replaceExactNumbers);
+        : NestedCasts.mapChildTypes(type, TextComparisons::resolveTypeBesideText);
   }
 
   /** Returns the type in which text, an exact number and {@code type} compare, if there is one. */

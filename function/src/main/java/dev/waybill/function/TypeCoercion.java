@@ -62,8 +62,15 @@ public final class TypeCoercion {
   /** Converts {@code operands} to one type, for comparisons of the first with each other one. */
   public static List<Expression> coerceForComparison(List<Expression> values) {
     List<Expression> operands =
-        TextComparisons.convertOperands(NumericParameters.convertBesideNumber(values));
+        TextComparisons.convertOperands(TextComparisons.convertTimeLiterals(NumericParameters.convertBesideNumber(values)));
     Type type = resolveComparisonType(operands);
+    if (type.equals(Type.TIMESTAMPTZ) && operands.stream().anyMatch(NanosecondRange::hasNanoseconds)) {
+      // The zone is UTC, so an instant equals its local time, which compares with nanoseconds.
+      return coerceForComparison(
+          operands.stream()
+              .map(operand -> operand.type().equals(type) ? coerce(operand, Type.TIMESTAMP) : operand)
+              .toList());
+    }
     if ((type.equals(Type.TIMESTAMP) || type.equals(Type.TIMESTAMP_NS))
         && operands.stream().anyMatch(NanosecondRange::dropsNanoseconds)) {
       return operands.stream().map(NanosecondRange::convertToEpochNanoseconds).toList();
@@ -83,8 +90,13 @@ public final class TypeCoercion {
     if (expression.type().equals(type)) {
       return expression;
     }
+    Expression source = NumericParameters.convertForTarget(expression, type);
     Expression cast =
-        SpecialForms.createCast(NumericParameters.convertForTarget(expression, type), type);
+        SpecialForms.createCast(
+            type.containsType(Type.TIMESTAMPTZ::equals) && !type.containsType(Type.TIMESTAMP_NS::equals)
+                ? NanosecondRange.requireWholeMicroseconds(source, type.toString())
+                : source,
+            type);
     return expression instanceof Literal ? ConstantFolder.foldConstants(cast) : cast;
   }
 
@@ -208,7 +220,7 @@ public final class TypeCoercion {
       return TextComparisons.combineWithKey(left.equals(Type.NUMBER_KEY) ? right : left);
     }
     if (isComparison && (left.kind() == TypeKind.VARCHAR || right.kind() == TypeKind.VARCHAR)) {
-      return TextComparisons.replaceExactNumbers(left.kind() == TypeKind.VARCHAR ? right : left);
+      return TextComparisons.resolveTypeBesideText(left.kind() == TypeKind.VARCHAR ? right : left);
     }
     if (left.equals(right) || isConvertible(right, left, isComparison)) {
       return left;

@@ -1,5 +1,6 @@
 package dev.waybill.function.spark;
 
+import java.time.ZoneOffset;
 import static dev.waybill.common.type.Type.BOOLEAN;
 import static dev.waybill.common.type.Type.DOUBLE;
 import static dev.waybill.common.type.Type.INTERVAL;
@@ -129,18 +130,15 @@ final class ComparisonCalls {
     return call.dialect().resolveCommonType(call.arguments());
   }
 
-  /** A TIMESTAMP_NTZ that is no constant can be the implicit truncation of the other operand. */
-  private static boolean preservesNanoseconds(List<Expression> operands) {
-    return operands.stream().anyMatch(NanosecondRange::dropsNanoseconds)
-        || (operands.stream().anyMatch(NanosecondRange::hasNanoseconds)
-            && operands.stream()
-                .filter(operand -> operand.type().equals(Type.TIMESTAMP))
-                .allMatch(operand -> Expressions.findColumns(operand).isEmpty()));
+  /** Returns the nanoseconds since the epoch of the instant that {@code operand} denotes. */
+  private static Expression convertToEpochNanoseconds(SparkCall call, Expression operand) {
+    Expression instant = call.dialect().coerce(NanosecondRange.truncateValue(operand), Type.TIMESTAMPTZ);
+    return NanosecondRange.hasNanoseconds(operand)
+        ? NanosecondRange.restoreNanoseconds(instant, operand)
+        : NanosecondRange.convertToEpochNanoseconds(instant);
   }
 
-  private static boolean isLocalDateTime(Type type) {
-    return SparkTypes.isDateTime(type) && !type.equals(Type.TIMESTAMPTZ);
-  }
+  
 
   /**
    * Leaves a lossless widening to the engine, which narrows a literal instead of casting a column,
@@ -150,14 +148,18 @@ final class ComparisonCalls {
     call.checkArguments(
         !type.containsType(child -> child instanceof MapType || child.equals(INTERVAL)));
     boolean comparesNanoseconds =
-        type.equals(Type.TIMESTAMP_NS)
-            || (type.equals(Type.TIMESTAMP) && preservesNanoseconds(call.arguments()));
+        SparkTypes.isDateTime(type) && call.arguments().stream().anyMatch(NanosecondRange::hasNanoseconds);
+    if (comparesNanoseconds
+        && type.equals(Type.TIMESTAMPTZ)
+        && !call.dialect().getZone().normalized().equals(ZoneOffset.UTC)) {
+      return call.arguments().stream().map(operand -> convertToEpochNanoseconds(call, operand)).toList();
+    }
     return call.convertParameters().arguments().stream()
         .map(operand ->
             (SparkTypes.isExact(type)
                         && SparkTypes.isExact(operand.type())
                         && operand.type().scale() <= type.scale())
-                    || (comparesNanoseconds && isLocalDateTime(operand.type()))
+                    || (comparesNanoseconds && SparkTypes.isDateTime(operand.type()))
                 ? operand
                 : call.dialect().coerce(operand, type))
         .toList();

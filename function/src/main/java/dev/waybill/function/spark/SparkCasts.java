@@ -1,5 +1,6 @@
 package dev.waybill.function.spark;
 
+import dev.waybill.function.NanosecondRange;
 import static dev.waybill.common.type.Type.BIGINT;
 import static dev.waybill.common.type.Type.BOOLEAN;
 import static dev.waybill.common.type.Type.DATE;
@@ -76,8 +77,8 @@ record SparkCasts(ZoneId zone, ErrorMode mode, FieldMatching matching) {
 
   /** The result is never a literal, so its type is fixed. */
   Expression createExplicitCast(Expression value, Type target) {
-    Expression result = convertValue(value, target);
-    return result instanceof Literal || NestedCoercion.hasUntypedPart(result)
+    Expression result = convertValue(target.equals(TIMESTAMP) ? NanosecondRange.truncateValue(value) : value, target);
+ return result instanceof Literal || NestedCoercion.hasUntypedPart(result)
         ? new SpecialForm(SpecialForm.Form.CAST, List.of(result), target)
         : result;
   }

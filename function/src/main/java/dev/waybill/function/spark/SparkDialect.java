@@ -1,5 +1,7 @@
 package dev.waybill.function.spark;
 
+import dev.waybill.function.NanosecondRange;
+import dev.waybill.function.SpecialForms;
 import static dev.waybill.function.TypeCoercion.isUntyped;
 
 import dev.waybill.common.error.ErrorCode;
@@ -78,9 +80,14 @@ public record SparkDialect(DialectOptions options) implements Dialect {
 
   @Override
   public Expression coerce(Expression value, Type type) {
+    if (value.type().equals(Type.TIMESTAMP_NS) && type.equals(Type.TIMESTAMP)) {
+      // Comparisons and keys undo this cast.
+      return SpecialForms.createCast(value, type);
+    }
+    Expression source = NumericParameters.convertForTarget(value, type);
     Expression cast =
         new SparkCasts(getZone(), getMode())
-            .convertValue(NumericParameters.convertForTarget(value, type), type);
+            .convertValue(type.equals(Type.TIMESTAMP) ? source : checkNanoseconds(source, type), type);
     return value instanceof Literal ? ConstantFolder.foldConstants(cast) : cast;
   }
 
@@ -94,7 +101,15 @@ public record SparkDialect(DialectOptions options) implements Dialect {
           "Cannot store %s as %s without an explicit cast"
               .formatted(SparkTypes.formatType(value.type()), SparkTypes.formatType(type)));
     }
-    return new SparkCasts(getZone(), ErrorMode.ANSI, matching).convertValue(value, type);
+    return new SparkCasts(getZone(), ErrorMode.ANSI, matching).convertValue(checkNanoseconds(value, type), type);
+  }
+
+  /** Returns {@code value}, with an error if {@code type} has only microseconds and would round it. */
+  private static Expression checkNanoseconds(Expression value, Type type) {
+    return type.containsType(Set.of(Type.TIMESTAMP, Type.TIMESTAMPTZ)::contains)
+            && !type.containsType(Type.TIMESTAMP_NS::equals)
+        ? NanosecondRange.requireWholeMicroseconds(value, SparkTypes.formatType(type))
+        : value;
   }
 
   @Override

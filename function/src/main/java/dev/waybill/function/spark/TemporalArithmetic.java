@@ -1,5 +1,6 @@
 package dev.waybill.function.spark;
 
+import dev.waybill.function.NanosecondRange;
 import static dev.waybill.common.type.Type.BIGINT;
 import static dev.waybill.common.type.Type.DATE;
 import static dev.waybill.common.type.Type.INTEGER;
@@ -281,7 +282,7 @@ record TemporalArithmetic(SparkCall call) {
     }
     return new Call(
         CoreFunction.SUBTRACT,
-        dialect.coerceAll(dialect.coerceAll(call.arguments(), type), TIMESTAMP),
+        dialect.coerceAll(dialect.coerceAll(call.arguments().stream().map(NanosecondRange::truncateValue).toList(), type), TIMESTAMP),
         type.equals(DATE) ? IntervalType.DAY : IntervalType.DAY_TO_SECOND);
   }
 

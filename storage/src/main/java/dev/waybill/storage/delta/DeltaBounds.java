@@ -1,5 +1,6 @@
 package dev.waybill.storage.delta;
 
+import dev.waybill.storage.lake.TruncatedText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -26,7 +27,7 @@ final class DeltaBounds {
   /** Statistics have only milliseconds. */
   private static final Duration TIME_RESOLUTION = Duration.ofMillis(1);
 
-  private static final CharMatcher TRUNCATION_MARKS = CharMatcher.anyOf("\u007F\uFFFD");
+  
 
   private DeltaBounds() {}
 
@@ -58,7 +59,7 @@ final class DeltaBounds {
     }
     try {
       return switch (DeltaTypes.parseValue(type, node.asText())) {
-        case String text -> sign < 0 ? text.getBytes(UTF_8) : extendPrefix(text);
+        case String text -> sign < 0 ? text.getBytes(UTF_8) : TruncatedText.extendPrefix(text);
         // A DOUBLE column may have been a REAL column when the file was written.
         case Double number ->
             number.isNaN()
@@ -75,13 +76,7 @@ final class DeltaBounds {
     }
   }
 
-  /** A maximum may be a prefix, to which Spark appends a character that is not the greatest. */
-  private static byte[] extendPrefix(String maximum) {
-    byte[] prefix = TRUNCATION_MARKS.trimTrailingFrom(maximum).getBytes(UTF_8);
-    byte[] bound = Arrays.copyOf(prefix, prefix.length + 1);
-    bound[prefix.length] = (byte) 0xFF;
-    return bound;
-  }
+  
 
   private static JsonNode findStatistic(JsonNode statistics, MappedColumn column) {
     JsonNode node = statistics;

@@ -71,6 +71,8 @@ class SparkDifferenceTest {
           SELECT count(DISTINCT v) FROM periods UNPIVOT (v FOR k IN (started, ends)) | [[4]]
           SELECT count(*) FROM (SELECT started FROM periods UNION SELECT ends FROM periods) | [[4]]
           SELECT count(*) FROM periods WHERE started > ends | [[1]]
+          SELECT count(DISTINCT coalesce(started, u)), count_if(started = if(true, started, u)) FROM periods, (SELECT TIMESTAMP_NTZ '1970-01-01' AS u) | [[2, 2]]
+          SELECT count(*) FROM (SELECT started FROM periods UNION SELECT TIMESTAMP_NTZ '1970-01-01') | [[3]]
           SELECT count(*) FROM periods WHERE started = coalesce(started, TIMESTAMP_NTZ '1970-01-01 00:00:00') | [[2]]
           SELECT count(*) FROM periods WHERE started > TIMESTAMP_NTZ '1970-01-01 00:00:00' | [[2]]
           SELECT count(*) FROM periods WHERE started IN (TIMESTAMP_NTZ '1970-01-01', TIMESTAMP_NTZ '9999-12-31') | [[0]]
@@ -88,20 +90,69 @@ class SparkDifferenceTest {
     assertThat(cluster.queryRows(sql, Map.of("sql.dialect", "spark"))).hasToString(expected);
   }
 
-  @Test
-  void comparesNanosecondsWithATimestampColumn() {
+  @ParameterizedTest
+  @CsvSource({
+    "spark, UTC, TIMESTAMP_NTZ",
+    "spark, UTC, TIMESTAMP",
+    "spark, Asia/Kolkata, TIMESTAMP",
+    "default, UTC, TIMESTAMP",
+    "default, UTC, TIMESTAMPTZ"
+  })
+  void comparesNanosecondsWithEachTimestampType(String dialect, String zone, String type) {
     String sql =
-        "SELECT count(*) FROM periods, (SELECT TIMESTAMP_NTZ '1970-01-01' AS cutoff) WHERE started > cutoff";
-    ExpectedFailure.verifyOutcome(
-        cluster.queryRows(sql, Map.of("sql.dialect", "spark")).toString(), "[[2]]", "[[0]]");
+        """
+        SELECT count(*) FILTER (WHERE started > u), count(*) FILTER (WHERE started = u),
+          count(*) FILTER (WHERE started BETWEEN u AND u), count(*) FILTER (WHERE started IN (u, u)),
+          count(*) FILTER (WHERE ends > u), count(*) FILTER (WHERE started IN (SELECT u)),
+          min(year(started)), count(started - u), count(*) FILTER (WHERE CAST(ends AS %1$s) = u)
+        FROM periods, (SELECT %1$s '1970-01-01 00:00:00' AS u)\
+        """
+            .formatted(type);
+
+    assertThat(cluster.queryRows(sql, Map.of("sql.dialect", dialect, "sql.time_zone", zone)))
+        .hasToString("[[2, 0, 0, 0, 2, 0, 1970, 2, 1]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          spark   | SELECT coalesce(started, current_timestamp()) FROM periods
+          spark   | SELECT started FROM periods UNION SELECT current_timestamp()
+          default | SELECT greatest(started, now()) FROM periods
+          default | SELECT coalesce(ends, now()) FROM periods
+          default | SELECT started FROM periods INTERSECT SELECT now()
+          """)
+  void refusesToRoundNanosecondsToACommonType(String dialect, String sql) {
+    assertThatThrownBy(() -> cluster.runQuery(sql, Map.of("sql.dialect", dialect)))
+        .hasMessageContaining("A value has nanoseconds");
   }
 
   @Test
-  void comparesNanosecondsWithATimestamptzInTheDefaultDialect() {
-    String sql =
-        "SELECT count(*) FROM periods, (SELECT TIMESTAMPTZ '1970-01-01' AS cutoff) WHERE started > cutoff";
-    assertThat(cluster.queryRows(sql + "::TIMESTAMP", Map.of())).hasToString("[[2]]");
-    ExpectedFailure.verifyOutcome(cluster.queryRows(sql, Map.of()).toString(), "[[2]]", "[[0]]");
+  void refusesAnArrayOfNanosecondsAndAnotherTimestampType() {
+    String sql = "SELECT array(started, current_timestamp()) FROM periods";
+
+    assertThatThrownBy(() -> cluster.runQuery(sql, Map.of("sql.dialect", "spark")))
+        .hasMessageContaining("timestamp_ns only beside that type");
+  }
+
+  /** A rounded key would differ from its source, so each MERGE would insert it again. */
+  @ParameterizedTest
+  @CsvSource({"spark, TIMESTAMP_NTZ", "spark, TIMESTAMP", "default, TIMESTAMPTZ"})
+  void neverMergesARoundedKeyTwice(String dialect, String type) {
+    Map<String, String> settings = Map.of("sql.dialect", dialect);
+    cluster.runQuery("CREATE OR REPLACE TABLE copies (u %s)".formatted(type), settings);
+    String merge =
+        "MERGE INTO copies USING (SELECT DISTINCT %s AS t FROM periods) s ON u = t WHEN NOT MATCHED THEN INSERT (u) VALUES (t)";
+
+    assertThatThrownBy(() -> cluster.runQuery(merge.formatted("started"), settings))
+        .hasMessageContaining("A value has nanoseconds");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      cluster.runQuery(merge.formatted("CAST(started AS %s)".formatted(type)), settings);
+    }
+
+    assertThat(cluster.queryRows("SELECT count(*) FROM copies", settings)).hasToString("[[1]]");
   }
 
   @ParameterizedTest

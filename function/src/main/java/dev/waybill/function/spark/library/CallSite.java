@@ -144,7 +144,12 @@ record CallSite(Dialect dialect, Definition definition, String name, List<Expres
   }
 
   Type resolveCommonType(List<Expression> values) {
-    return dialect.resolveCommonType(values);
+    Type type = dialect.resolveCommonType(values);
+    checkArguments(
+        type.containsType(Type.TIMESTAMP_NS::equals)
+            || values.stream().noneMatch(value -> value.type().containsType(Type.TIMESTAMP_NS::equals)),
+        "timestamp_ns only beside that type; add a cast");
+    return type;
   }
 
   /** Returns the common type of {@code value} and the elements or keys of {@code collection}. */

@@ -86,9 +86,7 @@ public final class WriteBinder {
                             table,
                             new Field(column.name(), column.getValue().type()),
                             NanosecondRange.dropsNanoseconds(column.getValue())
-                                ? NanosecondRange.requireWholeMicroseconds(
-                                    column.getValue(), column.name())
-                                : column.getValue())))
+                                ? NanosecondRange.storeChoice(column.getValue(), column.name()) : column.getValue())))
                 .toList(),
             rows.ordering());
     BoundWrite.Input input =
