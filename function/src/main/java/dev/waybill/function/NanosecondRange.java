@@ -1,11 +1,10 @@
 package dev.waybill.function;
 
-import dev.waybill.common.error.ErrorCode;
-import java.util.function.UnaryOperator;
-import dev.waybill.common.error.WaybillException;
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.function.TypeCoercion.coerce;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.CoreFunction;
@@ -15,6 +14,7 @@ import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.expression.SpecialForm.Form;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Supports a choice, such as {@code coalesce}, between a TIMESTAMP_NS and a constant beyond its
@@ -111,7 +111,7 @@ public final class NanosecondRange {
    * typeName}. The expression fails for a value that it would round.
    */
   public static Expression requireWholeMicroseconds(Expression value, String typeName) {
-if (value.type().isNested() && value.type().containsType(Type.TIMESTAMP_NS::equals)) {
+    if (value.type().isNested() && value.type().containsType(Type.TIMESTAMP_NS::equals)) {
       throw new WaybillException(
           ErrorCode.INVALID_QUERY,
           "Cannot convert %s to %s without an explicit cast".formatted(value.type(), typeName));
@@ -124,7 +124,10 @@ if (value.type().isNested() && value.type().containsType(Type.TIMESTAMP_NS::equa
         : value;
   }
 
-  /** Returns {@code choice} for a new TIMESTAMP column, with an error for a value that it would round. */
+  /**
+   * Returns {@code choice} for a new TIMESTAMP column, with an error for a value that it would
+   * round.
+   */
   public static Expression storeChoice(Expression choice, String columnName) {
     return truncateOrFail(
         choice,

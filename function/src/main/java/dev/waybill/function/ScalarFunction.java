@@ -42,7 +42,7 @@ public final class ScalarFunction {
   private FunctionHandle handle;
   private @Nullable KernelFactory sharedFactory;
   private List<Integer> validatedIndexes = List.of();
-private boolean readsNanoseconds;
+  private boolean readsNanoseconds;
   private Predicate<Call> failureCondition = _ -> true;
 
   ScalarFunction(FunctionHandle handle, List<String> names, String description) {
@@ -102,7 +102,11 @@ private boolean readsNanoseconds;
         if (NanosecondRange.dropsNanoseconds(choice)) {
           return NanosecondRange.applyToChoice(
               choice,
-              value -> resolveCall(arguments.stream().map(argument -> argument.equals(choice) ? value : argument).toList()));
+              value ->
+                  resolveCall(
+                      arguments.stream()
+                          .map(argument -> argument.equals(choice) ? value : argument)
+                          .toList()));
         }
       }
     }

@@ -101,7 +101,11 @@ public record Signature(List<Type> types, int minimumUntyped, int maximumUntyped
       } else if (type.isNested() && argument.type().isNested()) {
         type = argument.type();
       }
-      coerced.set(index, TypeCoercion.coerce(type.equals(Type.TIMESTAMPTZ) ? NanosecondRange.truncateValue(argument) : argument, type));
+      coerced.set(
+          index,
+          TypeCoercion.coerce(
+              type.equals(Type.TIMESTAMPTZ) ? NanosecondRange.truncateValue(argument) : argument,
+              type));
     }
     return List.copyOf(coerced);
   }

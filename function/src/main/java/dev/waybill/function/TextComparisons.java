@@ -15,8 +15,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares text with integers, decimals and dates by its exact value, which a cast to their type would
- * round.
+ * Compares text with integers, decimals and dates by its exact value, which a cast to their type
+ * would round.
  */
 public final class TextComparisons {
 

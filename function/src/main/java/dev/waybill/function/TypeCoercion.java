@@ -62,13 +62,16 @@ public final class TypeCoercion {
   /** Converts {@code operands} to one type, for comparisons of the first with each other one. */
   public static List<Expression> coerceForComparison(List<Expression> values) {
     List<Expression> operands =
-        TextComparisons.convertOperands(TextComparisons.convertTimeLiterals(NumericParameters.convertBesideNumber(values)));
+        TextComparisons.convertOperands(
+            TextComparisons.convertTimeLiterals(NumericParameters.convertBesideNumber(values)));
     Type type = resolveComparisonType(operands);
-    if (type.equals(Type.TIMESTAMPTZ) && operands.stream().anyMatch(NanosecondRange::hasNanoseconds)) {
+    if (type.equals(Type.TIMESTAMPTZ)
+        && operands.stream().anyMatch(NanosecondRange::hasNanoseconds)) {
       // The zone is UTC, so an instant equals its local time, which compares with nanoseconds.
       return coerceForComparison(
           operands.stream()
-              .map(operand -> operand.type().equals(type) ? coerce(operand, Type.TIMESTAMP) : operand)
+              .map(operand ->
+                  operand.type().equals(type) ? coerce(operand, Type.TIMESTAMP) : operand)
               .toList());
     }
     if ((type.equals(Type.TIMESTAMP) || type.equals(Type.TIMESTAMP_NS))
@@ -93,7 +96,8 @@ public final class TypeCoercion {
     Expression source = NumericParameters.convertForTarget(expression, type);
     Expression cast =
         SpecialForms.createCast(
-            type.containsType(Type.TIMESTAMPTZ::equals) && !type.containsType(Type.TIMESTAMP_NS::equals)
+            type.containsType(Type.TIMESTAMPTZ::equals)
+                    && !type.containsType(Type.TIMESTAMP_NS::equals)
                 ? NanosecondRange.requireWholeMicroseconds(source, type.toString())
                 : source,
             type);

@@ -74,8 +74,10 @@ final class DateFormatFunctions {
             .define(
                 CoreFunction.STRFTIME,
                 "strftime",
-                "`strftime(x, format)` formats with specifiers such as `%Y-%m-%d %H:%M:%S`.").acceptNanoseconds().validateOnlyArguments(1);
- ScalarFunction dayName =
+                "`strftime(x, format)` formats with specifiers such as `%Y-%m-%d %H:%M:%S`.")
+            .acceptNanoseconds()
+            .validateOnlyArguments(1);
+    ScalarFunction dayName =
         functions.define("dayname", "The English name of the day of the week.");
     ScalarFunction monthName = functions.define("monthname", "The English name of the month.");
     for (Type type : List.of(TIMESTAMP, TIMESTAMPTZ, Type.TIMESTAMP_NS)) {

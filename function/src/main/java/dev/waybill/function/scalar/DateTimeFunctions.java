@@ -142,7 +142,8 @@ final class DateTimeFunctions {
     ScalarFunction micros = functions.define("epoch_us", "Microseconds since the epoch.");
     ScalarFunction nanos =
         functions
-            .define("epoch_ns", "Nanoseconds since the epoch.").acceptNanoseconds()
+            .define("epoch_ns", "Nanoseconds since the epoch.")
+            .acceptNanoseconds()
             .addWords(Signature.of(Type.TIMESTAMP_NS), BIGINT, (value, _) -> value);
     functions
         .define("make_timestamp_ns", "The timestamp at a number of nanoseconds since the epoch.")

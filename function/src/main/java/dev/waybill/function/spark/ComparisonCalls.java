@@ -1,6 +1,5 @@
 package dev.waybill.function.spark;
 
-import java.time.ZoneOffset;
 import static dev.waybill.common.type.Type.BOOLEAN;
 import static dev.waybill.common.type.Type.DOUBLE;
 import static dev.waybill.common.type.Type.INTERVAL;
@@ -18,7 +17,7 @@ import dev.waybill.plan.expression.Closure;
 import dev.waybill.plan.expression.ComparisonOperator;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.expression.Expressions;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -132,13 +131,12 @@ final class ComparisonCalls {
 
   /** Returns the nanoseconds since the epoch of the instant that {@code operand} denotes. */
   private static Expression convertToEpochNanoseconds(SparkCall call, Expression operand) {
-    Expression instant = call.dialect().coerce(NanosecondRange.truncateValue(operand), Type.TIMESTAMPTZ);
+    Expression instant =
+        call.dialect().coerce(NanosecondRange.truncateValue(operand), Type.TIMESTAMPTZ);
     return NanosecondRange.hasNanoseconds(operand)
         ? NanosecondRange.restoreNanoseconds(instant, operand)
         : NanosecondRange.convertToEpochNanoseconds(instant);
   }
-
-  
 
   /**
    * Leaves a lossless widening to the engine, which narrows a literal instead of casting a column,
@@ -148,11 +146,14 @@ final class ComparisonCalls {
     call.checkArguments(
         !type.containsType(child -> child instanceof MapType || child.equals(INTERVAL)));
     boolean comparesNanoseconds =
-        SparkTypes.isDateTime(type) && call.arguments().stream().anyMatch(NanosecondRange::hasNanoseconds);
+        SparkTypes.isDateTime(type)
+            && call.arguments().stream().anyMatch(NanosecondRange::hasNanoseconds);
     if (comparesNanoseconds
         && type.equals(Type.TIMESTAMPTZ)
         && !call.dialect().getZone().normalized().equals(ZoneOffset.UTC)) {
-      return call.arguments().stream().map(operand -> convertToEpochNanoseconds(call, operand)).toList();
+      return call.arguments().stream()
+          .map(operand -> convertToEpochNanoseconds(call, operand))
+          .toList();
     }
     return call.convertParameters().arguments().stream()
         .map(operand ->

@@ -1,6 +1,5 @@
 package dev.waybill.function.spark;
 
-import dev.waybill.function.NanosecondRange;
 import static dev.waybill.common.type.Type.BIGINT;
 import static dev.waybill.common.type.Type.BOOLEAN;
 import static dev.waybill.common.type.Type.DATE;
@@ -25,6 +24,7 @@ import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.Closures;
 import dev.waybill.function.FunctionRegistry;
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.function.NestedCoercion;
 import dev.waybill.function.NumericParameters;
 import dev.waybill.function.SpecialForms;
@@ -77,8 +77,10 @@ record SparkCasts(ZoneId zone, ErrorMode mode, FieldMatching matching) {
 
   /** The result is never a literal, so its type is fixed. */
   Expression createExplicitCast(Expression value, Type target) {
-    Expression result = convertValue(target.equals(TIMESTAMP) ? NanosecondRange.truncateValue(value) : value, target);
- return result instanceof Literal || NestedCoercion.hasUntypedPart(result)
+    Expression result =
+        convertValue(
+            target.equals(TIMESTAMP) ? NanosecondRange.truncateValue(value) : value, target);
+    return result instanceof Literal || NestedCoercion.hasUntypedPart(result)
         ? new SpecialForm(SpecialForm.Form.CAST, List.of(result), target)
         : result;
   }

@@ -1,7 +1,5 @@
 package dev.waybill.function.spark;
 
-import dev.waybill.function.NanosecondRange;
-import dev.waybill.function.SpecialForms;
 import static dev.waybill.function.TypeCoercion.isUntyped;
 
 import dev.waybill.common.error.ErrorCode;
@@ -9,7 +7,9 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.ConstantFolder;
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.function.NumericParameters;
+import dev.waybill.function.SpecialForms;
 import dev.waybill.function.dialect.Dialect;
 import dev.waybill.function.dialect.FieldMatching;
 import dev.waybill.function.spark.library.SparkIdentifiers;
@@ -87,7 +87,8 @@ public record SparkDialect(DialectOptions options) implements Dialect {
     Expression source = NumericParameters.convertForTarget(value, type);
     Expression cast =
         new SparkCasts(getZone(), getMode())
-            .convertValue(type.equals(Type.TIMESTAMP) ? source : checkNanoseconds(source, type), type);
+            .convertValue(
+                type.equals(Type.TIMESTAMP) ? source : checkNanoseconds(source, type), type);
     return value instanceof Literal ? ConstantFolder.foldConstants(cast) : cast;
   }
 
@@ -101,10 +102,13 @@ public record SparkDialect(DialectOptions options) implements Dialect {
           "Cannot store %s as %s without an explicit cast"
               .formatted(SparkTypes.formatType(value.type()), SparkTypes.formatType(type)));
     }
-    return new SparkCasts(getZone(), ErrorMode.ANSI, matching).convertValue(checkNanoseconds(value, type), type);
+    return new SparkCasts(getZone(), ErrorMode.ANSI, matching)
+        .convertValue(checkNanoseconds(value, type), type);
   }
 
-  /** Returns {@code value}, with an error if {@code type} has only microseconds and would round it. */
+  /**
+   * Returns {@code value}, with an error if {@code type} has only microseconds and would round it.
+   */
   private static Expression checkNanoseconds(Expression value, Type type) {
     return type.containsType(Set.of(Type.TIMESTAMP, Type.TIMESTAMPTZ)::contains)
             && !type.containsType(Type.TIMESTAMP_NS::equals)

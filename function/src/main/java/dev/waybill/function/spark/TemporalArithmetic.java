@@ -1,6 +1,5 @@
 package dev.waybill.function.spark;
 
-import dev.waybill.function.NanosecondRange;
 import static dev.waybill.common.type.Type.BIGINT;
 import static dev.waybill.common.type.Type.DATE;
 import static dev.waybill.common.type.Type.INTEGER;
@@ -17,6 +16,7 @@ import dev.waybill.common.type.IntervalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.FunctionSet;
+import dev.waybill.function.NanosecondRange;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.dialect.Dialect;
 import dev.waybill.function.kernel.Row;
@@ -282,7 +282,10 @@ record TemporalArithmetic(SparkCall call) {
     }
     return new Call(
         CoreFunction.SUBTRACT,
-        dialect.coerceAll(dialect.coerceAll(call.arguments().stream().map(NanosecondRange::truncateValue).toList(), type), TIMESTAMP),
+        dialect.coerceAll(
+            dialect.coerceAll(
+                call.arguments().stream().map(NanosecondRange::truncateValue).toList(), type),
+            TIMESTAMP),
         type.equals(DATE) ? IntervalType.DAY : IntervalType.DAY_TO_SECOND);
   }
 

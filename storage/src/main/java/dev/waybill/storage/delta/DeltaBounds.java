@@ -1,20 +1,18 @@
 package dev.waybill.storage.delta;
 
-import dev.waybill.storage.lake.TruncatedText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.CharMatcher;
 import dev.waybill.common.type.FieldPaths;
 import dev.waybill.common.type.Type;
 import dev.waybill.storage.lake.MappedColumn;
+import dev.waybill.storage.lake.TruncatedText;
 import dev.waybill.storage.table.ColumnBounds;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +24,6 @@ final class DeltaBounds {
 
   /** Statistics have only milliseconds. */
   private static final Duration TIME_RESOLUTION = Duration.ofMillis(1);
-
-  
 
   private DeltaBounds() {}
 
@@ -75,8 +71,6 @@ final class DeltaBounds {
       return null;
     }
   }
-
-  
 
   private static JsonNode findStatistic(JsonNode statistics, MappedColumn column) {
     JsonNode node = statistics;

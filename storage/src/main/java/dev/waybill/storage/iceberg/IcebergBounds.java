@@ -59,7 +59,10 @@ final class IcebergBounds {
       return ColumnBounds.UNKNOWN;
     }
     // The null count of a struct field need not include the rows whose struct is NULL.
-    return ColumnBounds.ofRange(RoundedBounds.widenMinimum(minimum), RoundedBounds.widenMaximum(maximum, column.type()), !Objects.equals(nullCount, 0L) || FieldPaths.isPath(column.name()),
+    return ColumnBounds.ofRange(
+        RoundedBounds.widenMinimum(minimum),
+        RoundedBounds.widenMaximum(maximum, column.type()),
+        !Objects.equals(nullCount, 0L) || FieldPaths.isPath(column.name()),
         column.type().isFloatingPoint()
             && !Objects.equals(findMetric(file.nanValueCounts(), column), 0L));
   }

@@ -1,14 +1,15 @@
 package dev.waybill.storage.iceberg;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Comparators;
+import dev.waybill.common.type.Type;
+import dev.waybill.storage.lake.TruncatedText;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.math.RoundingMode;
-import dev.waybill.storage.lake.TruncatedText;
-import dev.waybill.common.type.Type;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.common.collect.Comparators;
 
 /**
  * Widens the bounds of a manifest that may be rounded. Converters such as UniForm copy Delta Lake's
@@ -21,9 +22,10 @@ final class RoundedBounds {
   /** Delta Lake keeps 32 characters by default, and Iceberg 16. */
   private static final int MIN_PREFIX_BYTES = 16;
 
-  private static final LocalDateTime LATEST_NANOSECOND = LocalDate.EPOCH.atStartOfDay().plusNanos(Long.MAX_VALUE);
+  private static final LocalDateTime LATEST_NANOSECOND =
+      LocalDate.EPOCH.atStartOfDay().plusNanos(Long.MAX_VALUE);
 
-private RoundedBounds() {}
+  private RoundedBounds() {}
 
   static Object widenMinimum(Object minimum) {
     return minimum instanceof BigDecimal number ? number.subtract(getError(number)) : minimum;
@@ -32,9 +34,13 @@ private RoundedBounds() {}
   static Object widenMaximum(Object maximum, Type type) {
     long discardedNanos = NANOS_PER_MILLISECOND - (type.equals(Type.TIMESTAMP_NS) ? 1 : 1000);
     return switch (maximum) {
-      case Instant time when time.getNano() % NANOS_PER_MILLISECOND == 0 -> time.plusNanos(discardedNanos);
-      case LocalDateTime time when time.getNano() % NANOS_PER_MILLISECOND == 0 -> type.equals(Type.TIMESTAMP_NS) ? Comparators.min(time.plusNanos(discardedNanos), LATEST_NANOSECOND) : time.plusNanos(discardedNanos);
- case BigDecimal number -> number.add(getError(number));
+      case Instant time when time.getNano() % NANOS_PER_MILLISECOND == 0 ->
+          time.plusNanos(discardedNanos);
+      case LocalDateTime time when time.getNano() % NANOS_PER_MILLISECOND == 0 ->
+          type.equals(Type.TIMESTAMP_NS)
+              ? Comparators.min(time.plusNanos(discardedNanos), LATEST_NANOSECOND)
+              : time.plusNanos(discardedNanos);
+      case BigDecimal number -> number.add(getError(number));
       case byte[] bytes when type.equals(Type.VARCHAR) -> {
         String text = new String(bytes, UTF_8);
         yield bytes.length >= MIN_PREFIX_BYTES || TruncatedText.hasMark(text)

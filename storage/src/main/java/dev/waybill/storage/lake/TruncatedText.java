@@ -1,8 +1,9 @@
 package dev.waybill.storage.lake;
 
-import java.util.Arrays;
-import com.google.common.base.CharMatcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import java.util.Arrays;
 
 /** A maximum may be a prefix, to which Spark appends a character that is not the greatest. */
 public final class TruncatedText {

@@ -1,31 +1,36 @@
 package dev.waybill.storage.iceberg;
 
-import org.junit.jupiter.params.provider.Arguments;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.storage.lake.MappedColumn;
+import dev.waybill.storage.table.ColumnBounds;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import dev.waybill.storage.table.ColumnBounds;
-import org.apache.iceberg.types.Conversions;
 import java.time.Instant;
-import java.util.List;
 import java.time.LocalDateTime;
+import java.util.List;
 import java.util.Map;
-import dev.waybill.storage.lake.MappedColumn;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.iceberg.PartitionSpec;
 import java.util.stream.Stream;
-import dev.waybill.common.type.Type;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.iceberg.Metrics;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class IcebergBoundsTest {
   private static Stream<Arguments> listRoundedBounds() {
     Instant second = Instant.ofEpochSecond(1);
     String prefix = "a".repeat(32);
     return Stream.of(
-        Arguments.of(Types.TimestampType.withZone(), 1_000_000L, second.plusNanos(999_000), second.plusMillis(1)),
+        Arguments.of(
+            Types.TimestampType.withZone(),
+            1_000_000L,
+            second.plusNanos(999_000),
+            second.plusMillis(1)),
         Arguments.of(
             Types.TimestampType.withoutZone(),
             -1000L,
@@ -65,7 +70,8 @@ class IcebergBoundsTest {
     Type sqlType = IcebergTypes.toSqlType(type).orElseThrow();
 
     ColumnBounds bounds =
-        IcebergBounds.readMetrics(file, new MappedColumn("c", 1, sqlType, List.of(), List.of(), null), type);
+        IcebergBounds.readMetrics(
+            file, new MappedColumn("c", 1, sqlType, List.of(), List.of(), null), type);
 
     assertThat(bounds.mayOverlap(covered, covered)).isTrue();
     assertThat(bounds.mayOverlap(excluded, excluded)).isFalse();

@@ -147,7 +147,8 @@ record CallSite(Dialect dialect, Definition definition, String name, List<Expres
     Type type = dialect.resolveCommonType(values);
     checkArguments(
         type.containsType(Type.TIMESTAMP_NS::equals)
-            || values.stream().noneMatch(value -> value.type().containsType(Type.TIMESTAMP_NS::equals)),
+            || values.stream()
+                .noneMatch(value -> value.type().containsType(Type.TIMESTAMP_NS::equals)),
         "timestamp_ns only beside that type; add a cast");
     return type;
   }

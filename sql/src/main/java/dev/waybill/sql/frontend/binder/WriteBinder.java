@@ -86,7 +86,8 @@ public final class WriteBinder {
                             table,
                             new Field(column.name(), column.getValue().type()),
                             NanosecondRange.dropsNanoseconds(column.getValue())
-                                ? NanosecondRange.storeChoice(column.getValue(), column.name()) : column.getValue())))
+                                ? NanosecondRange.storeChoice(column.getValue(), column.name())
+                                : column.getValue())))
                 .toList(),
             rows.ordering());
     BoundWrite.Input input =
