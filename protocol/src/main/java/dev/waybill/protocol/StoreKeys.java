@@ -1,11 +1,14 @@
 package dev.waybill.protocol;
 
+import java.util.UUID;
+
 /** The keys in the store that both the coordinator and the workers use. */
 public final class StoreKeys {
   /** Holds a random UTF-8 id, by which a worker proves that it sees the coordinator's store. */
   public static final String CLUSTER_ID = "cluster-id";
 
   public static final String RESULTS_DIRECTORY = "results";
+  public static final String SHUFFLE_DIRECTORY = "shuffle";
 
   /** The id of the crash report that every coordinator uses. Each worker process has its own. */
   public static final String COORDINATOR_CRASH_REPORT_ID = "coordinator";
@@ -20,6 +23,11 @@ public final class StoreKeys {
   /** Returns the empty object that a process leaves if it ends for memory or a fatal JVM error. */
   public static String getCrashReportKey(String reportId) {
     return "crash-reports/" + reportId;
+  }
+
+  /** Returns the directory of the shuffle files for which a worker had no disk space. */
+  public static String getShuffleDirectory(UUID incarnation) {
+    return SHUFFLE_DIRECTORY + "/" + incarnation;
   }
 
   public static String getResultDirectory(String queryId) {

@@ -3,8 +3,10 @@ package dev.waybill.worker;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.PrivateFiles;
+import dev.waybill.protocol.message.DiskStatus;
 import dev.waybill.shuffle.run.DiskSpace;
 import dev.waybill.shuffle.run.RunStorage;
+import dev.waybill.storage.cache.ContentCache;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -28,11 +30,13 @@ final class DataDirectories implements AutoCloseable {
       Map.of(RunStorage.SUBDIRECTORY, RunStorage.EXTENSION, SPILL, SPILL);
 
   private final Path firstRoot;
+  private final String diskId;
   private final ResourceStack resources;
   private final DiskSpace diskSpace;
 
   private DataDirectories(Path firstRoot, ResourceStack resources, DiskSpace diskSpace) {
     this.firstRoot = firstRoot;
+    diskId = DiskSpace.identifyDisk(firstRoot);
     this.resources = resources;
     this.diskSpace = diskSpace;
   }
@@ -52,10 +56,9 @@ final class DataDirectories implements AutoCloseable {
     return firstRoot.resolve("cache");
   }
 
-  /** Returns the space that would be free for the cache without its {@code cacheBytes}. */
-  long getSpareBytes(long cacheBytes) {
-    return Math.min(
-        diskSpace.getAvailableBytes(cacheBytes), firstRoot.toFile().getUsableSpace() + cacheBytes);
+  /** Returns the free space of the disk that holds the cache. */
+  long readCacheDiskFreeBytes() {
+    return firstRoot.toFile().getUsableSpace();
   }
 
   DiskSpace getDiskSpace() {
@@ -67,10 +70,24 @@ final class DataDirectories implements AutoCloseable {
     return diskSpace.createPath(SPILL, SPILL);
   }
 
-  /** Returns whether the worker's files occupy more than half of the space that they may use. */
-  boolean isSpaceLow(long cacheBytes) {
-    return 2 * diskSpace.getUsedBytes()
-        > diskSpace.getUsedBytes() + diskSpace.getAvailableBytes(cacheBytes);
+  /**
+   * Returns whether shuffle and spill files occupy more than half of the space that they may use.
+   */
+  boolean isSpaceLow() {
+    return diskSpace.getUsedBytes() > diskSpace.getAvailableBytes();
+  }
+
+  /** Describes the disk space for the coordinator's ledger. */
+  DiskStatus describeSpace(ContentCache cache) {
+    return DiskStatus.newBuilder()
+        .setDiskId(diskId)
+        .setLimitBytes(diskSpace.getLimitBytes())
+        .setFreeBytes(Math.max(0, diskSpace.getFreeBytes()))
+        .setUsedBytes(diskSpace.getUsedBytes() + cache.getUsedBytes())
+        .setUnevictableBytes(diskSpace.getUsedBytes() + cache.getPinnedBytes())
+        .putAllPinnedBytesByLayout(cache.getPinnedBytesByLayout())
+        .setOffloadedBytes(diskSpace.getOffloadedBytes())
+        .build();
   }
 
   @Override

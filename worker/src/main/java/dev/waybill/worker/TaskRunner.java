@@ -13,6 +13,7 @@ import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.protocol.AttemptId;
 import dev.waybill.protocol.MetadataMessages;
 import dev.waybill.protocol.StoreKeys;
+import dev.waybill.protocol.message.DiskStatus;
 import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.protocol.message.StoreToken;
 import dev.waybill.protocol.worker.PartitionTotals;
@@ -35,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -126,6 +128,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
       StageContext context,
       Map<PlanStageId, LocationTable> inputTables,
       List<TaskAssignment> tasks) {
+    environment.directories().getDiskSpace().assignStage(context.stageId(), context.queryId());
     RunningStage stage =
         stages.computeIfAbsent(context.stageId(), _ -> new RunningStage(context, shuffle));
     // The first task of a shared fetch starts early, so that fetching and computing overlap.
@@ -185,6 +188,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
   @Override
   public void releaseShuffle(StageId shuffleId) {
     shuffle.getStore().releaseShuffle(shuffleId);
+    environment.directories().getDiskSpace().forgetStage(shuffleId);
   }
 
   @Override
@@ -210,12 +214,22 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
   }
 
   @Override
+  public DiskStatus getDiskStatus() {
+    return environment.directories().describeSpace(environment.cache());
+  }
+
+  @Override
+  public void pinLayouts(Set<String> layoutIds) {
+    environment.cache().pinLayouts(layoutIds);
+  }
+
+  @Override
   public ResourceUsage getResourceUsage() {
     DataDirectories directories = environment.directories();
     return new ResourceUsage(
         environment.memoryPool().getReservedBytes(),
         directories.getDiskSpace().getUsedBytes(),
-        directories.isSpaceLow(environment.cache().getUsedBytes()),
+        directories.isSpaceLow(),
         directories.getDiskSpace().isLimitedByOtherFiles(),
         directories.getDiskSpace().getShortage());
   }

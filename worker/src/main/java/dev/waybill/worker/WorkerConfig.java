@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param advertisedHost the host at which other workers reach the shuffle port
  * @param shufflePort the port to bind, or 0 for any
  * @param memoryBytes the budget of the whole process, which {@link WorkerMemory} divides
- * @param diskLimitBytes the limit of shuffle and spill files, or {@link #NO_DISK_LIMIT}
+ * @param diskLimitBytes the limit of shuffle files, spill files and the cache, or {@link
+ *     #NO_DISK_LIMIT}
  * @param cacheBytes the limit of cached data, or {@link #NO_DISK_LIMIT}
  * @param fetchLogFile the file to which {@link FetchLog} appends, or null for none
  */

@@ -34,6 +34,9 @@ public final class WorkerServer implements AutoCloseable {
               DataDirectories.open(config.dataDirectories(), config.diskLimitBytes()));
       shuffle = startShuffle(config, memory, directories);
 
+      directories
+          .getDiskSpace()
+          .attachStore(new StoreOverflow(store, config.dataDirectories(), this::getIncarnation));
       ContentCache cache =
           resources.addResource(new WorkerCache(config, memory, directories)).getCache();
       ObjectStores.preloadClient(store.getUri());
@@ -63,7 +66,7 @@ public final class WorkerServer implements AutoCloseable {
               ProcessHandle.current().pid(),
               config.dataDirectories().getFirst().toAbsolutePath().toString(),
               config.cacheBytes() == 0 ? 0 : cache.getCacheId(),
-              cache.getCapacityBytes());
+              config.cacheBytes());
       coordinator =
           resources.addResource(
               new CoordinatorClient(

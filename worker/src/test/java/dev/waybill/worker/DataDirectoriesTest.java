@@ -40,7 +40,7 @@ class DataDirectoriesTest {
       var spillFiles = new SpillFiles(directory, new StageId(1), () -> {});
       Path file = Files.createFile(spillFiles.createPath());
       spillFiles.recordBytes(600);
-      assertThat(directory.isSpaceLow(0)).isTrue();
+      assertThat(directory.isSpaceLow()).isTrue();
       assertThatThrownBy(() -> spillFiles.recordBytes(401)).hasMessageContaining("1001 bytes");
 
       spillFiles.close();

@@ -78,7 +78,7 @@ public final class WorkerCommand implements Callable<Integer> {
       names = "--disk-limit",
       paramLabel = "SIZE",
       converter = Converters.ByteSize.class,
-      description = "Limit of shuffle and spill files (default: none)")
+      description = "Limit of shuffle files, spill files and the cache (default: none)")
   long diskLimitBytes = WorkerConfig.NO_DISK_LIMIT;
 
   @Option(

@@ -25,7 +25,11 @@ public enum Metric {
   STAGES_REUSED(true, "Stages that a query shared with an earlier query"),
   BUCKETS_RECOMPUTED(true, "Lost buckets that were recomputed without restarting their queries"),
   STAGES_WIDENED(true, "Slow stages that were restarted with more tasks"),
-  QUERIES_PAUSED(true, "Times that a query gave up its outputs because a disk was full"),
+  DISK_WAITS(true, "Times that a query began to wait for disk space, keeping its outputs"),
+  OFFLOADED_BYTES(true, "Bytes of shuffle files that a full worker moved to the store"),
+  LAYOUTS_EVICTED(true, "Shared tables whose unused buckets were deleted"),
+  RESERVED_DISK_BYTES(false, "Disk space that buckets and running queries hold or have reserved"),
+  DISK_CAPACITY_BYTES(false, "Disk space of all workers for shuffles, spills and caches"),
 
   TASKS_STOLEN(true, "Scan tasks launched on another worker than their preferred one"),
   REDUCE_TASKS_LAUNCHED(true, "Attempts of tasks that read only shuffles"),

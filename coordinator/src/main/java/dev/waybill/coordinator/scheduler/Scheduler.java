@@ -27,6 +27,7 @@ import dev.waybill.coordinator.scheduler.lifecycle.ResultCleaner;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.IndexRequests;
+import dev.waybill.coordinator.scheduler.worker.OffloadCleaner;
 import dev.waybill.coordinator.scheduler.worker.WorkerChannel;
 import dev.waybill.coordinator.scheduler.worker.WorkerPool;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
@@ -80,7 +81,7 @@ public final class Scheduler implements ConnectionListener {
   private final ConnectivityMonitor connectivity;
   private final SlowSourceDetector slowSources;
   private final IndexRequests indexRequests;
-  private final DiskArbiter diskArbiter;
+  private final OffloadCleaner offloadCleaner;
   private final TaskOutcomeHandler outcomes;
   private final SuspectSources suspectSources;
   private final QueryHistory history;
@@ -107,8 +108,11 @@ public final class Scheduler implements ConnectionListener {
     connectivity = new ConnectivityMonitor(context, workers);
     indexRequests = new IndexRequests(context, workers);
     slowSources = new SlowSourceDetector(context, workers);
-    diskArbiter = new DiskArbiter(context, stages);
+
     suspectSources = new SuspectSources(context, workers, launcher, stages);
+
+    offloadCleaner = new OffloadCleaner(context, workers);
+    var diskArbiter = new DiskArbiter(stages);
     outcomes =
         new TaskOutcomeHandler(
             context,
@@ -210,7 +214,7 @@ public final class Scheduler implements ConnectionListener {
     slowSources.onTick();
     suspectSources.onTick();
     outcomes.onTick();
-    diskArbiter.onTick();
+    offloadCleaner.onTick();
     shortQueries.onTick();
     indexRequests.onTick();
     workers.forEachChannel(WorkerChannel::flushLazyFrames);
@@ -237,6 +241,7 @@ public final class Scheduler implements ConnectionListener {
     stages.retireStages();
     List<QueryExecution> executions = queries.getExecutions();
     launcher.shares.updatePools(executions, workers.getClusterShape().slotCount());
+    stages.disks.refreshReservations(executions);
     dispatcher.dispatchTasks(executions);
     shortQueries.dispatchTasks(executions);
     unflushedConnections.forEach(Connection::flush);
@@ -280,6 +285,8 @@ public final class Scheduler implements ConnectionListener {
       metrics.put(metric, context.getCounter(metric));
     }
     metrics.putAll(queries.runs.getMetrics());
+    metrics.put(Metric.RESERVED_DISK_BYTES, stages.disks.getReservedBytes());
+    metrics.put(Metric.DISK_CAPACITY_BYTES, stages.disks.getCapacityBytes());
     metrics.put(Metric.WORKERS, (long) workers.getWorkers().size());
     metrics.put(Metric.RUNNING_QUERIES, (long) queries.getAdmittedCount());
     metrics.put(
@@ -327,7 +334,6 @@ public final class Scheduler implements ConnectionListener {
         workers.handleHeartbeat(
             channel, worker, heartbeat, heartbeat.getIsDraining() && isUnused(worker));
         outcomes.handleWaits(worker, heartbeat);
-        diskArbiter.resolveShortage(worker);
       }
       case REGISTRATION, BODY_NOT_SET -> workers.closeChannel(channel);
     }

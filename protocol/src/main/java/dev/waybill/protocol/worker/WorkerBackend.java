@@ -7,10 +7,12 @@ import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.protocol.AttemptId;
 import dev.waybill.protocol.StoreKeys;
+import dev.waybill.protocol.message.DiskStatus;
 import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.protocol.message.StoreToken;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -96,6 +98,14 @@ public interface WorkerBackend {
   default List<Long> measureCpuMillis() {
     return List.of();
   }
+
+  /** The default describes a worker whose disk space is unlimited. */
+  default DiskStatus getDiskStatus() {
+    return DiskStatus.newBuilder().setLimitBytes(1L << 46).setFreeBytes(1L << 46).build();
+  }
+
+  /** Replaces the layouts whose buckets the cache must not evict. */
+  default void pinLayouts(Set<String> layoutIds) {}
 
   /** Returns the counters so far of the attempts that have run for a heartbeat interval. */
   default Map<AttemptId, TaskOutcome.Succeeded> measureRunningTasks() {

@@ -6,6 +6,7 @@ package dev.waybill.protocol.worker;
  * @param host the advertised host of the shuffle port
  * @param memoryBytes the memory available to the operators of all tasks
  * @param cacheId identifies the table cache across restarts, or 0 if the worker has none
+ * @param cacheBytes the limit of that cache
  */
 public record WorkerProperties(
     String host,

@@ -164,6 +164,7 @@ public final class WorkerSession implements ConnectionListener {
                               .collect(
                                   Collectors.toMap(
                                       entry -> entry.getKey().value(), Map.Entry::getValue)))
+                      .setDiskStatus(backend.getDiskStatus())
                       .setIsDiskShared(usage.isDiskShared())
                       .setIsDiskLow(usage.isDiskLow())));
     }
@@ -279,6 +280,7 @@ public final class WorkerSession implements ConnectionListener {
                 .setMemoryBytes(properties.memoryBytes())
                 .setCacheId(properties.cacheId())
                 .setCacheBytes(properties.cacheBytes())
+                .setDiskStatus(backend.getDiskStatus())
                 .setProcessId(properties.processId())
                 .setDataDirectory(properties.dataDirectory())
                 .addAllHeldStageIds(heldStageIds.stream().map(StageId::value).toList()));
@@ -322,6 +324,8 @@ public final class WorkerSession implements ConnectionListener {
         heldStageIds.add(new StageId(message.getLaunchTasks().getStageId()));
         taskCommands.launchTasks(message.getLaunchTasks());
       }
+      case PINNED_LAYOUTS ->
+          backend.pinLayouts(Set.copyOf(message.getPinnedLayouts().getLayoutIdsList()));
       case CANCEL_TASK -> taskCommands.cancelTask(message.getCancelTask());
       case PROBE_REQUEST -> taskCommands.probePeers(message.getProbeRequest());
       case INDEX_REQUEST -> taskCommands.serveIndexRequest(message.getIndexRequest());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.waybill.metadata.FetchActivity;
 import dev.waybill.protocol.message.CoordinatorMessage;
+import dev.waybill.protocol.message.DiskStatus;
 import dev.waybill.protocol.message.LeaderAnnouncement;
 import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.protocol.message.StoreToken;
@@ -119,6 +120,7 @@ class WorkerSessionTest {
                   case "hasStoreToken" -> ((StoreToken) arguments[0]).getKey().startsWith("own/");
                   case "readClusterId", "getCrashReportId" -> "id";
                   case "readStoreOrigin" -> StoreOrigin.getDefaultInstance();
+                  case "getDiskStatus" -> DiskStatus.getDefaultInstance();
                   case "getIncarnation" -> new UUID(1, 1);
                   case "pollFetchActivity" -> FetchActivity.NONE;
                   case "measureCpuMillis" -> List.of();

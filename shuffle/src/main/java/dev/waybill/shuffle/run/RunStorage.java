@@ -99,10 +99,7 @@ public final class RunStorage {
     files.forEach(file ->
         resources
             .deletionExecutor()
-            .execute(() -> {
-              file.deleteFile();
-              resources.diskSpace().releaseBytes(stageId, file.getLength());
-            }));
+            .execute(() -> resources.diskSpace().deleteFile(file, stageId)));
   }
 
   private @Nullable Run storeRun(EncodedRun run, boolean allowsFile) {
@@ -168,11 +165,16 @@ public final class RunStorage {
     try {
       synchronized (this) {
         long maxFileBytes = Math.max(STANDARD_FILE_BYTES, totalFileBytes / FILE_GROWTH_DIVISOR);
-        if (files.isEmpty() || files.getLast().getLength() + length > maxFileBytes) {
+        address =
+            files.isEmpty() || files.getLast().getLength() + length > maxFileBytes
+                ? FileByteStore.SEALED
+                : files.getLast().reserveRange(length);
+        if (address == FileByteStore.SEALED) {
           files.add(FileByteStore.createFile(space.createPath(SUBDIRECTORY, EXTENSION)));
+          address = files.getLast().reserveRange(length);
+          space.addFile(files.getLast(), stageId);
         }
         file = files.getLast();
-        address = file.reserveRange(length);
         totalFileBytes += length;
       }
     } catch (RuntimeException | Error e) {

@@ -5,7 +5,7 @@ package dev.waybill.sql.cost;
  *
  * @param slotCount the task slots of all workers together
  * @param workerMemoryBytes the memory that operators may reserve on the smallest worker
- * @param cacheBytes the capacity of all workers' caches when they started
+ * @param cacheBytes the disk space of all workers that buckets may use
  */
 public record ClusterShape(
     int workerCount, int slotCount, long workerMemoryBytes, long cacheBytes, int hostCount) {

@@ -28,6 +28,25 @@ public record CacheKey(long high, long low, String sourceUri) {
         HexFormat.fromHexDigitsToLong(hexDigits, DIGITS_PER_WORD, 2 * DIGITS_PER_WORD));
   }
 
+  /** Returns this key for an entry that {@link ContentCache#pinLayouts} pins with its layout. */
+  public CacheKey withLayout(String layoutId) {
+    return new CacheKey(
+        ((long) computeLayoutTag(layoutId) << Integer.SIZE) | (high >>> Integer.SIZE),
+        low,
+        sourceUri);
+  }
+
+  /**
+   * The tag is a part of the key, so it survives restarts and copies. A collision only pins more.
+   */
+  int getLayoutTag() {
+    return (int) (high >>> Integer.SIZE);
+  }
+
+  static int computeLayoutTag(String layoutId) {
+    return of("layout", layoutId).getLayoutTag();
+  }
+
   public CacheKey withSourceUri(String uri) {
     return new CacheKey(high, low, uri);
   }

@@ -1,5 +1,6 @@
 package dev.waybill.storage.cache;
 
+import com.google.common.collect.Maps;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.thread.TaskState;
@@ -9,14 +10,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongUnaryOperator;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * synchronized, and a failure of the disk only causes misses.
  *
  * <p>Callers report each use of a key with {@link #recordAccess}, hit or miss. The {@link
- * CachePolicy} admits keys by those uses, and the least recently used entries are evicted.
+ * CachePolicy} admits keys by those uses, and the least recently used entries are evicted. The
+ * entries of {@link #pinLayouts pinned layouts} are never evicted.
  */
 public final class ContentCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(ContentCache.class);
@@ -40,26 +43,28 @@ public final class ContentCache {
 
   private static final int FILE_SYSTEM_BLOCK_BYTES = 4096;
 
-  /** Long enough for the next run of a daily batch. */
-  private static final Duration PLANNED_RETENTION = Duration.ofHours(36);
-
   private final CacheDirectory directory;
-  private final LongUnaryOperator capacityFunction;
+  private final CacheSpace space;
   private final int maxEntryCount;
   private final CachePolicy policy;
   private final long cacheId;
   private final DiskCongestion congestion = new DiskCongestion(System.nanoTime());
 
-  /** The file size of each entry, least recently used first. */
+  /** The file size of each unpinned entry, least recently used first. */
   private final LinkedHashMap<CacheKey, Long> entries =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-  /** The time of the last use of each key that plans rely on, oldest first. */
-  private final LinkedHashMap<CacheKey, Long> plannedUseNanos = new LinkedHashMap<>();
-
+  private final Map<CacheKey, Long> pinnedEntries = new HashMap<>();
+  private final Map<Integer, Long> pinnedBytesByTag = new HashMap<>();
   private final Map<CacheKey, CompletableFuture<Boolean>> pendingWrites = new HashMap<>();
+  private Set<String> pinnedLayoutIds = Set.of();
 
-  private long usedBytes;
+  /** Includes the writes in progress. It is read without the lock. */
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  /** The part of {@link #usedBytes} in pinned entries and in the writes of planned entries. */
+  private final AtomicLong pinnedBytes = new AtomicLong();
+
   private long capacityBytes;
   private boolean hasLoggedFailure;
 
@@ -68,11 +73,9 @@ public final class ContentCache {
    *
    * @param namespace identifies the code that computes the values. Entries of another are deleted
    * @param indexBytes the heap memory that the index may use, which bounds the number of entries
-   * @param capacityFunction returns the disk space that the cache may use, given what it uses
    */
-  public ContentCache(
-      Path root, String namespace, long indexBytes, LongUnaryOperator capacityFunction) {
-    this.capacityFunction = capacityFunction;
+  public ContentCache(Path root, String namespace, long indexBytes, CacheSpace space) {
+    this.space = space;
     directory = new CacheDirectory(root, namespace);
     maxEntryCount = Math.clamp(indexBytes / INDEX_BYTES_PER_ENTRY, 1, Integer.MAX_VALUE);
     policy = new CachePolicy(maxEntryCount, congestion);
@@ -90,17 +93,46 @@ public final class ContentCache {
     return cacheId;
   }
 
-  public synchronized long getUsedBytes() {
-    return usedBytes;
+  public long getUsedBytes() {
+    return usedBytes.get();
   }
 
-  public synchronized long getCapacityBytes() {
-    return capacityBytes;
+  /** Returns the part of {@link #getUsedBytes} that cannot be evicted. */
+  public long getPinnedBytes() {
+    return pinnedBytes.get();
   }
 
-  /** Evaluates the capacity function again, and evicts the entries that no longer fit. */
+  /** Returns the size of the entries of each pinned layout. */
+  public synchronized Map<String, Long> getPinnedBytesByLayout() {
+    return Maps.toMap(
+        pinnedLayoutIds, id -> pinnedBytesByTag.getOrDefault(CacheKey.computeLayoutTag(id), 0L));
+  }
+
+  /**
+   * Replaces the layouts whose present and future entries are never evicted; see {@link
+   * CacheKey#withLayout}. The entries of a layout that is no longer pinned are evicted first.
+   */
+  public synchronized void pinLayouts(Set<String> layoutIds) {
+    pinnedLayoutIds = Set.copyOf(layoutIds);
+    Set<Integer> tags =
+        layoutIds.stream().map(CacheKey::computeLayoutTag).collect(Collectors.toSet());
+    Map<CacheKey, Long> movedEntries = new HashMap<>();
+    movedEntries.putAll(Maps.filterKeys(entries, key -> tags.contains(key.getLayoutTag())));
+    movedEntries.putAll(Maps.filterKeys(pinnedEntries, key -> !tags.contains(key.getLayoutTag())));
+    movedEntries.keySet().forEach(this::removeFromIndex);
+    pinnedBytesByTag.keySet().retainAll(tags);
+    tags.forEach(tag -> pinnedBytesByTag.putIfAbsent(tag, 0L));
+    movedEntries.forEach((key, fileSize) -> {
+      addEntry(key, fileSize);
+      if (!tags.contains(key.getLayoutTag())) {
+        entries.putFirst(key, fileSize);
+      }
+    });
+  }
+
+  /** Computes the capacity again, and evicts the entries that no longer fit. */
   public void refreshCapacity() {
-    long newCapacityBytes = Math.max(0, capacityFunction.applyAsLong(getUsedBytes()));
+    long newCapacityBytes = Math.max(0, space.computeCapacity(getUsedBytes()));
     synchronized (this) {
       capacityBytes = newCapacityBytes;
     }
@@ -126,22 +158,22 @@ public final class ContentCache {
   }
 
   public synchronized boolean isFull() {
-    return usedBytes >= capacityBytes - capacityBytes / 64 || entries.size() >= maxEntryCount;
+    return getUsedBytes() >= capacityBytes - capacityBytes / 64 || getEntryCount() >= maxEntryCount;
   }
 
   public synchronized boolean containsEntryOrWrite(CacheKey key) {
-    return entries.containsKey(key) || pendingWrites.containsKey(key);
+    return containsEntry(key) || pendingWrites.containsKey(key);
   }
 
   public synchronized boolean containsEntry(CacheKey key) {
-    return entries.containsKey(key);
+    return entries.containsKey(key) || pinnedEntries.containsKey(key);
   }
 
   /** Returns a reader, which stays valid if the entry is evicted, or null after a miss. */
   public @Nullable EntryReader openEntry(CacheKey key) {
     Long fileSize;
     synchronized (this) {
-      fileSize = entries.get(key);
+      fileSize = pinnedEntries.getOrDefault(key, entries.get(key));
     }
     try {
       return fileSize == null
@@ -154,16 +186,16 @@ public final class ContentCache {
   }
 
   /** Starts a write, or returns null if the key is cached, being written or not admitted. */
-  public @Nullable EntryWriter createEntry(CacheKey key) {
-    return createEntry(key, false);
+  public synchronized @Nullable EntryWriter createEntry(CacheKey key) {
+    return !containsEntryOrWrite(key) && admitsKey(key) ? startWrite(key, false) : null;
   }
 
-  private synchronized @Nullable EntryWriter createEntry(CacheKey key, boolean isAlwaysAdmitted) {
-    if (containsEntryOrWrite(key) || !(isAlwaysAdmitted || admitsKey(key))) {
+  private synchronized @Nullable EntryWriter startWrite(CacheKey key, boolean isPlanned) {
+    if (containsEntryOrWrite(key)) {
       return null;
     }
     pendingWrites.put(key, new CompletableFuture<>());
-    return new EntryWriter(this, key, directory);
+    return new EntryWriter(this, key, directory, isPlanned);
   }
 
   /** Waits until the write of {@code key} that is in progress, if any, has ended. */
@@ -181,7 +213,7 @@ public final class ContentCache {
 
   /** Stores an empty value, whatever the policy says. */
   public void putMarker(CacheKey key) {
-    try (EntryWriter writer = createEntry(key, true)) {
+    try (EntryWriter writer = startWrite(key, false)) {
       if (writer != null) {
         writer.commit();
       }
@@ -199,38 +231,23 @@ public final class ContentCache {
   }
 
   /**
-   * Like {@link #createEntry} for a value that the planner expects to be read again: a full cache
-   * admits it.
+   * Like {@link #createEntry} for an entry of a layout. It is always admitted, evicts unpinned
+   * entries, and waits for disk space.
    */
   public @Nullable EntryWriter createPlannedEntry(CacheKey key) {
-    recordPlannedUse(key);
-    return createEntry(key, true);
-  }
-
-  /**
-   * Records that a plan relies on {@code key}. Its loss would repeat a whole shuffle, so for some
-   * time it is evicted after all other entries.
-   */
-  public synchronized void recordPlannedUse(CacheKey key) {
-    plannedUseNanos.putLast(key.withSourceUri(""), System.nanoTime());
-    if (plannedUseNanos.size() > maxEntryCount) {
-      plannedUseNanos.pollFirstEntry();
-    }
+    return startWrite(key, true);
   }
 
   public void removeEntry(CacheKey key) {
-    synchronized (this) {
-      Long fileSize = entries.remove(key);
-      if (fileSize == null) {
-        return;
-      }
-      usedBytes -= getDiskBytes(fileSize);
+    if (removeFromIndex(key)) {
+      deleteFile(directory.getEntryPath(key));
     }
-    deleteFile(directory.getEntryPath(key));
   }
 
   synchronized Map<CacheKey, Long> copyEntrySizes() {
-    return Map.copyOf(entries);
+    Map<CacheKey, Long> sizes = new HashMap<>(entries);
+    sizes.putAll(pinnedEntries);
+    return sizes;
   }
 
   /** Opens the file of an entry, from which another cache can copy it. */
@@ -253,22 +270,44 @@ public final class ContentCache {
   /** Makes room for {@code addedBytes} of a write that then has {@code totalBytes}, if they fit. */
   boolean tryReserveBytes(long addedBytes, long totalBytes) {
     synchronized (this) {
-      if (totalBytes > capacityBytes / 2) {
+      if (totalBytes > (capacityBytes - getPinnedBytes()) / 2) {
         return false;
       }
-      usedBytes += addedBytes;
+      usedBytes.addAndGet(addedBytes);
     }
     evictExcessEntries();
     return true;
   }
 
-  void finishWrite(CacheKey key, long reservedBytes, boolean isCommitted) {
+  /** Like {@link #tryReserveBytes} for a planned entry. Other files see the charge first. */
+  boolean tryReservePinnedBytes(long addedBytes) {
+    synchronized (this) {
+      if (pinnedEntries.size() >= maxEntryCount) {
+        return false;
+      }
+    }
+    boolean hasSpace = false;
+    try {
+      hasSpace = space.awaitPinnedSpace(addedBytes, pinnedBytes.addAndGet(addedBytes));
+    } finally {
+      if (hasSpace) {
+        usedBytes.addAndGet(addedBytes);
+      } else {
+        pinnedBytes.addAndGet(-addedBytes);
+      }
+    }
+    evictExcessEntries();
+    return hasSpace;
+  }
+
+  void finishWrite(CacheKey key, long reservedBytes, boolean isPlanned, boolean isCommitted) {
     CompletableFuture<Boolean> write;
     synchronized (this) {
-      usedBytes -= reservedBytes;
       if (isCommitted) {
         addEntry(key, reservedBytes);
       }
+      usedBytes.addAndGet(-reservedBytes);
+      pinnedBytes.addAndGet(isPlanned ? -reservedBytes : 0);
       write = pendingWrites.remove(key);
     }
     if (write != null) {
@@ -294,8 +333,32 @@ public final class ContentCache {
   }
 
   private synchronized void addEntry(CacheKey key, long fileSize) {
-    entries.put(key.withSourceUri(""), fileSize);
-    usedBytes += getDiskBytes(fileSize);
+    (isPinned(key) ? pinnedEntries : entries).put(key.withSourceUri(""), fileSize);
+    chargeEntry(key, getDiskBytes(fileSize));
+  }
+
+  private synchronized boolean removeFromIndex(CacheKey key) {
+    Long fileSize = (isPinned(key) ? pinnedEntries : entries).remove(key);
+    if (fileSize != null) {
+      chargeEntry(key, -getDiskBytes(fileSize));
+    }
+    return fileSize != null;
+  }
+
+  private void chargeEntry(CacheKey key, long deltaBytes) {
+    usedBytes.addAndGet(deltaBytes);
+    if (isPinned(key)) {
+      pinnedBytes.addAndGet(deltaBytes);
+      pinnedBytesByTag.merge(key.getLayoutTag(), deltaBytes, Long::sum);
+    }
+  }
+
+  private boolean isPinned(CacheKey key) {
+    return pinnedBytesByTag.containsKey(key.getLayoutTag());
+  }
+
+  private int getEntryCount() {
+    return entries.size() + pinnedEntries.size();
   }
 
   private boolean admitsKey(CacheKey key) {
@@ -305,10 +368,8 @@ public final class ContentCache {
     if (entries.isEmpty()) {
       return false;
     }
-    Map.Entry<CacheKey, Long> victim = selectVictim();
-
-    if (!plannedUseNanos.containsKey(victim.getKey())
-        && policy.isWorthStoring(key, victim.getKey())) {
+    Map.Entry<CacheKey, Long> victim = entries.firstEntry();
+    if (policy.isWorthStoring(key, victim.getKey())) {
       return true;
     }
     // An entry that once was hot must not block all admissions.
@@ -316,30 +377,13 @@ public final class ContentCache {
     return false;
   }
 
-  /** Moves the next entry to evict to the start of {@link #entries}, and returns it. */
-  private Map.Entry<CacheKey, Long> selectVictim() {
-    while (!plannedUseNanos.isEmpty()
-        && System.nanoTime() - plannedUseNanos.firstEntry().getValue()
-            > PLANNED_RETENTION.toNanos()) {
-      plannedUseNanos.pollFirstEntry();
-    }
-    for (int count = entries.size();
-        count > 0 && plannedUseNanos.containsKey(entries.firstEntry().getKey());
-        count--) {
-      Map.Entry<CacheKey, Long> planned = entries.firstEntry();
-      entries.putLast(planned.getKey(), planned.getValue());
-    }
-    return entries.firstEntry();
-  }
-
   private void evictExcessEntries() {
     List<CacheKey> victims = new ArrayList<>();
     synchronized (this) {
-      while (!entries.isEmpty() && (usedBytes > capacityBytes || entries.size() > maxEntryCount)) {
-        Map.Entry<CacheKey, Long> victim = selectVictim();
-        entries.pollFirstEntry();
-        usedBytes -= getDiskBytes(victim.getValue());
-        victims.add(victim.getKey());
+      while (!entries.isEmpty()
+          && (getUsedBytes() > capacityBytes || getEntryCount() > maxEntryCount)) {
+        victims.add(entries.firstEntry().getKey());
+        removeFromIndex(victims.getLast());
       }
     }
     victims.forEach(key -> deleteFile(directory.getEntryPath(key)));

@@ -29,6 +29,7 @@ public final class EntryWriter implements AutoCloseable {
   private final ContentCache cache;
   private final CacheKey key;
   private final CacheDirectory directory;
+  private final boolean isPlanned;
   private final ByteOutput trailer = new ByteOutput();
   private @Nullable FileChannel channel;
   private long reservedBytes;
@@ -36,8 +37,9 @@ public final class EntryWriter implements AutoCloseable {
   private boolean hasFailed;
   private boolean isFinished;
 
-  EntryWriter(ContentCache cache, CacheKey key, CacheDirectory directory) {
+  EntryWriter(ContentCache cache, CacheKey key, CacheDirectory directory, boolean isPlanned) {
     this.cache = cache;
+    this.isPlanned = isPlanned;
     this.key = key;
     this.directory = directory;
   }
@@ -110,7 +112,11 @@ public final class EntryWriter implements AutoCloseable {
   }
 
   private void writeBytes(byte[] source, int offset, int length) {
-    hasFailed = hasFailed || !cache.tryReserveBytes(length, reservedBytes + length);
+    hasFailed =
+        hasFailed
+            || !(isPlanned
+                ? cache.tryReservePinnedBytes(length)
+                : cache.tryReserveBytes(length, reservedBytes + length));
     if (hasFailed) {
       return;
     }
@@ -148,7 +154,7 @@ public final class EntryWriter implements AutoCloseable {
       if (hasFailed) {
         cache.deleteFile(directory.getTemporaryPath(key));
       }
-      cache.finishWrite(key, reservedBytes, !hasFailed);
+      cache.finishWrite(key, reservedBytes, isPlanned, !hasFailed);
     }
   }
 

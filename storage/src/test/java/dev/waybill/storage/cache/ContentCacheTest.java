@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -23,20 +24,34 @@ class ContentCacheTest {
   private long capacityBytes = 10 * ENTRY_DISK_BYTES;
 
   @Test
-  void evictsPlannedEntriesLast() {
+  void evictsPinnedEntriesOnlyAfterTheirRelease() {
+    CacheKey recoveredKey = createKey(1).withLayout("a");
+    CacheKey addedKey = createKey(2).withLayout("a");
+    assertThat(writePlannedEntry(openCache("build"), recoveredKey)).isTrue();
     ContentCache cache = openCache("build");
-    for (int id = 1; id <= 5; id++) {
-      accessValue(cache, id);
-    }
-    cache.recordPlannedUse(createKey(1));
-
-    capacityBytes = ENTRY_DISK_BYTES;
-    cache.refreshCapacity();
-    assertThat(cache.copyEntrySizes()).containsOnlyKeys(createKey(1));
+    cache.pinLayouts(Set.of("a", "b"));
+    assertThat(writePlannedEntry(cache, addedKey)).isTrue();
+    assertThat(writePlannedEntry(cache, createKey(3).withLayout("c"))).isTrue();
+    accessValue(cache, 4);
 
     capacityBytes = 0;
     cache.refreshCapacity();
+
+    assertThat(cache.copyEntrySizes()).containsOnlyKeys(recoveredKey, addedKey);
+    assertThat(cache.getPinnedBytesByLayout())
+        .isEqualTo(Map.of("a", 2L * ENTRY_DISK_BYTES, "b", 0L));
+    assertThat(writePlannedEntry(cache, createKey(5).withLayout("a"))).isFalse();
+    cache.pinLayouts(Set.of("b"));
+    cache.refreshCapacity();
     assertThat(cache.getUsedBytes()).isZero();
+    assertThat(cache.getPinnedBytes()).isZero();
+  }
+
+  private static boolean writePlannedEntry(ContentCache cache, CacheKey key) {
+    try (EntryWriter writer = cache.createPlannedEntry(key)) {
+      writer.appendFrame(createValue(0), 0, VALUE_BYTES);
+      return writer.commit();
+    }
   }
 
   @Test

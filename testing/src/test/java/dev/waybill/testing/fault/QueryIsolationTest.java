@@ -98,7 +98,7 @@ class QueryIsolationTest {
 
     queryIds.forEach(queryId -> assertWindowSucceeds(queryId, 1));
     assertThat(awaitQuery(oversizedId).error().code()).isEqualTo(ErrorCode.DISK_FULL);
-    assertThat(cluster.getService().getMetrics().get(Metric.QUERIES_PAUSED)).isPositive();
+    assertThat(cluster.getService().getMetrics().get(Metric.OUTPUTS_LOST)).isZero();
   }
 
   private void addSmallWorker(long diskLimitBytes) {

@@ -14,6 +14,7 @@ import dev.waybill.storage.cache.CacheKey;
 public record Bucket(BucketLayout layout, int index) {
   CacheKey computeKey(FileGroup group) {
     return CacheKey.of("bucket", layout.id(), group.id(), Integer.toString(index))
+        .withLayout(layout.id())
         .withSourceUri(group.source());
   }
 

@@ -130,7 +130,7 @@ public final class TaskBuckets implements AutoCloseable {
 
   private EntryReader openEntry(Bucket bucket, FileGroup group, BucketSource source) {
     CacheKey key = bucket.computeKey(group);
-    cache.recordPlannedUse(key);
+
     EntryReader entry = cache.openEntry(key);
     if (entry == null) {
       fetchMissingGroups(bucket, source);

@@ -128,6 +128,7 @@ public final class TaskBalancer {
                   && movedAttempts.size() + 1 < busyWorker.getAttemptCount());
       if (!isQueued
           || !attempt.stage().equals(stage)
+          || !launcher.disks.hasSpace(stage, idleWorker)
           || !isMovable.test(attempt)
           || !allowsOptionalAttempt(attempt)) {
         break;

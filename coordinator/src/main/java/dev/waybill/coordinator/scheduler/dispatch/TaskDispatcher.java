@@ -133,7 +133,10 @@ public final class TaskDispatcher {
       if (stage == null) {
         return;
       }
-      if (!launchNextTasks(stage, worker)) {
+      // A worker with a full disk is idle, and so the least loaded.
+      WorkerState spaciousWorker =
+          pool.findLeastLoadedMatch(candidate -> launcher.disks.hasSpace(stage, candidate));
+      if (!launchNextTasks(stage, Objects.requireNonNullElse(spaciousWorker, worker))) {
         skippedStages.add(stage);
       }
     }
@@ -141,14 +144,21 @@ public final class TaskDispatcher {
 
   /**
    * Launches tasks on the least loaded of their preferred workers, and returns false if all their
-   * queues are full. A task without an eligible preferred worker goes to {@code defaultWorker}.
+   * queues are full. A task whose preferred worker is not eligible or lacks disk space goes to
+   * {@code defaultWorker}.
    */
   private boolean launchNextTasks(StageExecution stage, WorkerState defaultWorker) {
     PendingTasks pendingTasks = stage.tasks.getPendingTasks();
     WorkerState bestWorker = null;
     int[] bestTasks = {};
     for (long cacheId : pendingTasks.getCacheIds()) {
-      WorkerState worker = Objects.requireNonNullElse(pool.findCacheOwner(cacheId), defaultWorker);
+      WorkerState owner = pool.findCacheOwner(cacheId);
+      WorkerState worker =
+          owner != null
+                  && (launcher.disks.hasSpace(stage, owner)
+                      || !launcher.disks.hasSpace(stage, defaultWorker))
+              ? owner
+              : defaultWorker;
       if (WorkerPool.hasQueueCapacity(worker)
           && (bestWorker == null || worker.getLoad() < bestWorker.getLoad())) {
         int[] taskIndexes = pendingTasks.selectFirstTasks(cacheId);

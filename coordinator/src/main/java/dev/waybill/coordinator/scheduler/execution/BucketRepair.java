@@ -109,9 +109,6 @@ final class BucketRepair {
     WaybillException failure = execution.getFailure();
     if (failure != null) {
       fail(failure);
-    } else if (execution.isPaused()) {
-      // The pause would last until the queries end that wait for this repair.
-      fail(new WaybillException(ErrorCode.DISK_FULL, "A worker has no disk space for the buckets"));
     } else if (execution.isLastStageComplete()) {
       LOGGER.info("Recomputed {} buckets of {}", bucketIndexes.size(), layout.tableUri());
       context.addToCounter(Metric.BUCKETS_RECOMPUTED, bucketIndexes.size());

@@ -3,7 +3,10 @@ package dev.waybill.coordinator.scheduler.execution;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
+import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.coordinator.state.LoggedRun;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -36,6 +39,26 @@ final class OutputRetention {
   }
 
   /**
+   * Deletes, on each of {@code lowWorkers}, the outputs of {@code stage} if they stay only for
+   * recovery.
+   */
+  void releaseOutputs(StageExecution stage, Map<Integer, WorkerState> lowWorkers) {
+    if (stage.getState().isNeeded()
+        || stage.getConsumers().stream().anyMatch(consumer -> consumer.query.mayNeedAnyStage())) {
+      return;
+    }
+    if (2 * lowWorkers.size() > workers.getWorkers().size()) {
+      // The rest would save less than half of a recomputation.
+      stage.releaseOutputs();
+    } else if (stage.discardOutputs(stage.outputs.findOutputsOn(lowWorkers.keySet())) > 0) {
+      lowWorkers.values().stream()
+          .map(WorkerState::findAttachedChannel)
+          .filter(Objects::nonNull)
+          .forEach(channel -> channel.releaseStage(stage.id));
+    }
+  }
+
+  /**
    * A query that is being planned now may have been offered a shared shuffle that was still needed.
    */
   private boolean isRetainedForPlanning(StageExecution stage) {
@@ -50,8 +73,7 @@ final class OutputRetention {
     return stage.getConsumers().stream().anyMatch(consumer -> consumer.query.mayNeedAnyStage())
         || (!stage.getConsumers().isEmpty()
             && estimateRecomputationNanos(stage)
-                >= EXPENSIVE_SHUFFLE_NANOS * workers.getClusterShape().slotCount()
-            && !workers.isAnyDiskLow());
+                >= EXPENSIVE_SHUFFLE_NANOS * workers.getClusterShape().slotCount());
   }
 
   /** Sums the task time of {@code stage} and of its transitive inputs that are released. */

@@ -23,6 +23,7 @@ import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.stage.StageStatistics;
 import dev.waybill.sql.cost.ClusterShape;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,7 +90,6 @@ public final class QueryExecution implements ConsumingQuery {
   private @Nullable WaybillException failure;
   private @Nullable SavedResult result;
   private boolean isUpdateRequested = true;
-  private boolean isPaused;
 
   QueryExecution(
       QueryId queryId,
@@ -189,15 +189,6 @@ public final class QueryExecution implements ConsumingQuery {
   }
 
   @Override
-  public void setPaused(boolean paused) {
-    isPaused = paused;
-    requestUpdate();
-    if (paused) {
-      activateStages(List.of());
-    }
-  }
-
-  @Override
   public void fail(WaybillException error) {
     if (!hasEnded()) {
       state = State.FAILED;
@@ -210,8 +201,13 @@ public final class QueryExecution implements ConsumingQuery {
     return failure;
   }
 
-  boolean isPaused() {
-    return isPaused;
+  Collection<StageConsumer> getConsumers() {
+    return stages.getConsumers();
+  }
+
+  /** Returns whether a stage that writes a shuffle has not started. */
+  boolean hasUnstartedShuffle() {
+    return plan.stages().stream().anyMatch(stage -> !stage.writesResult() && !isBound(stage));
   }
 
   boolean isLastStageComplete() {
@@ -251,7 +247,7 @@ public final class QueryExecution implements ConsumingQuery {
         startRevision();
       }
       stages.widenStages();
-      List<PlannedStage> neededStages = isPaused ? List.of() : findNeededStages();
+      List<PlannedStage> neededStages = findNeededStages();
       if (state == State.RUNNING && (shareStages(neededStages) || startStages(neededStages))) {
         requestUpdate();
       } else {

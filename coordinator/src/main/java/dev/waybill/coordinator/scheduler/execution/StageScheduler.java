@@ -10,6 +10,7 @@ import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.StageTasks;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
+import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.metadata.StageId;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.node.BucketSource;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ public final class StageScheduler {
   private static final int MAX_SHARED_ATTEMPT_COUNT = 32;
 
   public final BucketRepairs repairs;
+  public final DiskLedger disks;
 
   private final SchedulerContext context;
   private final WorkerRegistry workers;
@@ -58,6 +61,7 @@ public final class StageScheduler {
     this.launcher = launcher;
     repairs = new BucketRepairs(context, workers, this);
     retention = new OutputRetention(context, workers);
+    disks = new DiskLedger(context, workers, launcher, this);
   }
 
   /** Returns an execution that starts stages when it is updated. The caller must stop it. */
@@ -97,6 +101,10 @@ public final class StageScheduler {
         .filter(source -> source.layout().equals(layout));
   }
 
+  Collection<QueryExecution> getQueries() {
+    return queries;
+  }
+
   public Collection<StageExecution> getStages() {
     return stagesById.values();
   }
@@ -117,6 +125,7 @@ public final class StageScheduler {
   StageExecution addStage(StageId stageId, StageExecution.Definition definition) {
     var stage = new StageExecution(stageId, definition, context, workers, launcher);
     stagesById.put(stageId, stage);
+    disks.requestRefresh();
     if (stage.contentKey != null) {
       stagesByKey.put(stage.contentKey, stage);
     }
@@ -129,11 +138,22 @@ public final class StageScheduler {
 
   void onQueryStopped(QueryExecution query) {
     queries.remove(query);
+    disks.requestRefresh();
   }
 
   /** Makes the next updates check timeouts, disk space and the limits on retained outputs. */
   public void requestMaintenance() {
     repairs.removeUnusedRepairs();
+    disks.requestLayoutRefresh();
+    Map<Integer, WorkerState> lowWorkers =
+        workers.getWorkers().stream()
+            .filter(worker ->
+                worker.getHeartbeat().getIsDiskLow()
+                    || worker.getHeartbeat().getDiskShortageCount() > 0)
+            .collect(Collectors.toMap(WorkerState::getId, worker -> worker));
+    if (!lowWorkers.isEmpty()) {
+      stagesById.values().forEach(stage -> retention.releaseOutputs(stage, lowWorkers));
+    }
     queries.forEach(QueryExecution::requestUpdate);
     retirementCandidates.addAll(stagesById.values());
   }
@@ -156,7 +176,7 @@ public final class StageScheduler {
   }
 
   /** Deletes the outputs of a suspended stage. */
-  void releaseStage(StageExecution stage) {
+  private void releaseStage(StageExecution stage) {
     stage.releaseOutputs();
     if (stage.tryRemove()) {
       stagesById.remove(stage.id);

@@ -32,7 +32,7 @@ final class ActiveQuery {
   /** Completes when the source tables are listed. Null until the listing starts. */
   @Nullable CompletableFuture<?> listing;
 
-  /** A plan that waits until its metadata fits beside that of the running queries. */
+  /** A plan that waits until its metadata and layouts fit beside those of the running queries. */
   @Nullable ExecutablePlan pendingPlan;
 
   /** Null until the query runs. */
@@ -61,6 +61,9 @@ final class ActiveQuery {
 
   /** The time since which a copy of the store may have continued the run, or 0. */
   long inheritedRunMillis;
+
+  /** The tick at which the layouts of {@link #pendingPlan} last did not fit. */
+  long layoutRefusalMillis = -1;
 
   int conflictCount;
 

@@ -252,21 +252,29 @@ public final class QueryManager {
     query.state = state;
   }
 
-  /** Starts planned queries in submission order while their metadata fits. */
+  /** Starts planned queries in submission order while their metadata fits, if their layouts do. */
   private void startPendingPlans() {
+    long usedBytes = -1;
     for (ActiveQuery query : admittedQueries) {
       ExecutablePlan plan = query.pendingPlan;
-      if (plan == null) {
+      if (plan == null || query.layoutRefusalMillis == context.getTickMillis()) {
         continue;
       }
-      long usedBytes =
-          admittedQueries.stream()
-              .mapToLong(other ->
-                  other.execution == null ? 0 : other.execution.getPlan().estimateMetadataBytes())
-              .sum();
+      if (usedBytes < 0) {
+        usedBytes =
+            admittedQueries.stream()
+                .mapToLong(other ->
+                    other.execution == null ? 0 : other.execution.getPlan().estimateMetadataBytes())
+                .sum();
+      }
       if (usedBytes + plan.estimateMetadataBytes() > context.environment.maxMetadataBytes()) {
         return;
       }
+      if (!stages.disks.tryReserveLayouts(plan)) {
+        query.layoutRefusalMillis = context.getTickMillis();
+        continue;
+      }
+      usedBytes += plan.estimateMetadataBytes();
       query.pendingPlan = null;
       query.state = QueryState.RUNNING;
       query.execution = stages.startQuery(query.getId(), plan);

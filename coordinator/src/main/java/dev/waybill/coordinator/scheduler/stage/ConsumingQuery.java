@@ -17,9 +17,6 @@ public interface ConsumingQuery {
 
   void requestUpdate();
 
-  /** A paused query needs no stage. It recomputes the released outputs when it resumes. */
-  void setPaused(boolean paused);
-
   /** Records the first failure. The owner then stops the query. */
   void fail(WaybillException error);
 

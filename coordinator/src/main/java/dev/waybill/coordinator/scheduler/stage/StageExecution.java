@@ -67,6 +67,7 @@ public final class StageExecution {
   public final StageTasks tasks;
   public final StageOutputs outputs;
   public final StageCounters counters;
+  public final DiskGrant diskGrant;
   final byte[] definitionFrame;
 
   private final SchedulerContext context;
@@ -126,6 +127,8 @@ public final class StageExecution {
     outputs = new StageOutputs(id, layout.getTaskCount(), plan.stage().output().partitionCount());
     counters = new StageCounters(layout.getTaskCount(), context.getWallClockMillis());
     definitionFrame = encodeDefinition(id, definition, layout.getTaskCount());
+    diskGrant = new DiskGrant(tasks, outputs);
+
     inputs.forEach(input -> input.readerCount++);
   }
 
@@ -142,6 +145,7 @@ public final class StageExecution {
     return state == StageState.RUNNING
         && launchBlockCount == 0
         && !activeConsumers.isEmpty()
+        && diskGrant.allowsLaunch()
         && inputs.stream().allMatch(input -> input.outputs.isPublished());
   }
 
@@ -290,7 +294,7 @@ public final class StageExecution {
       rowLimit.addOutput(taskIndex, success.getOutputRowCount());
     }
     advance();
-    // The attempts of a canceled or paused query end only after the current batch of events.
+    // The attempts of a canceled query end only after the current batch of events.
     if (rowLimit == null
         && !activeConsumers.isEmpty()
         && !outputs.isComplete()

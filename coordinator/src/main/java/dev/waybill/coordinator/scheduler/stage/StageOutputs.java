@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -166,6 +167,12 @@ public final class StageOutputs {
     return IntStream.range(0, writers.length)
         .filter(
             index -> writers[index] != null && isSelectedWorkerId.test(writers[index].workerId()));
+  }
+
+  /** Returns the tasks whose output is on one of {@code workerIds}. */
+  public IntStream findOutputsOn(Set<Integer> workerIds) {
+    return IntStream.range(0, writers.length)
+        .filter(index -> writers[index] != null && workerIds.contains(writers[index].workerId()));
   }
 
   public boolean hasOutputOn(int workerId) {

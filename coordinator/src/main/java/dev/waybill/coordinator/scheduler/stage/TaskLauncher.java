@@ -56,6 +56,7 @@ public final class TaskLauncher {
       Collections.unmodifiableSequencedMap(new LinkedHashMap<>());
 
   public final PoolShares shares;
+  public final TaskReservations disks = new TaskReservations();
 
   private final SchedulerContext context;
   private final WorkerPool pool;
@@ -89,9 +90,12 @@ public final class TaskLauncher {
     return attemptsByWorker.getOrDefault(worker, NO_ATTEMPTS);
   }
 
-  /** Returns false if the stage's pool must wait, or if the launch cannot be encoded. */
+  /**
+   * Returns false if the stage waits for its pool or for disk space, or if the launch cannot be
+   * encoded.
+   */
   public boolean launchTasks(StageExecution stage, int[] taskIndexes, WorkerState worker) {
-    if (!shares.allowsLaunch(stage)) {
+    if (!shares.allowsLaunch(stage) || !disks.allowsLaunch(stage, worker)) {
       return false;
     }
     if (!shares.isContended()) {
@@ -157,6 +161,7 @@ public final class TaskLauncher {
     if (worker.equals(pool.findCacheOwner(stage.layout.getPreferredCacheId(taskIndexes[0])))) {
       pool.markCacheOwner(worker);
     }
+    disks.reserveTasks(stage, worker, tasks.size());
     stage.getChargedConsumer().addAttempts(tasks.size());
     if (stage.plan.writesResult()) {
       resultAttemptQueryIds.add(stage.queryId, tasks.size());

@@ -5,7 +5,6 @@ import dev.waybill.protocol.message.Registration;
 import dev.waybill.sql.cost.ClusterShape;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * What new stages can use. It includes detached workers, which after a failover are about to
@@ -13,7 +12,7 @@ import java.util.stream.Collectors;
  *
  * @param cacheIds the distinct ids of the table caches, in ascending order
  */
-record ClusterResources(ClusterShape shape, List<Long> cacheIds, boolean isAnyDiskLow) {
+record ClusterResources(ClusterShape shape, List<Long> cacheIds) {
   static ClusterResources of(Collection<WorkerState> allWorkers, long nowMillis) {
     List<WorkerState> workers =
         allWorkers.stream().filter(worker -> worker.isAvailable(nowMillis)).toList();
@@ -28,28 +27,14 @@ record ClusterResources(ClusterShape shape, List<Long> cacheIds, boolean isAnyDi
                 .filter(bytes -> bytes > 0)
                 .min()
                 .orElse(0),
-            sumCacheBytes(workers),
+            WorkerDisk.sumBytes(
+                WorkerDisk.listDisks(workers), workers.size(), WorkerDisk::cacheCapacityBytes),
             (int) workers.stream().map(worker -> worker.entry.host()).distinct().count()),
         registrations.stream()
             .map(Registration::getCacheId)
             .filter(cacheId -> cacheId != TaskLayout.NO_CACHE_ID)
             .distinct()
             .sorted()
-            .toList(),
-        allWorkers.stream().anyMatch(worker -> worker.getHeartbeat().getIsDiskLow()));
-  }
-
-  /** The workers of a host usually share a disk, and each reports all of its free space. */
-  private static long sumCacheBytes(List<WorkerState> workers) {
-    return workers.stream()
-        .collect(
-            Collectors.toMap(
-                worker -> worker.entry.host(),
-                worker -> worker.getRegistration().getCacheBytes(),
-                Math::max))
-        .values()
-        .stream()
-        .mapToLong(Long::longValue)
-        .sum();
+            .toList());
   }
 }

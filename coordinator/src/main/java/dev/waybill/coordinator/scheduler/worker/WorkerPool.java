@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.scheduler.worker;
 
+import com.google.common.collect.Iterables;
 import dev.waybill.coordinator.cluster.WorkerInfo;
 import dev.waybill.coordinator.planning.TaskLayout;
 import java.util.ArrayList;
@@ -84,6 +85,11 @@ public final class WorkerPool {
     return first == avoidedWorker && eligibleWorkers.size() > 1
         ? eligibleWorkers.higher(first)
         : first;
+  }
+
+  /** Returns the least loaded worker that {@code filter} accepts. */
+  public @Nullable WorkerState findLeastLoadedMatch(Predicate<WorkerState> filter) {
+    return Iterables.find(eligibleWorkers, filter::test, null);
   }
 
   /** Returns the eligible worker whose table cache is {@code cacheId}, if any. */

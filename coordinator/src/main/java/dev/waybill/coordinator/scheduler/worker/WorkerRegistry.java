@@ -124,10 +124,6 @@ public final class WorkerRegistry {
     return context.state.getDirectory().getLastWorkerId() > 0;
   }
 
-  public boolean isAnyDiskLow() {
-    return getResources().isAnyDiskLow();
-  }
-
   public List<Long> getCacheIds() {
     return getResources().cacheIds();
   }

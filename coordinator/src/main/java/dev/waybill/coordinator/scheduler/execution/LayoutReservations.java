@@ -1,0 +1,238 @@
+package dev.waybill.coordinator.scheduler.execution;
+
+import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.planning.ExecutablePlan;
+import dev.waybill.coordinator.planning.InputTable;
+import dev.waybill.coordinator.planning.PlannedStage;
+import dev.waybill.coordinator.scheduler.context.SchedulerContext;
+import dev.waybill.coordinator.scheduler.stage.StageExecution;
+import dev.waybill.coordinator.scheduler.worker.WorkerChannel;
+import dev.waybill.coordinator.scheduler.worker.WorkerDisk;
+import dev.waybill.coordinator.state.LoggedBuckets;
+import dev.waybill.plan.bucket.BucketLayout;
+import dev.waybill.plan.bucket.FileGroup;
+import dev.waybill.plan.node.BucketSource;
+import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.plan.stage.StageStatistics;
+import dev.waybill.protocol.message.CoordinatorMessage;
+import dev.waybill.protocol.message.PinnedLayouts;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The disk space of shared tables. Every layout that is logged as cached, or that a running query
+ * reads, is pinned on the workers. A layout that a query reads is <em>reserved</em> at its final
+ * size. The others are <em>idle</em>: they count as free space, and are evicted whole, least
+ * recently used first, when that space is really needed.
+ */
+final class LayoutReservations {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LayoutReservations.class);
+
+  /** Long enough for the next run of a daily batch. */
+  private static final long MAX_IDLE_MILLIS = TimeUnit.HOURS.toMillis(36);
+
+  /** Heartbeats show the effect of one eviction before the next. */
+  private static final long EVICTION_INTERVAL_MILLIS = 1000;
+
+  private static final double MAX_FILLED_SHARE = 0.9;
+
+  /** Fewer full workers than one in this many move files to the store instead. */
+  private static final int WORKERS_PER_FULL_WORKER = 10;
+
+  /** The groups of one layout that queries read and that are not cached. */
+  private record Reservation(Set<FileGroup> missingGroups, double estimatedRowBytes) {}
+
+  private final SchedulerContext context;
+  private final Map<BucketLayout, Reservation> reservations = new LinkedHashMap<>();
+  private final Map<String, Long> cachedBytesByLayoutId = new HashMap<>();
+  private final Map<String, Double> measuredRowBytesByLayoutId = new HashMap<>();
+  private final Map<String, Long> lastUseMillisByLayoutId = new HashMap<>();
+  private final Map<WorkerChannel, Set<String>> sentLayoutIds = new WeakHashMap<>();
+  private long nextEvictionMillis;
+
+  LayoutReservations(SchedulerContext context) {
+    this.context = context;
+  }
+
+  /** Derives all reservations again, from the plans, the log and the workers' reports. */
+  void refreshReservations(
+      Collection<QueryExecution> queries,
+      Collection<StageExecution> stages,
+      List<WorkerDisk> disks) {
+    reservations.clear();
+    queries.forEach(query -> reserveLayouts(query.getPlan()));
+    cachedBytesByLayoutId.clear();
+    for (WorkerDisk disk : disks) {
+      disk.status()
+          .getPinnedBytesByLayoutMap()
+          .forEach((id, byteCount) -> cachedBytesByLayoutId.merge(id, byteCount, Long::sum));
+    }
+    for (StageExecution stage : stages) {
+      StageStatistics statistics = stage.counters.getStatistics();
+      if (stage.plan.stage().output() instanceof StageOutput.Buckets output
+          && statistics.rowCount() > 0) {
+        measuredRowBytesByLayoutId.put(
+            output.layout().id(), (double) statistics.byteCount() / (double) statistics.rowCount());
+      }
+    }
+    List<BucketLayout> idleLayouts =
+        new ArrayList<>(context.state.getBuckets().listLayouts(context.environment.buildId()));
+    idleLayouts.removeAll(reservations.keySet());
+    reservations
+        .keySet()
+        .forEach(layout -> lastUseMillisByLayoutId.put(layout.id(), context.getTickMillis()));
+    evictIdleLayout(idleLayouts, disks);
+    pinLayouts(
+        Stream.concat(reservations.keySet().stream(), idleLayouts.stream())
+            .map(BucketLayout::id)
+            .collect(Collectors.toSet()),
+        disks);
+  }
+
+  /** Returns the final size of the reserved layouts. */
+  long sumReservedBytes() {
+    return reservations.keySet().stream().mapToLong(this::getCachedBytes).sum()
+        + sumMissingBytes(reservations);
+  }
+
+  /** Returns by how much {@link #reserveLayouts} would raise {@link #sumReservedBytes}. */
+  long computeAddedBytes(ExecutablePlan plan) {
+    Map<BucketLayout, Reservation> added = new HashMap<>();
+    addReservations(plan, added);
+    long byteCount = 0;
+    for (Map.Entry<BucketLayout, Reservation> entry : added.entrySet()) {
+      Reservation existing = reservations.get(entry.getKey());
+      if (existing == null) {
+        byteCount += getCachedBytes(entry.getKey());
+      } else {
+        entry.getValue().missingGroups().removeAll(existing.missingGroups());
+      }
+    }
+    return byteCount + sumMissingBytes(added);
+  }
+
+  void reserveLayouts(ExecutablePlan plan) {
+    addReservations(plan, reservations);
+  }
+
+  private void addReservations(ExecutablePlan plan, Map<BucketLayout, Reservation> target) {
+    for (PlannedStage stage : plan.stages()) {
+      for (BucketSource source : stage.bucketSources()) {
+        Set<String> cachedIds =
+            Set.copyOf(
+                context
+                    .state
+                    .getBuckets()
+                    .getCachedGroupIds(source.layout(), context.environment.buildId()));
+        target
+            .computeIfAbsent(
+                source.layout(),
+                layout -> new Reservation(new HashSet<>(), estimateRowBytes(layout, plan)))
+            .missingGroups()
+            .addAll(Lists.filter(source.groups(), group -> !cachedIds.contains(group.id())));
+      }
+    }
+  }
+
+  /** Until a part is shuffled, the columns are assumed to be as large as in the table's files. */
+  private static double estimateRowBytes(BucketLayout layout, ExecutablePlan plan) {
+    return plan.tables().values().stream()
+        .map(InputTable::snapshot)
+        .filter(table -> table.uri().equals(layout.tableUri()))
+        .mapToDouble(table ->
+            (double) table.files().getSizeBytes()
+                / (double) Math.max(1, table.files().getRowCount())
+                * layout.columns().size()
+                / Math.max(1, table.getFields().size()))
+        .max()
+        .orElse(0);
+  }
+
+  private long sumMissingBytes(Map<BucketLayout, Reservation> source) {
+    return (long)
+        source.entrySet().stream()
+            .mapToDouble(entry ->
+                (double) FileGroup.sumRowCounts(entry.getValue().missingGroups())
+                    * measuredRowBytesByLayoutId.getOrDefault(
+                        entry.getKey().id(), entry.getValue().estimatedRowBytes()))
+            .sum();
+  }
+
+  private long getCachedBytes(BucketLayout layout) {
+    return cachedBytesByLayoutId.getOrDefault(layout.id(), 0L);
+  }
+
+  private void evictIdleLayout(List<BucketLayout> idleLayouts, List<WorkerDisk> disks) {
+    long nowMillis = context.getTickMillis();
+    // The log lists the most recently filled layout first, which decides ties after a failover.
+    BucketLayout victim =
+        idleLayouts.reversed().stream()
+            .min(Comparator.comparingLong(this::getLastUseMillis))
+            .orElse(null);
+    if (victim == null || nowMillis < nextEvictionMillis) {
+      return;
+    }
+    long missingBytesPerWorker =
+        sumMissingBytes(reservations)
+            / Math.max(1, context.state.getDirectory().getEntries().size());
+    long fullCount =
+        disks.stream()
+            .filter(disk ->
+                exceedsShare(
+                        disk.getPinnedBytes() + missingBytesPerWorker, disk.cacheCapacityBytes())
+                    || exceedsShare(disk.status().getUnevictableBytes(), disk.capacityBytes())
+                    || disk.worker().getHeartbeat().getDiskShortageCount() > 0)
+            .filter(disk -> disk.cacheCapacityBytes() > 0)
+            .count();
+    if (fullCount * WORKERS_PER_FULL_WORKER > context.state.getDirectory().getEntries().size()
+        || nowMillis - getLastUseMillis(victim) > MAX_IDLE_MILLIS) {
+      LOGGER.info(
+          "Deleting {} bytes of unused buckets of {}", getCachedBytes(victim), victim.tableUri());
+      context.appendRecord(
+          LoggedBuckets.createRecord(victim, List.of(), List.of(), context.environment.buildId()));
+      context.addToCounter(Metric.LAYOUTS_EVICTED, 1);
+      idleLayouts.remove(victim);
+      nextEvictionMillis = nowMillis + EVICTION_INTERVAL_MILLIS;
+    }
+  }
+
+  private static boolean exceedsShare(long byteCount, long capacityBytes) {
+    return (double) byteCount > MAX_FILLED_SHARE * (double) capacityBytes;
+  }
+
+  private long getLastUseMillis(BucketLayout layout) {
+    return lastUseMillisByLayoutId.getOrDefault(layout.id(), 0L);
+  }
+
+  private void pinLayouts(Set<String> layoutIds, List<WorkerDisk> disks) {
+    lastUseMillisByLayoutId.keySet().retainAll(layoutIds);
+    measuredRowBytesByLayoutId.keySet().retainAll(layoutIds);
+    for (WorkerDisk disk : disks) {
+      WorkerChannel channel = disk.worker().findAttachedChannel();
+      if (channel != null
+          && !layoutIds.equals(
+              Objects.requireNonNullElse(
+                  sentLayoutIds.put(channel, layoutIds),
+                  disk.status().getPinnedBytesByLayoutMap().keySet()))) {
+        channel.sendMessage(
+            CoordinatorMessage.newBuilder()
+                .setPinnedLayouts(PinnedLayouts.newBuilder().addAllLayoutIds(layoutIds)));
+      }
+    }
+  }
+}
