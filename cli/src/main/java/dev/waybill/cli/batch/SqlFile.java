@@ -16,16 +16,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One statement of a batch. An unreadable file has an error, which fails only its statement. */
 record SqlFile(Path path, RunRequest.Statement statement) {
-  private static final String EXTENSION = ".sql";
+  private static final Pattern EXTENSION = Pattern.compile("(?i)\\.[sh]ql$");
   private static final long MAX_FILE_BYTES = 8 << 20;
   private static final int PREFIX_BYTES = 16 << 10;
 
-  /** Loads the given files and the {@code *.sql} files directly in the given directories. */
+  /**
+   * Loads the given files and the {@code *.sql} and {@code *.hql} files directly in the given
+   * directories.
+   */
   static List<SqlFile> loadFiles(List<Path> paths) {
     return readFiles(paths, /* isRecursive= */ false);
   }
@@ -83,16 +87,12 @@ record SqlFile(Path path, RunRequest.Statement statement) {
   }
 
   private static boolean hasExtension(Path path) {
-    return path.getFileName().toString().toLowerCase(Locale.ROOT).endsWith(EXTENSION);
+    return EXTENSION.matcher(path.getFileName().toString()).find();
   }
 
   private static SqlFile readFile(Path path, String namePrefix) {
     String fileName = path.getFileName().toString();
-    String name =
-        namePrefix
-            + (hasExtension(path)
-                ? fileName.substring(0, fileName.length() - EXTENSION.length())
-                : fileName);
+    String name = namePrefix + EXTENSION.matcher(fileName).replaceFirst("");
     try {
       return new SqlFile(path, new RunRequest.Statement(name, readSql(path), null));
     } catch (WaybillException e) {

@@ -8,6 +8,7 @@ import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.ParameterValue;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.RunRequest;
+import dev.waybill.sql.frontend.parser.Variables;
 import dev.waybill.storage.store.Locations;
 import dev.waybill.storage.table.ExternalCatalogs;
 import java.util.Collection;
@@ -23,6 +24,12 @@ import picocli.CommandLine.Option;
 public final class StatementOptions {
   @Option(names = "--param", paramLabel = "NAME=VALUE", description = "Binds :NAME as a value")
   Map<String, String> parameters = new LinkedHashMap<>();
+
+  @Option(
+      names = {"-d", "--define", "--hivevar"},
+      paramLabel = "NAME=VALUE",
+      description = "Replaces $${NAME} with the text VALUE")
+  Map<String, String> definitions = new LinkedHashMap<>();
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Query setting")
   Map<String, String> settings = new LinkedHashMap<>();
@@ -49,6 +56,7 @@ public final class StatementOptions {
   public void validateSettings() {
     try {
       var _ = createSettings();
+      var _ = createVariables();
     } catch (WaybillException e) {
       throw new UsageException(e.getMessage());
     }
@@ -60,6 +68,10 @@ public final class StatementOptions {
     changed.put(key, value);
     var _ = DialectOptions.of(changed);
     settings.put(key, value);
+  }
+
+  public Variables createVariables() {
+    return new Variables(definitions);
   }
 
   public DialectOptions getDialect() {
@@ -92,7 +104,9 @@ public final class StatementOptions {
           concurrency,
           ParameterValue.ofUntyped(parameters),
           createSettings(),
-          getAbsoluteTables());
+          getAbsoluteTables(),
+          RunRequest.Repetition.DEFAULT,
+          definitions);
     } catch (WaybillException e) {
       throw new UsageException(e.getMessage());
     }

@@ -15,6 +15,7 @@ import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryResult;
 import dev.waybill.sql.frontend.SessionStatements;
 import dev.waybill.sql.frontend.SqlFrontend;
+import dev.waybill.sql.frontend.parser.Variables;
 import dev.waybill.storage.scan.ParquetFiles;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
@@ -33,6 +34,7 @@ final class StatementRunner {
 
   private final WaybillClient client;
   private final StatementOptions options;
+  private final Variables variables;
   private final PrintStream output =
       new PrintStream(
           new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES),
@@ -45,6 +47,7 @@ final class StatementRunner {
   StatementRunner(WaybillClient client, StatementOptions options, OutputFormat format) {
     this.client = client;
     this.options = options;
+    variables = options.createVariables();
     this.format = format;
   }
 
@@ -101,8 +104,9 @@ final class StatementRunner {
     Optional.ofNullable(runningQueryId).ifPresent(client::cancelQuery);
   }
 
-  private void runStatement(String sql) {
-    SessionStatements.parseSettings(sql, options.getDialect())
+  private void runStatement(String text) {
+    String sql = variables.substituteValues(text);
+    SessionStatements.parseSettings(sql, options.getDialect(), variables)
         .ifPresentOrElse(settings -> settings.forEach(options::setSetting), () -> runQuery(sql));
   }
 

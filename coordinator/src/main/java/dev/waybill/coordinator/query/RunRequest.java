@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param runId if present, statements reuse what earlier submissions with this id committed
  * @param concurrency the number of statements in flight
  * @param extraTables the URI of each table outside the data roots
+ * @param variables the value of each {@code ${name}}
  */
 public record RunRequest(
     String requestId,
@@ -25,7 +26,8 @@ public record RunRequest(
     Map<String, ParameterValue> parameters,
     QuerySettings settings,
     Map<String, String> extraTables,
-    Repetition repetition) {
+    Repetition repetition,
+    Map<String, String> variables) {
   public static final int DEFAULT_CONCURRENCY = 16;
   public static final int MAX_STATEMENT_COUNT = 10_000;
 
@@ -47,6 +49,28 @@ public record RunRequest(
     public Repetition {
       rerunNames = List.copyOf(rerunNames);
     }
+  }
+
+  /** Creates a request without variables. */
+  public RunRequest(
+      String requestId,
+      @Nullable RunId runId,
+      List<Statement> statements,
+      int concurrency,
+      Map<String, ParameterValue> parameters,
+      QuerySettings settings,
+      Map<String, String> extraTables,
+      Repetition repetition) {
+    this(
+        requestId,
+        runId,
+        statements,
+        concurrency,
+        parameters,
+        settings,
+        extraTables,
+        repetition,
+        Map.of());
   }
 
   /** Creates a request with the default {@link Repetition}. */
@@ -84,6 +108,7 @@ public record RunRequest(
     statements = List.copyOf(statements);
     parameters = Map.copyOf(parameters);
     extraTables = Map.copyOf(extraTables);
+    variables = Map.copyOf(variables);
   }
 
   public static void checkStatementCount(int statementCount) {
@@ -104,7 +129,8 @@ public record RunRequest(
         parameters,
         settings,
         extraTables,
-        newRepetition);
+        newRepetition,
+        variables);
   }
 
   public RunRequest withSettings(QuerySettings newSettings) {
@@ -116,6 +142,7 @@ public record RunRequest(
         parameters,
         newSettings,
         extraTables,
-        repetition);
+        repetition,
+        variables);
   }
 }

@@ -5,6 +5,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.RunId;
 import dev.waybill.common.setting.DialectOptions;
+import dev.waybill.common.type.ParameterValue;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.TableInfo;
@@ -18,6 +19,7 @@ import dev.waybill.coordinator.state.TemporaryNames;
 import dev.waybill.sql.frontend.ModificationKind;
 import dev.waybill.sql.frontend.SqlFrontend;
 import dev.waybill.sql.frontend.StatementNames;
+import dev.waybill.sql.frontend.parser.SparkRewrites;
 import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.sql.frontend.parser.ViewDefinition;
 import java.util.ArrayDeque;
@@ -104,7 +106,12 @@ public final class RunAnalyzer {
   public RunRecord analyzeQuery(QueryRequest query, Principal principal) {
     existingNames.addAll(query.extraTables().keySet());
     RunRecord.Builder run = RunRecords.encodeQuery(query, principal).toBuilder();
-    var statement = new RunRequest.Statement(query.name(), query.sql(), null);
+    String sql =
+        SparkRewrites.rewriteStatement(
+            query.sql(),
+            DialectOptions.of(run.getSettingsMap()),
+            ParameterValue.getTexts(query.parameters()));
+    var statement = new RunRequest.Statement(query.name(), sql, null);
     List<Scripts.Part> parts =
         List.of(Scripts.Part.of(statement, DialectOptions.of(run.getSettingsMap())));
     var scope = new TemporaryScope(run, catalog);

@@ -5,15 +5,20 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.RunId;
 import dev.waybill.common.setting.DialectOptions;
+import dev.waybill.common.type.ParameterValue;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.sql.frontend.SessionStatements;
 import dev.waybill.sql.frontend.SqlFrontend;
+import dev.waybill.sql.frontend.parser.SparkRewrites;
+import dev.waybill.sql.frontend.parser.Variables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +43,10 @@ final class Scripts {
   private Scripts() {}
 
   static List<Part> splitFiles(RunRequest request) {
+    var characterCount = new AtomicLong();
     List<Part> parts = new ArrayList<>();
     for (RunRequest.Statement file : request.statements()) {
-      parts.addAll(splitFile(file, request.settings().overrides()));
+      parts.addAll(splitFile(file, request, characterCount));
       RunRequest.checkStatementCount(parts.size());
     }
     return parts;
@@ -68,12 +74,34 @@ final class Scripts {
   }
 
   /** The last statement has the name of the file, and the others are {@code NAME#POSITION}. */
-  private static List<Part> splitFile(RunRequest.Statement file, Map<String, String> runSettings) {
+  private static List<Part> splitFile(
+      RunRequest.Statement file, RunRequest request, AtomicLong characterCount) {
+    Map<String, String> runSettings = request.settings().overrides();
+    var variables = new Variables(request.variables());
+    BiFunction<String, DialectOptions, String> expander =
+        (text, options) -> {
+          String sql =
+              SparkRewrites.rewriteStatement(
+                  variables.substituteValues(text),
+                  options,
+                  ParameterValue.getTexts(request.parameters()));
+          if (characterCount.addAndGet(sql.length() - text.length()) > RunRequest.MAX_SIZE_BYTES) {
+            throw new WaybillException(
+                ErrorCode.LIMIT_EXCEEDED,
+                "Variables add more than %d characters to the run"
+                    .formatted(RunRequest.MAX_SIZE_BYTES));
+          }
+          return sql;
+        };
     DialectOptions dialect = DialectOptions.of(runSettings);
     List<String> texts =
         file.error() == null ? SqlFrontend.splitStatements(file.sql(), dialect) : List.of();
     if (texts.size() < 2) {
-      return List.of(Part.of(file, dialect));
+      return List.of(
+          Part.of(
+              new RunRequest.Statement(
+                  file.name(), expander.apply(file.sql(), dialect), file.error()),
+              dialect));
     }
     String header =
         SqlFrontend.findLeadingComments(file.sql()).stream()
@@ -82,10 +110,11 @@ final class Scripts {
     Map<String, String> settings = new HashMap<>();
     List<Part> parts = new ArrayList<>();
     for (int index = 0; index < texts.size(); index++) {
+      String sql = expander.apply(texts.get(index), dialect);
       WaybillException error = null;
       try {
         Optional<Map<String, String>> changes =
-            SessionStatements.parseSettings(texts.get(index), dialect);
+            SessionStatements.parseSettings(sql, dialect, variables);
         if (changes.isPresent()) {
           changes.get().keySet().forEach(Scripts::checkKey);
           Map<String, String> allSettings = new HashMap<>(runSettings);
@@ -110,9 +139,7 @@ final class Scripts {
       }
       var source =
           new RunRequest.Statement(
-              file.name() + "#" + (index + 1),
-              (parts.isEmpty() ? header : "") + texts.get(index),
-              null);
+              file.name() + "#" + (index + 1), (parts.isEmpty() ? header : "") + sql, null);
       parts.add(new Part(file.name(), source, Map.copyOf(settings), dialect, error));
     }
     if (parts.isEmpty()) {

@@ -24,7 +24,8 @@ public record RunSubmission(
     @Nullable Map<String, String> settings,
     @Nullable Map<String, String> tables,
     boolean keepWrites,
-    @Nullable List<@Nullable String> rerun) {
+    @Nullable List<@Nullable String> rerun,
+    @Nullable Map<String, String> variables) {
   /** A {@link RunRequest.Statement} whose required fields may be missing. */
   public record Statement(@Nullable String name, @Nullable String sql, @Nullable String error) {}
 
@@ -40,7 +41,8 @@ public record RunSubmission(
         request.settings().overrides(),
         request.extraTables(),
         request.repetition().keepsWrites(),
-        new ArrayList<@Nullable String>(request.repetition().rerunNames()));
+        new ArrayList<@Nullable String>(request.repetition().rerunNames()),
+        request.variables());
   }
 
   public RunRequest toRequest() {
@@ -58,7 +60,8 @@ public record RunSubmission(
             keepWrites,
             rerun == null
                 ? List.of()
-                : rerun.stream().map(name -> requireNonNullElse(name, "")).toList()));
+                : rerun.stream().map(name -> requireNonNullElse(name, "")).toList()),
+        Submission.validateMap("variables", variables));
   }
 
   private static RunRequest.Statement validateStatement(@Nullable Statement statement) {

@@ -6,18 +6,30 @@ import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.sql.frontend.parser.ScriptScanner;
 import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.frontend.parser.Variables;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Translates SET and USE to the settings of the statements that follow them. */
+/** Translates SET and USE to the settings and variables of the statements that follow them. */
 public final class SessionStatements {
   private static final Pattern TIME_ZONE = Pattern.compile("(?i)SET TIME ZONE (['\"])(.+)\\1");
   private static final Pattern USE =
       Pattern.compile("(?i)USE (?:SCHEMA |DATABASE )?(?:spark_catalog\\.)?([\\w.`\"]+)");
   private static final Pattern ASSIGNMENT =
-      Pattern.compile("(?is)SET ([\\w.]+)(?: ?= ?| TO )(['\"]?)(.*)\\2");
+      Pattern.compile("(?is)SET ([\\w.:-]+)(?: ?= ?| TO )((['\"]?)(.*)\\3)");
+
+  /** The first parts of the names that are no variables. */
+  private static final Set<String> SETTING_GROUPS =
+      Stream.concat(
+              Stream.of("spark", "hive"),
+              QuerySettings.listSettings().stream()
+                  .map(setting -> setting.key().split("\\.", -1)[0]))
+          .collect(Collectors.toUnmodifiableSet());
 
   private static final Map<String, String> SPARK_KEYS =
       Map.of(
@@ -36,27 +48,37 @@ public final class SessionStatements {
           "spark\\.(executor|driver|dynamicallocation|memory|shuffle|sql\\.(adaptive|cbo))\\..+"
               + "|spark\\.sql\\.(shuffle\\.partitions|autobroadcastjointhreshold|broadcasttimeout"
               + "|files\\.(maxpartitionbytes|maxrecordsperfile)|parquet\\.compression\\.codec)"
-              + "|hive\\.exec\\.(max\\.)?dynamic\\.partition.*");
+              + "|spark\\.sql\\.((sources|orc|avro)\\.compression\\.codec|csv\\.compression"
+              + "|files\\.(opencostinbytes|(min|max)partitionnum)|(codegen|execution\\.arrow|inmemorycolumnarstorage|statistics)\\..+"
+              + "|join\\.prefersortmergejoin|optimizer\\.(dynamicpartitionpruning|runtime).*"
+              + "|parquet\\.(enablevectorizedreader|filterpushdown))"
+              + "|spark\\.(app\\.name|default\\.parallelism|(speculation|yarn|network|task|scheduler)\\b.*)"
+              + "|(spark\\.hadoop\\.)?((mapred|mapreduce|tez)\\.(?!input\\.).+|parquet\\.(compression|block\\.size)"
+              + "|hive\\.(exec\\.(?!default\\.partition).+|mapred\\.mode|enforce\\.(bucketing|sorting)"
+              + "|(auto|cbo|map|merge|mapjoin|optimize|stats|strict|tez|vectorized|execution)\\..+))");
 
   /** Spark's statements that only maintain its caches and statistics. */
   private static final Pattern TUNING_STATEMENT =
       Pattern.compile(
-          "(?i)CLEAR CACHE|(CACHE( LAZY)? TABLE|UNCACHE TABLE( IF EXISTS)?|REFRESH TABLE) [\\w.`]+"
+          "(?is)CLEAR CACHE|(CACHE( LAZY)? TABLE|UNCACHE TABLE( IF EXISTS)?|REFRESH( TABLE)?) ([\\w.`]+|'[^']*')( OPTIONS ?\\([^)]*\\))?"
               + "|ANALYZE TABLE .+ COMPUTE STATISTICS.*");
 
   private SessionStatements() {}
 
   /**
    * Returns the validated settings that {@code sql} changes, or empty if the cluster must run it.
+   * In the Spark dialect, a SET also assigns to {@code variables}.
    */
-  public static Optional<Map<String, String>> parseSettings(String sql, DialectOptions dialect) {
+  public static Optional<Map<String, String>> parseSettings(
+      String sql, DialectOptions dialect, Variables variables) {
     return ScriptScanner.findSessionStatement(sql, dialect)
         .filter(
             text -> text.matches("(?is)(SET|USE)\\b.*") || TUNING_STATEMENT.matcher(text).matches())
-        .map(text -> new QuerySettings(parseStatement(text)).overrides());
+        .map(text -> new QuerySettings(parseStatement(text, dialect, variables)).overrides());
   }
 
-  private static Map<String, String> parseStatement(String text) {
+  private static Map<String, String> parseStatement(
+      String text, DialectOptions dialect, Variables variables) {
     Matcher zone = TIME_ZONE.matcher(text);
     Matcher use = USE.matcher(text);
     Matcher assignment = ASSIGNMENT.matcher(text);
@@ -70,13 +92,19 @@ public final class SessionStatements {
       throw createRefusal(
           "SET or USE other than SET key = value, SET TIME ZONE 'zone' and USE schema");
     }
-    String key = Syntax.foldCase(assignment.group(1));
-    if (TUNING_KEY.matcher(key).matches()) {
+    String key = Syntax.foldCase(assignment.group(1)).replaceFirst("^(hiveconf|sparkconf):", "");
+    boolean isSpark = dialect.language() == DialectOptions.Language.SPARK;
+    if (isSpark) {
+      variables.setValue(assignment.group(1), assignment.group(2));
+    }
+    boolean isVariable =
+        isSpark && !(key.contains(".") && SETTING_GROUPS.contains(key.split("\\.", -1)[0]));
+    if (isVariable || TUNING_KEY.matcher(key).matches()) {
       return Map.of();
     } else if (key.matches("(spark|hive)\\..*") && !SPARK_KEYS.containsKey(key)) {
       throw createRefusal("The property " + assignment.group(1));
     }
-    return Map.of(SPARK_KEYS.getOrDefault(key, key), assignment.group(3));
+    return Map.of(SPARK_KEYS.getOrDefault(key, key), assignment.group(4));
   }
 
   private static WaybillException createRefusal(String feature) {

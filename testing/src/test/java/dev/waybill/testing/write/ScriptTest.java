@@ -204,9 +204,7 @@ class ScriptTest extends WriteFixture {
     for (String sql :
         List.of(
             "SET query.pool = other",
-            "SELECT '${day}'",
-            "FROM ${db}.t",
-            "CACHE TABLE c AS SELECT 1",
+            "SELECT IDENTIFIER('a; DROP TABLE t')",
             "CREATE TABLE t LIKE u",
             "CREATE TABLE t (a INT) LOCATION '/x'",
             "CREATE TABLE t (a INT) STORED AS orc",

@@ -36,7 +36,7 @@ statement
     : query                                                                    # queryStatement
     | EXPLAIN (ANALYZE? query | modification)                                  # explain
     | CREATE (OR REPLACE)? (GLOBAL? TEMPORARY)? (TABLE | VIEW) (IF NOT EXISTS)? name
-      (createdColumns? tableOption* AS query | '(' columnDefinitions ')' tableOption*) # create
+      (createdColumns? tableOption* AS? query | '(' columnDefinitions ')' tableOption*) # create
     | CREATE SCHEMA (IF NOT EXISTS)? name comment?                             # createSchema
     | DROP SCHEMA (IF EXISTS)? name (CASCADE | RESTRICT)?                      # dropSchema
     | ALTER (TABLE | VIEW) source=name RENAME TO target=name                   # renameObject
@@ -99,7 +99,7 @@ query: with? intersection (setOperator intersection)* (orderBy | distributeBy or
     (limit offset? | offset limit?)?;
 distributeBy: DISTRIBUTE BY expressions;
 with: WITH RECURSIVE? commonTable (',' commonTable)*;
-commonTable: identifier columnNames? AS (NOT? MATERIALIZED)? '(' query ')';
+commonTable: identifier columnNames? (AS (NOT? MATERIALIZED)?)? '(' query ')';
 setOperator: (UNION | EXCEPT) (ALL | DISTINCT)? (BY NAME)?;
 intersection: queryTerm (intersectOperator queryTerm)*;
 intersectOperator: INTERSECT (ALL | DISTINCT)?;

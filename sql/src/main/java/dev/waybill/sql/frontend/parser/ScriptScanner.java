@@ -137,7 +137,7 @@ public final class ScriptScanner {
     return token.getText().equals(";");
   }
 
-  private static Stream<Token> streamTokens(String text, DialectOptions dialect) {
+  static Stream<Token> streamTokens(String text, DialectOptions dialect) {
     SqlLexer lexer = SparkLexer.createLexer(text, dialect);
     return Stream.iterate(
         lexer.nextToken(), token -> token.getType() != Token.EOF, _ -> lexer.nextToken());

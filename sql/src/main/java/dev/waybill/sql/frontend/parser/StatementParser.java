@@ -5,8 +5,9 @@ import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.ListTokenSource;
@@ -17,6 +18,7 @@ import org.antlr.v4.runtime.atn.ParserATNSimulator;
 import org.antlr.v4.runtime.atn.PredictionContextCache;
 import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.dfa.DFA;
+import org.antlr.v4.runtime.misc.Interval;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
 
 /** Runs the generated parser within {@link SqlLimits}. Thread-safe. */
@@ -24,7 +26,8 @@ public final class StatementParser {
   private static final int MAX_CACHED_STATE_COUNT = 5000;
   private static final long HEAP_BYTES_PER_TOKEN = 400;
   private static final long HEAP_BYTES_PER_CHARACTER = 8;
-  private static final Pattern VARIABLE = Pattern.compile("\\$\\{[\\w:.-]+}");
+
+  private static final int MAX_VARIABLE_LENGTH = 256;
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private static volatile PredictionCache predictionCache = new PredictionCache();
@@ -37,7 +40,9 @@ public final class StatementParser {
     PlanningMemory.reserveBytes(HEAP_BYTES_PER_CHARACTER * sql.length());
     String text = sql.startsWith(BYTE_ORDER_MARK) ? sql.substring(1) : sql;
     // A string literal that spans lines must not depend on the line endings of its file.
-    List<Token> tokens = readTokens(text.replace("\r\n", "\n"), dialect);
+    List<Token> tokens =
+        readTokens(
+            SparkRewrites.rewriteStatement(text.replace("\r\n", "\n"), dialect, Map.of()), dialect);
     StatementContext statement;
     try {
       statement = parseTokens(tokens, PredictionMode.SLL);
@@ -84,10 +89,25 @@ public final class StatementParser {
   private static void refuseVariables(List<Token> tokens) {
     for (int index = 0; index + 1 < tokens.size(); index++) {
       String text = tokens.get(index).getText();
-      if (VARIABLE.matcher(text).find()
-          || (text.endsWith("$") && tokens.get(index + 1).getText().equals("{"))) {
+      Token token = tokens.get(index);
+      String next = tokens.get(index + 1).getText();
+      if (text.endsWith("$") && next.equals("{")) {
+        text =
+            token
+                .getInputStream()
+                .getText(
+                    Interval.of(token.getStopIndex(), token.getStopIndex() + MAX_VARIABLE_LENGTH));
+      }
+      Matcher reference = Variables.REFERENCE.matcher(text);
+      if (reference.find()) {
+        throw new SqlException(
+            ErrorCode.INVALID_QUERY,
+            token,
+            "The variable %s has no value; use --define or SET".formatted(reference.group()));
+      } else if (text.equalsIgnoreCase("identifier") && next.equals("(")) {
         throw SqlException.createUnsupported(
-            tokens.get(index), "Substitution of ${name}, instead of the parameter :name,");
+            token,
+            "IDENTIFIER of anything but string literals and named parameters that form a valid name");
       }
     }
   }
