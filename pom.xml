@@ -37,6 +37,11 @@
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <!-- Vectors are records over primitive arrays; same-build codecs write enum ordinals. -->
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
+    <!-- The static checks compile into another directory, so that they can run beside the tests. -->
+    <output.directory>target</output.directory>
+    <!-- A test class may run a cluster that uses several processors. -->
+    <forkCount>0.5C</forkCount>
+    <test.jit.options>-XX:ActiveProcessorCount=4</test.jit.options>
     <test.jvm.options>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.nio=ALL-UNNAMED</test.jvm.options>
   </properties>
 
@@ -215,6 +220,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${output.directory}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
@@ -228,9 +234,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>${test.jvm.options}</argLine>
-          <!-- A test class may run a cluster that uses several processors. -->
-          <forkCount>0.5C</forkCount>
+          <argLine>${test.jvm.options} ${test.jit.options}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <waybill.checkout>${maven.multiModuleProjectDirectory}</waybill.checkout>

@@ -9,6 +9,11 @@
   <artifactId>waybill-testing</artifactId>
   <description>Simulation, fault injection and integration tests</description>
 
+  <properties>
+    <!-- These tests run much code briefly, so C2 would use over a third of their CPU time. Server processes still use it. -->
+    <test.jit.options>-XX:ActiveProcessorCount=4 -XX:+UseParallelGC -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m</test.jit.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.waybill</groupId>

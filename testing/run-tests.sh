@@ -1,0 +1,45 @@
+#!/usr/bin/env bash
+# Installs the tools and builds Waybill, then runs the static checks and the tests of all modules at the same time. Arguments go to Maven.
+# A single Maven run would start a module's tests only after those of its dependencies.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+processor_count=$(nproc)
+maven=(./mvnw --batch-mode --no-transfer-progress "$@")
+export MAVEN_OPTS="-XX:+UseParallelGC -XX:ParallelGCThreads=4 ${MAVEN_OPTS:-}"
+mkdir -p target/logs
+declare -A names_by_process_id
+
+start_job() { # NAME COMMAND...
+  (time "${@:2}") >"target/logs/$1.log" 2>&1 &
+  names_by_process_id[$!]=$1
+  # The jobs of a small machine run one after another.
+  ((processor_count >= 8)) || wait $! || true
+}
+
+run_tests() { # FORK_COUNT MODULES CLASS_PATTERN
+  # The compile phase only lets Maven find the classes of the other modules.
+  "${maven[@]}" -Dquick -T4 --fail-at-end --projects "$2" --also-make -Dmaven.main.skip -Dmaven.resources.skip -Dmdep.skip \
+    -Dprotobuf.skip "-DforkCount=$1" "-Dtest=$3" -Dmaven.test.redirectTestOutputToFile compile surefire:test
+}
+
+testing/install-tools.sh &
+"${maven[@]}" --quiet -T1C -P '!checks' -DskipTests package
+# Outside CI, the tests that lack a tool are skipped.
+wait $! || [ "${CI-}" != true ]
+start_job cluster-tests run_tests $(((processor_count * 3 + 3) / 4)) testing 'dev/waybill/testing/**/*Test'
+start_job coordinator-tests run_tests $(((processor_count + 7) / 8)) coordinator 'dev/waybill/coordinator/**/*Test'
+start_job unit-tests run_tests 1 '!testing' '**/*Test,!dev/waybill/coordinator/**'
+start_job static-checks "${maven[@]}" -T4 -Doutput.directory=target/checks test-compile
+
+exit_status=0
+for process_id in "${!names_by_process_id[@]}"; do
+  name=${names_by_process_id[$process_id]}
+  if wait "$process_id"; then
+    grep -E 'Tests run:.*Skipped: [0-9]+$|^real' "target/logs/$name.log" | sed "s/^/$name: /"
+  else
+    exit_status=1
+    grep -vE '^\[(INFO|WARNING)\]' "target/logs/$name.log"
+    echo "$name FAILED; see target/logs/$name.log and */target/surefire-reports"
+  fi
+done
+exit $exit_status
