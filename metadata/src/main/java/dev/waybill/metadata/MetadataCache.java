@@ -44,6 +44,10 @@ public final class MetadataCache {
     tables.remove(shuffleId);
   }
 
+  public @Nullable WorkerEntry findEntry(int workerId) {
+    return entries.get(workerId);
+  }
+
   /** Returns the shared instance that equals {@code entry}. */
   public WorkerEntry internEntry(WorkerEntry entry) {
     WorkerEntry interned = entries.computeIfAbsent(entry.workerId(), _ -> entry);

@@ -2,6 +2,7 @@ package dev.waybill.protocol;
 
 import dev.waybill.metadata.LocationDelta;
 import dev.waybill.metadata.LocationTable;
+import dev.waybill.metadata.MetadataCache;
 import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.protocol.message.DirectoryEntry;
@@ -10,10 +11,13 @@ import dev.waybill.protocol.message.TableDelta;
 import dev.waybill.protocol.message.TableSnapshot;
 import dev.waybill.protocol.message.WorkerDescription;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Converts directory entries and location tables to and from their messages. */
 public final class MetadataMessages {
@@ -61,26 +65,50 @@ public final class MetadataMessages {
   }
 
   public static TableSnapshot encodeTable(LocationTable table) {
-    var message =
-        TableSnapshot.newBuilder()
-            .setShuffleId(table.getShuffleId().value())
-            .setVersion(table.getVersion())
-            .setPartitionCount(table.getPartitionCount());
+    TableSnapshot.Builder message = encodeHeader(table);
     table.getWorkers().forEach(worker -> message.addWorkers(encodeEntry(worker)));
-    for (int mapIndex = 0; mapIndex < table.getMapCount(); mapIndex++) {
-      message.addRecords(table.getRecord(mapIndex));
+    IntStream.range(0, table.getMapCount()).map(table::getRecord).forEach(message::addRecords);
+    return message.build();
+  }
+
+  /** Encodes {@code table} for a worker that has all of its directory entries. */
+  public static TableSnapshot encodeCompactTable(LocationTable table) {
+    TableSnapshot.Builder message = encodeHeader(table);
+    table.getWorkers().forEach(worker -> message.addWorkerIds(worker.workerId()));
+    int[] runEnds =
+        IntStream.rangeClosed(1, table.getMapCount())
+            .filter(end ->
+                end == table.getMapCount() || table.getRecord(end) != table.getRecord(end - 1))
+            .toArray();
+    if (2 * runEnds.length > table.getMapCount()) {
+      IntStream.range(0, table.getMapCount()).map(table::getRecord).forEach(message::addRecords);
+      return message.build();
+    }
+    int runStart = 0;
+    for (int runEnd : runEnds) {
+      message.addRecords(table.getRecord(runStart)).addRunLengths(runEnd - runStart);
+      runStart = runEnd;
     }
     return message.build();
   }
 
-  public static LocationTable decodeTable(
-      TableSnapshot message, UnaryOperator<WorkerEntry> interner) {
-    return new LocationTable(
-        new StageId(message.getShuffleId()),
-        message.getVersion(),
-        message.getPartitionCount(),
-        decodeEntries(message.getWorkersList(), interner),
-        toIntArray(message.getRecordsList()));
+  /** Decodes either encoding. The result is empty if {@code cache} lacks one of the entries. */
+  public static Optional<LocationTable> resolveTable(TableSnapshot message, MetadataCache cache) {
+    List<WorkerEntry> workers =
+        new ArrayList<>(decodeEntries(message.getWorkersList(), cache::internEntry));
+    for (int workerId : message.getWorkerIdsList()) {
+      WorkerEntry worker = cache.findEntry(workerId);
+      if (worker == null) {
+        return Optional.empty();
+      }
+      workers.add(worker);
+    }
+    return Optional.of(decodeTable(message, workers));
+  }
+
+  /** Decodes the result of {@link #encodeTable}. */
+  public static LocationTable decodeTable(TableSnapshot message) {
+    return decodeTable(message, decodeEntries(message.getWorkersList(), UnaryOperator.identity()));
   }
 
   public static TableDelta encodeDelta(LocationDelta delta) {
@@ -109,6 +137,30 @@ public final class MetadataMessages {
     int[] array = new int[values.size()];
     Arrays.setAll(array, values::get);
     return array;
+  }
+
+  private static TableSnapshot.Builder encodeHeader(LocationTable table) {
+    return TableSnapshot.newBuilder()
+        .setShuffleId(table.getShuffleId().value())
+        .setVersion(table.getVersion())
+        .setPartitionCount(table.getPartitionCount());
+  }
+
+  private static LocationTable decodeTable(TableSnapshot message, List<WorkerEntry> workers) {
+    int[] records =
+        message.getRunLengthsCount() == 0
+            ? toIntArray(message.getRecordsList())
+            : IntStream.range(0, message.getRunLengthsCount())
+                .flatMap(run ->
+                    IntStream.range(0, message.getRunLengths(run))
+                        .map(_ -> message.getRecords(run)))
+                .toArray();
+    return new LocationTable(
+        new StageId(message.getShuffleId()),
+        message.getVersion(),
+        message.getPartitionCount(),
+        workers,
+        records);
   }
 
   private static List<WorkerEntry> decodeEntries(

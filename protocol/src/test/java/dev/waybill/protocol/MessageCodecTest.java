@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.metadata.LocationDelta;
 import dev.waybill.metadata.LocationTable;
+import dev.waybill.metadata.MetadataCache;
 import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.protocol.message.TableDelta;
@@ -53,8 +54,7 @@ class MessageCodecTest {
 
       LocationTable decoded =
           MetadataMessages.decodeTable(
-              TableSnapshot.parseFrom(MetadataMessages.encodeTable(table).toByteArray()),
-              UnaryOperator.identity());
+              TableSnapshot.parseFrom(MetadataMessages.encodeTable(table).toByteArray()));
       LocationDelta delta =
           MetadataMessages.decodeDelta(
               TableDelta.parseFrom(
@@ -63,6 +63,31 @@ class MessageCodecTest {
 
       assertThat(describeTable(decoded)).isEqualTo(describeTable(table));
       assertThat(describeTable(decoded.applyDelta(delta))).isEqualTo(describeTable(next));
+    }
+  }
+
+  @Test
+  void resolvesCompactTablesFromEarlierEntries() {
+    var random = new SplittableRandom(3);
+    LocationTable source = createRandomTable(random, 1, 3000);
+    for (int runLength : List.of(1, 2, 20, 3000)) {
+      LocationTable table =
+          LocationTable.build(
+              source.getShuffleId(),
+              1,
+              7,
+              3000,
+              index -> source.getWorker(index / runLength),
+              index -> source.getAttempt(index / runLength));
+      TableSnapshot compact = MetadataMessages.encodeCompactTable(table);
+      var cache = new MetadataCache();
+
+      assertThat(MetadataMessages.resolveTable(compact, cache)).isEmpty();
+      table.getWorkers().forEach(cache::internEntry);
+
+      assertThat(describeTable(MetadataMessages.resolveTable(compact, cache).orElseThrow()))
+          .isEqualTo(describeTable(table));
+      assertThat(compact.getRecordsCount()).isLessThanOrEqualTo(3000 / runLength);
     }
   }
 

@@ -113,6 +113,16 @@ class MetadataDeliveryTest {
   }
 
   @Test
+  void sendsEachDirectoryEntryOncePerConnection() {
+    var cluster = SimulatedCluster.start(4, 1);
+
+    cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createChain(4, 100, Volume.LARGE)));
+
+    assertThat(cluster.getMetric(Metric.DIRECTORY_ENTRIES_SENT)).isEqualTo(4 * 4);
+    assertThat(cluster.getMetric(Metric.TASKS_FAILED)).isZero();
+  }
+
+  @Test
   void usesSupersededTableWithoutRecomputingIntactOutputs() {
     var cluster = SimulatedCluster.start(4, 2);
     List<Frame> heldFrames = new ArrayList<>();
@@ -228,7 +238,7 @@ class MetadataDeliveryTest {
   private static List<Frame> recordTableFrames(SimulatedCluster cluster) {
     List<Frame> frames = new ArrayList<>();
     cluster.network.interceptor =
-        frame -> frame.isCommand() && frame.bytes().length > WIDE_TASK_COUNT && !frames.add(frame);
+        frame -> frame.decodeCommand().hasTableSnapshot() && !frames.add(frame);
     return frames;
   }
 }

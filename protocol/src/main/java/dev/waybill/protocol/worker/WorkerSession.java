@@ -314,8 +314,8 @@ public final class WorkerSession implements ConnectionListener {
       case STAGE_DEFINITION -> taskCommands.defineStage(message.getStageDefinition());
       case TABLE_SNAPSHOT -> {
         heldStageIds.add(new StageId(message.getTableSnapshot().getShuffleId()));
-        metadata.putTable(
-            MetadataMessages.decodeTable(message.getTableSnapshot(), metadata::internEntry));
+        MetadataMessages.resolveTable(message.getTableSnapshot(), metadata)
+            .ifPresent(metadata::putTable);
       }
       case TABLE_DELTA ->
           metadata.applyDelta(

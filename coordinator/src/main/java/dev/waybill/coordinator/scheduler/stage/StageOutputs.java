@@ -239,7 +239,11 @@ public final class StageOutputs {
   public long getRetainedBytes() {
     long arrayBytes = (long) Integer.BYTES * writers.length;
     return 3 * arrayBytes
-        + (publishedTable == null ? 0 : arrayBytes + publishedTable.snapshot().frame().length);
+        + (publishedTable == null
+            ? 0
+            : arrayBytes
+                + publishedTable.snapshot().frame().length
+                + publishedTable.compactSnapshot().frame().length);
   }
 
   private int getNextVersion() {

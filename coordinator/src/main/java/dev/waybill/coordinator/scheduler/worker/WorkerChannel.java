@@ -3,12 +3,14 @@ package dev.waybill.coordinator.scheduler.worker;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.metadata.StageId;
+import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.protocol.FetchRange;
 import dev.waybill.protocol.message.CoordinatorMessage;
 import dev.waybill.protocol.message.LaunchTasks;
 import dev.waybill.protocol.message.TaskLaunch;
 import dev.waybill.protocol.transport.Connection;
 import dev.waybill.protocol.transport.StreamDigest;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +32,10 @@ public final class WorkerChannel {
   private final Set<StageId> definedStageIds = new HashSet<>();
   private final Set<StageId> heldStageIds = new HashSet<>();
   private final Map<StageId, Integer> tableVersions = new HashMap<>();
+
+  /** The workers whose directory entries were sent. */
+  private final BitSet sentWorkerIds = new BitSet();
+
   private long launchCount;
   private @Nullable WorkerState worker;
   private boolean isClosed;
@@ -118,6 +124,7 @@ public final class WorkerChannel {
   public void invalidateMetadata(StageId stageId, List<StageId> inputIds) {
     definedStageIds.remove(stageId);
     inputIds.forEach(tableVersions::remove);
+    sentWorkerIds.clear();
   }
 
   private void sendTable(StageId shuffleId, PublishedTable table) {
@@ -127,11 +134,20 @@ public final class WorkerChannel {
       return;
     }
     PublishedTable.Encoding encoding =
-        heldVersion != null && heldVersion == version - 1 ? table.delta() : table.snapshot();
+        heldVersion != null && heldVersion == version - 1 ? table.delta() : selectSnapshot(table);
     heldStageIds.add(shuffleId);
     context.addToCounter(Metric.TABLE_SENT_BYTES, encoding.frame().length);
     context.addToCounter(Metric.DIRECTORY_ENTRIES_SENT, encoding.directoryEntryCount());
     sendFrame(encoding.frame());
+  }
+
+  private PublishedTable.Encoding selectSnapshot(PublishedTable table) {
+    boolean hasAllEntries = true;
+    for (WorkerEntry entry : table.locations().getWorkers()) {
+      hasAllEntries &= sentWorkerIds.get(entry.workerId());
+      sentWorkerIds.set(entry.workerId());
+    }
+    return hasAllEntries ? table.compactSnapshot() : table.snapshot();
   }
 
   public void sendFrame(byte[] frame) {
