@@ -141,8 +141,8 @@ final class WriteCleanup {
     selectOwnedUris(candidateUris, locations).forEach(uri -> urisByName.put(getFileName(uri), uri));
     owner.ifPresent(
         table -> removeUsedFiles(urisByName, table, directories.getFirstSequenceNumber()));
-    if (isExternal
-        && !urisByName.values().stream().allMatch(uri -> uri.startsWith(directoryUri + "/"))) {
+    // Only files outside the directories that this write created can belong to another table.
+    if (isExternal && !urisByName.values().stream().allMatch(this::isInWriteDirectory)) {
       SharedLocations.visitOverlappingTables(
           tables.getExternalTable(directories.getExternalTableName()),
           locations,
@@ -155,6 +155,10 @@ final class WriteCleanup {
           deleteFile(uri);
           return uri;
         });
+  }
+
+  private boolean isInWriteDirectory(String uri) {
+    return directories.getUrisList().stream().anyMatch(directory -> uri.startsWith(directory + "/"));
   }
 
   private static void removeUsedFiles(

@@ -36,8 +36,6 @@ final class PresignedReads {
   private static final long REUSE_NANOS = Duration.ofMinutes(4).toNanos();
   private static final int MAX_CACHED_REQUEST_COUNT = 1024;
 
-  private static final BackoffStrategy THROTTLING_BACKOFF =
-      BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(500), Duration.ofSeconds(20));
 
   private enum Outcome {
     READ,
@@ -54,7 +52,6 @@ final class PresignedReads {
   private final Region defaultRegion;
   private final Function<Region, S3Presigner> presignerFactory;
   private final Duration attemptTimeout;
-  private final AtomicInteger throttledReadCount = new AtomicInteger();
   private final Map<Region, S3Presigner> presigners = new ConcurrentHashMap<>();
   private final Map<String, Region> regionsByBucket = new ConcurrentHashMap<>();
   private final WeightedCache<ObjectName, SignedRequest> requests =
@@ -76,38 +73,29 @@ final class PresignedReads {
   }
 
   /** Returns whether the bytes of {@code read} are now in its target. */
-  boolean tryReadRange(RangeRead read) {
+  boolean tryReadRange(RangeRead read, S3Requests bucketRequests) {
+    S3Throttle throttle = bucketRequests.getThrottle();
+    int attemptCount = 0;
     try (var _ = TaskTimer.enterState(TaskState.STORE)) {
-      Outcome outcome = sendRequest(read);
-      return (outcome == Outcome.THROTTLED ? repeatThrottledRequest(read) : outcome)
-          == Outcome.READ;
-    }
-  }
-
-  boolean isThrottled() {
-    return throttledReadCount.get() > 0;
-  }
-
-  private Outcome repeatThrottledRequest(RangeRead read) {
-    throttledReadCount.incrementAndGet();
-    try {
-      for (int attemptNumber = 2; attemptNumber <= S3Clients.MAX_ATTEMPT_COUNT; attemptNumber++) {
-        Thread.sleep(THROTTLING_BACKOFF.computeDelay(attemptNumber));
-        Outcome outcome = sendRequest(read);
-        if (outcome != Outcome.THROTTLED) {
-          return outcome;
+      while (true) {
+        Outcome outcome = bucketRequests.admitBulkRequest(() -> sendRequest(read));
+        if (outcome == Outcome.READ) {
+          throttle.recordSuccess();
         }
+        if (outcome != Outcome.THROTTLED) {
+          return outcome == Outcome.READ;
+        }
+        throttle.recordThrottling();
+        if (++attemptCount >= S3Clients.MAX_ATTEMPT_COUNT && !throttle.allowsRetry(attemptCount)) {
+          break;
+        }
+        throttle.awaitBackoff(attemptCount);
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw WaybillException.from(e);
-    } finally {
-      throttledReadCount.decrementAndGet();
     }
     throw new WaybillException(
         ErrorCode.STORE_UNAVAILABLE,
         "Cannot read s3://%s/%s: %d requests were answered with status 503 (Slow Down)"
-            .formatted(read.bucket(), read.key(), S3Clients.MAX_ATTEMPT_COUNT));
+            .formatted(read.bucket(), read.key(), attemptCount));
   }
 
   private Outcome sendRequest(RangeRead read) {

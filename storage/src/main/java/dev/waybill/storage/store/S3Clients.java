@@ -1,5 +1,6 @@
 package dev.waybill.storage.store;
 
+import java.util.concurrent.Semaphore;
 import dev.waybill.common.setting.SettingParsers;
 import java.net.URI;
 import java.time.Duration;
@@ -26,12 +27,13 @@ final class S3Clients {
 
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
-  private static final int MAX_CONNECTION_COUNT = 256;
+  private static final int MAX_CONNECTION_COUNT = 448;
+  private static final int MAX_BULK_CONNECTION_COUNT = 256;
   static final int MAX_ATTEMPT_COUNT = 4;
   private static final Map<Optional<String>, Clients> CLIENTS_BY_ENDPOINT =
       new ConcurrentHashMap<>();
 
-  private record Clients(S3Client client, PresignedReads presignedReads) {}
+  private record Clients(S3Client client, PresignedReads presignedReads, Semaphore bulkConnections, Map<String, S3Requests> requestsByBucket) {}
 
   private S3Clients() {}
 
@@ -41,6 +43,13 @@ final class S3Clients {
 
   static PresignedReads getPresignedReads() {
     return getClients().presignedReads();
+  }
+
+  static S3Requests getRequests(String bucket) {
+    Clients clients = getClients();
+    return clients
+        .requestsByBucket()
+        .computeIfAbsent(bucket, _ -> new S3Requests(clients.bulkConnections()));
   }
 
   static Optional<String> findEndpoint() {
@@ -91,7 +100,8 @@ final class S3Clients {
     }
     return new Clients(
         builder.build(),
-        new PresignedReads(httpClient, region, presignerFactory, getAttemptTimeout()));
+        new PresignedReads(httpClient, region, presignerFactory, getAttemptTimeout()),
+ new Semaphore(MAX_BULK_CONNECTION_COUNT, /* fair= */ true), new ConcurrentHashMap<>());
   }
 
   /** Returns the time after which a request is repeated, even if bytes still arrive. */

@@ -1,5 +1,6 @@
 package dev.waybill.storage.store;
 
+import dev.waybill.storage.store.S3Requests.Kind;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
@@ -50,6 +51,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** A store below a prefix of an S3 bucket. Only a process that uses it loads the AWS SDK. */
 final class S3Store implements PagedStore, FencingStore {
   private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
+  private static final int DELETION_THREAD_COUNT = 32;
 
   /** S3 Express buckets list keys in no order. */
   private static final String DIRECTORY_BUCKET_SUFFIX = "--x-s3";
@@ -120,7 +122,7 @@ final class S3Store implements PagedStore, FencingStore {
 
       @Override
       public boolean isThrottled() {
-        return S3Clients.getPresignedReads().isThrottled();
+        return S3Clients.getRequests(bucket).getThrottle().isThrottled();
       }
 
       @Override
@@ -200,7 +202,7 @@ final class S3Store implements PagedStore, FencingStore {
     ListObjectsV2Response page;
     // A truncated page can be empty, for example after many deleted versions.
     do {
-      page = sendRequest("list", prefix, client -> S3ListingParser.listObjects(client, request));
+      page = trySendRequest(Kind.BULK, "list", prefix, client -> S3ListingParser.listObjects(client, request)).orElseThrow();
       request.continuationToken(page.nextContinuationToken());
     } while (Objects.equals(page.isTruncated(), true) && page.contents().isEmpty());
     boolean isTruncated = Objects.equals(page.isTruncated(), true);
@@ -293,6 +295,20 @@ final class S3Store implements PagedStore, FencingStore {
         client -> client.deleteObject(request -> request.bucket(bucket).key(resolveKey(key))));
   }
 
+  @Override
+  public void deleteDirectory(String directory) {
+    visitPages(
+        directory,
+        null,
+        page -> {
+          var _ = BackgroundThreads.mapConcurrently(describeObjects(page), DELETION_THREAD_COUNT, object -> {
+            deleteObject(object.key());
+            return object;
+          });
+        });
+    deleteUnfinishedWrites(directory);
+  }
+
   /** Only a signature in the query string has an expiry. */
   @Override
   public void deleteObjectWithin(ObjectInfo object, Instant startTime, Duration validity) {
@@ -323,7 +339,7 @@ final class S3Store implements PagedStore, FencingStore {
             .build();
     var _ =
         trySendRequest(
-            "delete",
+            Kind.UNREPEATABLE, "delete",
             object.key(),
             client -> {
               try {
@@ -377,7 +393,7 @@ final class S3Store implements PagedStore, FencingStore {
     var read =
         new RangeRead(
             bucket, resolveKey(object.key()), object.version(), position, target, offset, length);
-    if (S3Clients.getPresignedReads().tryReadRange(read)) {
+    if (S3Clients.getPresignedReads().tryReadRange(read, S3Clients.getRequests(bucket))) {
       return;
     }
     GetObjectRequest request =
@@ -396,7 +412,7 @@ final class S3Store implements PagedStore, FencingStore {
           return response;
         };
     if (trySendRequest(
-            "read",
+            Kind.BULK, "read",
             object.key(),
             client -> client.getObject(request, transformer),
             HTTP_NOT_FOUND,
@@ -437,8 +453,13 @@ final class S3Store implements PagedStore, FencingStore {
   /** Returns the response, or empty if the server answers with one of {@code expectedStatuses}. */
   <T> Optional<T> trySendRequest(
       String operation, String key, Function<S3Client, T> request, int... expectedStatuses) {
+    return trySendRequest(Kind.SINGLE, operation, key, request, expectedStatuses);
+  }
+
+  private <T> Optional<T> trySendRequest(
+      Kind kind, String operation, String key, Function<S3Client, T> request, int... expectedStatuses) {
     try (var _ = BlockingListener.startCurrentWait(TaskState.STORE)) {
-      return Optional.of(request.apply(S3Clients.getClient()));
+      return Optional.of(S3Clients.getRequests(bucket).sendRequest(kind, () -> request.apply(S3Clients.getClient())));
     } catch (SdkException e) {
       int status = e instanceof S3Exception refusal ? refusal.statusCode() : HTTP_INTERNAL_ERROR;
       if (!(e instanceof NoSuchBucketException)
@@ -446,21 +467,10 @@ final class S3Store implements PagedStore, FencingStore {
         return Optional.empty();
       }
       throw new WaybillException(
-          isTransient(e) ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.IO_ERROR,
+          S3Requests.isTransient(e) ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.IO_ERROR,
           "Cannot %s %s: %s".formatted(operation, resolveUri(key), e.getMessage()),
           e);
     }
-  }
-
-  /**
-   * A conflict is a concurrent conditional write of the same key. RequestTimeout has status 400.
-   */
-  private static boolean isTransient(SdkException failure) {
-    return !(failure instanceof S3Exception refusal)
-        || refusal.statusCode() >= HTTP_INTERNAL_ERROR
-        || refusal.statusCode() == HTTP_CONFLICT
-        || refusal.isThrottlingException()
-        || "RequestTimeout".equals(refusal.awsErrorDetails().errorCode());
   }
 
   String resolveKey(String key) {

@@ -131,6 +131,34 @@ class S3ProtocolTest {
     assertThat(requestCount).hasValue(4);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"read", "list", "write"})
+  void repeatsAThrottledRequestWhileTheBucketAcceptsOthers(String operation) {
+    serve(exchange -> {
+      exchange.getRequestBody().readAllBytes();
+      int requestIndex = requestCount.getAndIncrement();
+      if (requestIndex >= 1 && requestIndex <= S3Clients.MAX_ATTEMPT_COUNT) {
+        sendText(exchange, 503, "<Error><Code>SlowDown</Code></Error>");
+      } else if (exchange.getRequestMethod().equals("PUT")) {
+        sendText(exchange, 200, "");
+      } else if (String.valueOf(exchange.getRequestURI().getQuery()).contains("list-type")) {
+        sendPage(exchange, List.of("a"), false);
+      } else {
+        sendFile(exchange);
+      }
+    });
+    var store = (PagedStore) ObjectStores.open("s3://bucket");
+    assertThat(readFile()).isEqualTo(FILE);
+
+    switch (operation) {
+      case "read" -> assertThat(readFile()).isEqualTo(FILE);
+      case "list" -> assertThat(store.listPage("", "").objects()).hasSize(1);
+      default -> store.putObject("key", FILE);
+    }
+
+    assertThat(requestCount).hasValue(S3Clients.MAX_ATTEMPT_COUNT + 2);
+  }
+
   @Test
   void keepsTheNewestVersionAfterALateResponse() {
     var firstArrival = new CompletableFuture<Boolean>();
