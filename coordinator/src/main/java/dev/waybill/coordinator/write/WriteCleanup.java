@@ -158,7 +158,8 @@ final class WriteCleanup {
   }
 
   private boolean isInWriteDirectory(String uri) {
-    return directories.getUrisList().stream().anyMatch(directory -> uri.startsWith(directory + "/"));
+    return directories.getUrisList().stream()
+        .anyMatch(directory -> uri.startsWith(directory + "/"));
   }
 
   private static void removeUsedFiles(

@@ -9,7 +9,6 @@ import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -21,7 +20,6 @@ import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /**
@@ -35,7 +33,6 @@ final class PresignedReads {
   private static final Duration SIGNATURE_DURATION = Duration.ofMinutes(15);
   private static final long REUSE_NANOS = Duration.ofMinutes(4).toNanos();
   private static final int MAX_CACHED_REQUEST_COUNT = 1024;
-
 
   private enum Outcome {
     READ,

@@ -1,12 +1,12 @@
 package dev.waybill.storage.store;
 
-import java.util.concurrent.Semaphore;
 import dev.waybill.common.setting.SettingParsers;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -33,7 +33,11 @@ final class S3Clients {
   private static final Map<Optional<String>, Clients> CLIENTS_BY_ENDPOINT =
       new ConcurrentHashMap<>();
 
-  private record Clients(S3Client client, PresignedReads presignedReads, Semaphore bulkConnections, Map<String, S3Requests> requestsByBucket) {}
+  private record Clients(
+      S3Client client,
+      PresignedReads presignedReads,
+      Semaphore bulkConnections,
+      Map<String, S3Requests> requestsByBucket) {}
 
   private S3Clients() {}
 
@@ -101,7 +105,8 @@ final class S3Clients {
     return new Clients(
         builder.build(),
         new PresignedReads(httpClient, region, presignerFactory, getAttemptTimeout()),
- new Semaphore(MAX_BULK_CONNECTION_COUNT, /* fair= */ true), new ConcurrentHashMap<>());
+        new Semaphore(MAX_BULK_CONNECTION_COUNT, /* fair= */ true),
+        new ConcurrentHashMap<>());
   }
 
   /** Returns the time after which a request is repeated, even if bytes still arrive. */

@@ -16,7 +16,9 @@ final class S3Requests {
     /** Never waits for other requests, because the lease and the log are of this kind. */
     SINGLE,
 
-    /** One of many, such as a range or a page. It is paced, and repeated after any short failure. */
+    /**
+     * One of many, such as a range or a page. It is paced, and repeated after any short failure.
+     */
     BULK,
 
     /** Must not be sent twice. */
@@ -47,7 +49,8 @@ final class S3Requests {
         if (isThrottled) {
           throttle.recordThrottling();
         }
-        boolean isRepeatable = kind == Kind.BULK ? isTransient(e) : kind == Kind.SINGLE && isThrottled;
+        boolean isRepeatable =
+            kind == Kind.BULK ? isTransient(e) : kind == Kind.SINGLE && isThrottled;
         if (!isRepeatable || !throttle.allowsRetry(attemptCount)) {
           throw e;
         }

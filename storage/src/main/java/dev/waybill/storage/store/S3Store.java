@@ -1,8 +1,6 @@
 package dev.waybill.storage.store;
 
-import dev.waybill.storage.store.S3Requests.Kind;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
-import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_NOT_IMPLEMENTED;
@@ -12,6 +10,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.thread.BlockingListener;
 import dev.waybill.common.thread.TaskState;
+import dev.waybill.storage.store.S3Requests.Kind;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Clock;
@@ -202,7 +201,10 @@ final class S3Store implements PagedStore, FencingStore {
     ListObjectsV2Response page;
     // A truncated page can be empty, for example after many deleted versions.
     do {
-      page = trySendRequest(Kind.BULK, "list", prefix, client -> S3ListingParser.listObjects(client, request)).orElseThrow();
+      page =
+          trySendRequest(
+                  Kind.BULK, "list", prefix, client -> S3ListingParser.listObjects(client, request))
+              .orElseThrow();
       request.continuationToken(page.nextContinuationToken());
     } while (Objects.equals(page.isTruncated(), true) && page.contents().isEmpty());
     boolean isTruncated = Objects.equals(page.isTruncated(), true);
@@ -301,10 +303,14 @@ final class S3Store implements PagedStore, FencingStore {
         directory,
         null,
         page -> {
-          var _ = BackgroundThreads.mapConcurrently(describeObjects(page), DELETION_THREAD_COUNT, object -> {
-            deleteObject(object.key());
-            return object;
-          });
+          var _ =
+              BackgroundThreads.mapConcurrently(
+                  describeObjects(page),
+                  DELETION_THREAD_COUNT,
+                  object -> {
+                    deleteObject(object.key());
+                    return object;
+                  });
         });
     deleteUnfinishedWrites(directory);
   }
@@ -339,7 +345,8 @@ final class S3Store implements PagedStore, FencingStore {
             .build();
     var _ =
         trySendRequest(
-            Kind.UNREPEATABLE, "delete",
+            Kind.UNREPEATABLE,
+            "delete",
             object.key(),
             client -> {
               try {
@@ -412,7 +419,8 @@ final class S3Store implements PagedStore, FencingStore {
           return response;
         };
     if (trySendRequest(
-            Kind.BULK, "read",
+            Kind.BULK,
+            "read",
             object.key(),
             client -> client.getObject(request, transformer),
             HTTP_NOT_FOUND,
@@ -457,9 +465,15 @@ final class S3Store implements PagedStore, FencingStore {
   }
 
   private <T> Optional<T> trySendRequest(
-      Kind kind, String operation, String key, Function<S3Client, T> request, int... expectedStatuses) {
+      Kind kind,
+      String operation,
+      String key,
+      Function<S3Client, T> request,
+      int... expectedStatuses) {
     try (var _ = BlockingListener.startCurrentWait(TaskState.STORE)) {
-      return Optional.of(S3Clients.getRequests(bucket).sendRequest(kind, () -> request.apply(S3Clients.getClient())));
+      return Optional.of(
+          S3Clients.getRequests(bucket)
+              .sendRequest(kind, () -> request.apply(S3Clients.getClient())));
     } catch (SdkException e) {
       int status = e instanceof S3Exception refusal ? refusal.statusCode() : HTTP_INTERNAL_ERROR;
       if (!(e instanceof NoSuchBucketException)
