@@ -95,8 +95,7 @@ public final class PlanPrinter {
   }
 
   private static String formatBuckets(BucketSource source) {
-    return " from buckets by %s, stage %s"
-        .formatted(formatList(source.layout().getKeys(), Field::name), source.getShuffleStageId());
+    return " from buckets by " + formatList(source.layout().getKeys(), Field::name);
   }
 
   private static String formatHeader(Stage stage) {
@@ -105,10 +104,8 @@ public final class PlanPrinter {
           case StageOutput.Hash hash when hash.keys().isEmpty() -> "single partition";
           case StageOutput.Hash hash ->
               "hash " + hash.keys() + ", " + hash.partitionCount() + " partitions";
-          case StageOutput.Cache cache -> "cache buckets " + cache.bucketIndexes();
-          case StageOutput.Buckets(var layout, var groups, _) ->
-              "shared shuffle of %d file groups, %d buckets"
-                  .formatted(groups.size(), layout.bucketCount());
+          case StageOutput.Cache cache -> "cache " + cache.countBuckets() + " buckets";
+          case StageOutput.Buckets buckets -> buckets.partitionCount() + " ranges of buckets";
           case StageOutput.Indexed indexed -> indexed.partitionCount() + " ranges";
           case StageOutput.Result result -> "result " + formatList(result.fields(), Field::name);
         };

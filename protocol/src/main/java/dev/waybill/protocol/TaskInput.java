@@ -3,7 +3,6 @@ package dev.waybill.protocol;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.metadata.WorkerEntry;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a stage's input that one task reads.
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitionsPerSlice at least 1; the last slice may be shorter
  * @param mapStart with {@code mapEnd} (exclusive), the maps of the SPLITTABLE read if {@link
  *     #hasMapRange}. Other reads cover all maps
- * @param bucketPeer another worker that may have cached the buckets of this task
+ * @param bucketPeers the other workers that hold some of the buckets of this task
  */
 public record TaskInput(
     List<FileSplit> splits,
@@ -22,7 +21,7 @@ public record TaskInput(
     int partitionsPerSlice,
     int mapStart,
     int mapEnd,
-    @Nullable WorkerEntry bucketPeer) {
+    List<WorkerEntry> bucketPeers) {
   public TaskInput(
       List<FileSplit> splits,
       int partitionStart,
@@ -30,7 +29,7 @@ public record TaskInput(
       int partitionsPerSlice,
       int mapStart,
       int mapEnd) {
-    this(splits, partitionStart, partitionEnd, partitionsPerSlice, mapStart, mapEnd, null);
+    this(splits, partitionStart, partitionEnd, partitionsPerSlice, mapStart, mapEnd, List.of());
   }
 
   public static TaskInput ofSplits(List<FileSplit> splits) {

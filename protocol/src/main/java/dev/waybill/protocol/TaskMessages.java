@@ -67,7 +67,7 @@ public final class TaskMessages {
         launch.getPartitionsPerSlice(),
         launch.getMapStart(),
         launch.getMapEnd(),
-        launch.hasBucketPeer() ? MetadataMessages.decodeEntry(launch.getBucketPeer()) : null);
+        launch.getBucketPeersList().stream().map(MetadataMessages::decodeEntry).toList());
   }
 
   /** The prefix ends before any surrogate, because UTF-8 cannot encode half of a pair. */

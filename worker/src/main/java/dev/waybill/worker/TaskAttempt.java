@@ -34,6 +34,7 @@ import dev.waybill.storage.cache.ContentCache;
 import dev.waybill.storage.scan.TableReader;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.store.ReadCounters;
+import dev.waybill.worker.bucket.BucketLoader;
 import dev.waybill.worker.bucket.TaskBuckets;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -99,8 +100,6 @@ final class TaskAttempt implements TaskContext {
                 environment.cache(),
                 environment.frameCache(),
                 environment.shuffle(),
-                (stageId, types, partitionIndex, sink) ->
-                    inputs.readPartition(stageId, types, partitionIndex, sink, this::checkCanceled),
                 assignment.input()));
     this.spillFiles =
         resources.addResource(
@@ -219,10 +218,7 @@ final class TaskAttempt implements TaskContext {
   @Override
   public @Nullable ContentCache getCache() {
 
-    return getSettings().get(QuerySettings.REUSE_ENABLED)
-            && !stage.getContext().stage().bypassesCache()
-        ? environment.cache()
-        : null;
+    return getSettings().get(QuerySettings.REUSE_ENABLED) ? environment.cache() : null;
   }
 
   @Override
@@ -288,10 +284,12 @@ final class TaskAttempt implements TaskContext {
   /** Evaluates the task, commits its output and returns the size of that. */
   private long produceOutput(Stage plan) {
 
-    if (plan.output() instanceof StageOutput.Cache(var bucketIndexes)) {
-      if (bucketIndexes.contains(assignment.id().taskIndex())) {
-        buckets.repairBuckets(plan.root());
-      }
+    if (plan.output() instanceof StageOutput.Cache output) {
+      new BucketLoader(this, environment.cache(), environment.shuffle(), output, assignment.input())
+          .loadBuckets(
+              plan.root(),
+              (stageId, types, partitionIndex, sink) ->
+                  inputs.readPartition(stageId, types, partitionIndex, sink, this::checkCanceled));
       return commitShuffleOutput();
     }
     buckets.openBuckets(plan.root());

@@ -36,7 +36,7 @@ public enum ErrorCode {
   QUERY_TIMEOUT(true),
   QUEUE_FULL(true),
   INPUT_CHANGED(true),
-  /** A cached bucket is missing. The coordinator plans the query again, so no client sees this. */
+  /** A cached bucket is missing. The coordinator builds it again, so no client sees this. */
   BUCKET_LOST(true),
   /** A shared shuffle or the caching of its buckets failed. The query then runs without it. */
   SHARED_SHUFFLE_FAILED(true),

@@ -194,7 +194,6 @@ public record ExecutablePlan(
     TableSnapshot snapshot = Objects.requireNonNull(tables.get(tableName)).snapshot();
     List<String> selectionDigests =
         stages.stream()
-            .filter(stage -> !stage.stage().isSharedShuffle())
             .flatMap(stage -> stage.streamSelectionDigests(tableName))
             .distinct()
             .sorted()
@@ -214,8 +213,7 @@ public record ExecutablePlan(
 
   private static double estimateOutputBytes(
       QueryPlan plan, Stage stage, QuerySettings settings, int slotCount) {
-    // The splits of a shared shuffle must not depend on the estimates of one of its queries.
-    return plan.tables().isEmpty() || stage.isSharedShuffle()
+    return plan.tables().isEmpty()
         ? 0
         : new Estimator(
                 plan.tables(),

@@ -7,6 +7,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.TypeCodec;
 import dev.waybill.coordinator.record.ScanParameters;
+import dev.waybill.coordinator.record.StageLayout;
 import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.BucketSource;
@@ -69,6 +70,16 @@ public record PlannedStage(
 
   public PlanStageId getId() {
     return stage.id();
+  }
+
+  /** Returns the tasks that {@code record} describes. */
+  public TaskLayout createLayout(StageLayout record) {
+    if (stage.output() instanceof StageOutput.Cache output) {
+      return new CacheLayout(output, reads.isEmpty());
+    }
+    return record.hasScan()
+        ? createScanLayout(record.getScan())
+        : new PartitionLayout(record.getRanges());
   }
 
   /**

@@ -125,10 +125,7 @@ public record ScanLayout(
         files.getSizeBytes(),
         computeExpansion(files, outputBytes),
         stage.isSingleTask(),
-        settings.get(QuerySettings.REUSE_ENABLED)
-            && !stage.isSingleTask()
-            && !isOrdered
-            && !stage.bypassesCache(),
+        settings.get(QuerySettings.REUSE_ENABLED) && !stage.isSingleTask() && !isOrdered,
         settings.get(QuerySettings.SCAN_PRUNING),
         findRowLimit(stage.root()));
   }

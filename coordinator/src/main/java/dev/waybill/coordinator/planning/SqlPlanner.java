@@ -120,9 +120,8 @@ public final class SqlPlanner implements Planner {
     ExecutablePlan plan =
         query == null
             ? createTextPlan(STATUS_COLUMN, "OK", settings)
-            : ContentKeys.addKeys(
-                createQueryPlan(
-                    query, effect.createOutput(query, writePlanner), settings, shape, offers));
+            : createQueryPlan(
+                query, effect.createOutput(query, writePlanner), settings, shape, offers);
     Map<String, String> contentIds =
         submission.getRunKey().isEmpty()
             ? Map.of()
@@ -237,7 +236,7 @@ public final class SqlPlanner implements Planner {
         QueryPlanner.replan(plan.queryPlan(), startedStageIds, statistics, plan.settings(), shape);
     return revisedPlan.equals(plan.queryPlan())
         ? plan
-        : ContentKeys.addKeys(plan.revise(revisedPlan, startedStageIds, shape.slotCount()));
+        : plan.revise(revisedPlan, startedStageIds, shape.slotCount());
   }
 
   /** Plans {@code submission} and returns its result columns. */

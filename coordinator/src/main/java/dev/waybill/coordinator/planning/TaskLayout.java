@@ -6,7 +6,7 @@ import dev.waybill.protocol.TaskInput;
 import java.util.Objects;
 
 /** The division of a stage's input into tasks. It never changes once a task has run. */
-public sealed interface TaskLayout permits ScanLayout, PartitionLayout {
+public sealed interface TaskLayout permits ScanLayout, PartitionLayout, CacheLayout {
   /** Bounds the tasks that share one slot, and so the attempts that a worker has queued. */
   int MAX_TASKS_PER_LAUNCH = 256;
 

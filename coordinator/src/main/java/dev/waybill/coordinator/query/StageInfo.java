@@ -41,6 +41,13 @@ public record StageInfo(
     double skew,
     List<String> tables,
     List<Operator> operators) {
+  /** The last operator of a stage that caches buckets for all queries that read them. */
+  public static final String FILL_OPERATOR_NAME = "FillBuckets";
+
+  public boolean fillsBuckets() {
+    return operators.stream().anyMatch(operator -> operator.name().equals(FILL_OPERATOR_NAME));
+  }
+
   /**
    * A plan node. The counters require query.profile, and a node that is not a part of its parent.
    */

@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -56,31 +55,16 @@ final class BucketOffers {
             .toList());
   }
 
-  /** Returns whether a shared shuffle is running, or a required group is still to be shuffled. */
-  boolean hasSharedShuffles() {
-    return !requiredGroups.isEmpty()
-        && (!queries.listSharedShuffles().isEmpty()
-            || listOffers().stream().anyMatch(offer -> !offer.shuffledGroups().isEmpty()));
-  }
-
   /** Returns an offer of each planned, running or cached layout. */
   List<BucketOffer> listOffers() {
-    Map<BucketLayout, List<FileGroup>> runningGroups = new LinkedHashMap<>();
-    queries
-        .listSharedShuffles()
-        .forEach(shuffle ->
-            runningGroups.merge(
-                shuffle.layout(),
-                shuffle.groups(),
-                BinaryOperator.maxBy(Comparator.comparingInt(List::size))));
     return Stream.of(
             requiredGroups.keySet(),
-            runningGroups.keySet(),
+            queries.getReadGroupIds().keySet(),
             context.state().getBuckets().listLayouts(queries.getBuildId()))
         .flatMap(Collection::stream)
         .distinct()
         .filter(layout -> !failedLayouts.contains(layout))
-        .map(layout -> createOffer(layout, runningGroups.getOrDefault(layout, List.of())))
+        .map(this::createOffer)
         .toList();
   }
 
@@ -102,27 +86,22 @@ final class BucketOffers {
         plan.stages().stream().flatMap(stage -> stage.bucketSources().stream()).toList()) {
       if (failedLayouts.add(source.layout()) && error.getCode() == ErrorCode.BUCKET_LOST) {
         context.appendRecord(
-            LoggedBuckets.createRecord(source.layout(), List.of(), List.of(), queries.getBuildId()),
-            () -> {});
+            LoggedBuckets.createRecord(source.layout(), Map.of(), queries.getBuildId()), () -> {});
       }
     }
     return true;
   }
 
-  private BucketOffer createOffer(BucketLayout layout, List<FileGroup> runningGroups) {
+  /** The groups that running queries read count as cached, because waves will fill them. */
+  private BucketOffer createOffer(BucketLayout layout) {
     Set<String> cachedIds =
-        Set.copyOf(context.state().getBuckets().getCachedGroupIds(layout, queries.getBuildId()));
-    List<FileGroup> missingGroups =
-        requiredGroups.getOrDefault(layout, List.of()).stream()
-            .filter(group -> !cachedIds.contains(group.id()))
-            .toList();
-
+        new HashSet<>(context.state().getBuckets().getCachedGroupIds(layout, queries.getBuildId()));
+    cachedIds.addAll(queries.getReadGroupIds().getOrDefault(layout, Set.of()));
     return new BucketOffer(
         layout,
         cachedIds,
-        runningGroups.containsAll(missingGroups)
-                && (!missingGroups.isEmpty() || pass.retainsShuffles(queries.getClusterShape()))
-            ? runningGroups
-            : missingGroups);
+        requiredGroups.getOrDefault(layout, List.of()).stream()
+            .filter(group -> !cachedIds.contains(group.id()))
+            .toList());
   }
 }

@@ -5,12 +5,12 @@ import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.Submission;
-import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.sql.cost.ClusterShape;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +60,6 @@ public interface QueryRunner {
    */
   OptionalDouble extrapolateShuffledBytes(QueryId queryId);
 
-  /** Returns the shared shuffles that running queries read. */
-  List<StageOutput.Buckets> listSharedShuffles();
+  /** Returns the ids of the file groups that the running queries read as buckets. */
+  Map<BucketLayout, Set<String>> getReadGroupIds();
 }

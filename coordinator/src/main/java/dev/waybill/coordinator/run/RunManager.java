@@ -417,9 +417,7 @@ public final class RunManager {
           return !isBlocked;
         };
     run.sharing.advance();
-    Supplier<SharedPass.Budget> budget =
-        Suppliers.memoize(
-            () -> run.pass.computeBudget(queries, run.planner.offers.hasSharedShuffles()));
+    Supplier<SharedPass.Budget> budget = Suppliers.memoize(() -> run.pass.computeBudget(queries));
     for (Optional<ActiveStatement> statement = admitNextStatement(run, budget, isEligible);
         statement.isPresent();
         statement = admitNextStatement(run, budget, isEligible)) {

@@ -26,8 +26,6 @@ final class SharedPass {
    */
   private static final double MAX_BROADCAST_SHARE = 0.5;
 
-  private static final double MAX_RETAINED_DISK_SHARE = 0.5;
-
   /**
    * Caps an estimate, which can be far too large and is replaced after the member's first tasks.
    */
@@ -70,14 +68,6 @@ final class SharedPass {
 
   LayoutSelection layouts = LayoutSelection.EMPTY;
 
-  /**
-   * Returns whether the disks have room for the shared shuffles after their buckets are cached. A
-   * lost worker then costs only its own share of them.
-   */
-  boolean retainsShuffles(ClusterShape shape) {
-    return layouts.computeDiskShare(shape) <= MAX_RETAINED_DISK_SHARE;
-  }
-
   void addMember(Member member) {
     members.put(member.statement(), member);
   }
@@ -118,14 +108,12 @@ final class SharedPass {
   }
 
   /** Returns the resources that the running members leave for one round of admissions. */
-  Budget computeBudget(QueryRunner queries, boolean hasSharedShuffles) {
+  Budget computeBudget(QueryRunner queries) {
     ClusterShape shape = queries.getClusterShape();
     var budget =
         new Budget(
             MAX_BROADCAST_SHARE * (double) shape.workerMemoryBytes(),
-            (double) shape.cacheBytes()
-                - layouts.sumBucketBytes()
-                - (hasSharedShuffles ? layouts.sumShuffledBytes() : 0));
+            (double) shape.cacheBytes() - layouts.sumBucketBytes());
     listRunningMembers()
         .forEach(member -> budget.chargeMember(member, extrapolateBytes(queries, member)));
     return budget;

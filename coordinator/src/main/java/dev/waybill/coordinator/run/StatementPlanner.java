@@ -158,7 +158,7 @@ final class StatementPlanner {
     boolean usesBuckets =
         allowsBuckets()
             && run.getRecord().getStatementsCount() == 1
-            && queries.listSharedShuffles().isEmpty();
+            && queries.getReadGroupIds().isEmpty();
     return startPlanning(
         statement,
         usesBuckets

@@ -26,6 +26,7 @@ import dev.waybill.coordinator.scheduler.lifecycle.QueryManager;
 import dev.waybill.coordinator.scheduler.lifecycle.ResultCleaner;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
+import dev.waybill.coordinator.scheduler.worker.BucketPlacement;
 import dev.waybill.coordinator.scheduler.worker.IndexRequests;
 import dev.waybill.coordinator.scheduler.worker.OffloadCleaner;
 import dev.waybill.coordinator.scheduler.worker.WorkerChannel;
@@ -100,7 +101,7 @@ public final class Scheduler implements ConnectionListener {
       RestoredPlans plans) {
     context = new SchedulerContext(options, environment, state);
     workers = new WorkerRegistry(context, new MembershipListener());
-    launcher = new TaskLauncher(context, pool);
+    launcher = new TaskLauncher(context, pool, new BucketPlacement(context, workers, pool));
     stages = new StageScheduler(context, workers, launcher);
     shortQueries = new ShortQueryDispatcher(context, workers, pool, launcher);
     balancer = new TaskBalancer(context, pool, launcher);
@@ -122,7 +123,7 @@ public final class Scheduler implements ConnectionListener {
             connectivity,
             suspectSources,
             diskArbiter,
-            stages.repairs);
+            stages.fills);
     history = new QueryHistory(context);
     cleaner = new ResultCleaner(context, history);
     queries =
@@ -349,6 +350,7 @@ public final class Scheduler implements ConnectionListener {
   /** Returns whether {@code worker} can leave without causing recomputation. */
   private boolean isUnused(WorkerState worker) {
     return worker.getAttemptCount() == 0
+        && !stages.fills.holdsMovableBuckets(worker)
         && streamStages()
             .noneMatch(stage ->
                 stage.getState().isNeeded()

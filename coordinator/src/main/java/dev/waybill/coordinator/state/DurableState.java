@@ -161,7 +161,9 @@ public final class DurableState {
           runs.applyOutcome(record.getStatementFinished().toBuilder(), catalog);
       case STATEMENT_SUSPECTED -> runs.applySuspect(record.getStatementSuspected());
       case RUN_ARCHIVED -> runs.archiveRun(record.getRunArchived());
-      case BUCKET_OWNERS -> buckets.applyOwners(record.getBucketOwners());
+      case BUCKET_OWNERS -> {
+        // A leader derives the owners from the holders.
+      }
       case CACHED_BUCKETS -> buckets.applyCachedBuckets(record.getCachedBuckets());
       case COMMIT_ATTEMPTED -> applyAttempt(record.getCommitAttempted());
       case CANCELED_SUBMISSION_ID -> runs.markCanceled(record.getCanceledSubmissionId());

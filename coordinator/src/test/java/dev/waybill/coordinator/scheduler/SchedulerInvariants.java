@@ -41,6 +41,7 @@ public final class SchedulerInvariants {
       int runningCount = stage.tasks.getAttempts(taskIndex).size();
       int stateCount =
           (stage.tasks.getPendingTasks().containsTask(taskIndex) ? 1 : 0)
+              + (stage.tasks.getPendingTasks().isBlocked(taskIndex) ? 1 : 0)
               + (stage.tasks.isDeferred(taskIndex) ? 1 : 0)
               + Math.min(1, runningCount)
               + (stage.outputs.hasOutput(taskIndex) ? 1 : 0);

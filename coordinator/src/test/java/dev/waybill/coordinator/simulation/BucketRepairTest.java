@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Queries on cached buckets whose shared shuffle no longer exists. Durations are simulated. */
+/** Queries on cached buckets . Durations are simulated. */
 class BucketRepairTest {
   private static final int WORKER_COUNT = 4;
   private static final int BUCKET_COUNT = 32;
@@ -77,6 +77,8 @@ class BucketRepairTest {
 
   @Test
   void stopsRepairingACacheThatKeepsLosingBuckets() {
+    cluster.planner.planningListener =
+        _ -> cluster.planner.planningListener = SyntheticQuery::removeBuckets;
     SimulatedClient reader = submitReader();
 
     cluster.runUntil(() -> {
@@ -86,7 +88,7 @@ class BucketRepairTest {
 
     cluster.awaitSuccess(reader);
     assertThat(cluster.getMetric(Metric.BUCKETS_RECOMPUTED))
-        .isEqualTo(BUCKET_COUNT / WORKER_COUNT + BUCKET_COUNT);
+        .isEqualTo(2 * BUCKET_COUNT / WORKER_COUNT);
   }
 
   @Test
@@ -107,9 +109,7 @@ class BucketRepairTest {
   void givesASlowTaskASecondAttemptOnAnotherWorker() {
     cluster.taskDurationMillis =
         task ->
-            task.getPlanStageId() == 1
-                    && task.getId().taskIndex() == 0
-                    && task.getId().attempt() == 0
+            task.readsBuckets() && task.getId().taskIndex() == 0 && task.getId().attempt() == 0
                 ? 3_600_000
                 : 100;
 
@@ -126,9 +126,9 @@ class BucketRepairTest {
 
     SimulatedClient reader =
         cluster.submitQuery(SyntheticQuery.createBucketReader(3, 8, Volume.TINY));
-    // A simulated cache holds one layout, so the test ends before a result is checked.
+
     cluster.runUntil(() ->
-        cluster.getCompletedTasks(1).stream()
+        cluster.completedTasks.stream()
                 .filter(task -> task.context().queryId().equals(reader.queryId.value()))
                 .count()
             == 8);
@@ -138,10 +138,10 @@ class BucketRepairTest {
   }
 
   @Test
-  void retriesTasksWhileMoreBucketCountsAreInUseThanTheLogRetains() {
-    cluster.taskDurationMillis = task -> task.getPlanStageId() == 1 ? 2000 : 1;
+  void retriesTasksWhileManyBucketCountsAreInUse() {
+    cluster.taskDurationMillis = task -> task.readsBuckets() ? 2000 : 1;
     var failure = new TaskOutcome.Failed(new WaybillException(ErrorCode.INTERNAL_ERROR, "test"));
-    cluster.taskInterceptor = task -> task.getPlanStageId() == 1 ? failure : null;
+    cluster.taskInterceptor = task -> task.readsBuckets() ? failure : null;
 
     List<SimulatedClient> readers =
         IntStream.rangeClosed(2, 9)

@@ -63,8 +63,7 @@ class FullDiskTest {
     var planCount = new AtomicInteger();
     cluster.planner.planningListener = _ -> planCount.incrementAndGet();
     var failure = new TaskOutcome.Failed(new WaybillException(code, "simulated"));
-    cluster.taskInterceptor =
-        task -> planCount.get() == 1 && task.getPlanStageId() == 1 ? failure : null;
+    cluster.taskInterceptor = task -> planCount.get() == 1 && task.readsBuckets() ? failure : null;
 
     cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createBucketReader(2, 2, Volume.TINY)));
   }

@@ -57,7 +57,8 @@ class ScanPlacementTest {
         .toList()
         .forEach(cluster::awaitSuccess);
 
-    assertThat(cluster.getCompletedTasks(1))
+    assertThat(cluster.completedTasks)
+        .filteredOn(SimulatedWorker.Task::readsBuckets)
         .hasSizeGreaterThanOrEqualTo(12 * 32)
         .filteredOn(task -> task.worker().process.host.equals("worker-0"))
         .hasSizeLessThan(12 * 32 / 4 / 2);

@@ -1,14 +1,20 @@
 package dev.waybill.coordinator.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
-import dev.waybill.common.error.ErrorCode;
-import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.thread.TaskTimes;
 import dev.waybill.metadata.FetchActivity;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.OutputSource;
 import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
+import dev.waybill.plan.bucket.BucketLayout;
+import dev.waybill.plan.bucket.BucketRange;
+import dev.waybill.plan.bucket.FileGroup;
+import dev.waybill.plan.bucket.MissingBucketException;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
@@ -37,6 +43,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -55,6 +62,10 @@ final class SimulatedWorker implements WorkerBackend {
       Map<PlanStageId, LocationTable> tables,
       TaskAssignment assignment,
       Map<PlanStageId, Long> fetchedSums) {
+    boolean readsBuckets() {
+      return !Scan.findBucketSources(context.stage().root()).isEmpty();
+    }
+
     int getPlanStageId() {
       return context.stage().id().value();
     }
@@ -93,8 +104,8 @@ final class SimulatedWorker implements WorkerBackend {
   final Map<AttemptId, Long> outputs = new LinkedHashMap<>();
   final Set<StageId> openStageIds = new HashSet<>();
 
-  /** The value of each cached bucket, by its index. */
-  final Map<Integer, Long> cachedBuckets = new HashMap<>();
+  /** The indexes of the cached buckets, by the key of their file group. */
+  final SetMultimap<String, Integer> cachedBuckets = HashMultimap.create();
 
   int slowdownFactor = 1;
   int probeCount;
@@ -316,13 +327,11 @@ final class SimulatedWorker implements WorkerBackend {
   }
 
   private void computeTask(Task task) {
-    copyBucket(task);
-    if (Scan.findBucketSources(task.context().stage().root()).stream()
-            .anyMatch(source -> !source.isFullyShuffled())
-        && !cachedBuckets.containsKey(task.getId().taskIndex())) {
+    List<String> missingGroupKeys = copyBuckets(task);
+    if (!missingGroupKeys.isEmpty()) {
       finishTask(
           task,
-          new TaskOutcome.Failed(new WaybillException(ErrorCode.BUCKET_LOST, "simulated loss")));
+          new TaskOutcome.Failed(new MissingBucketException("simulated loss", missingGroupKeys)));
       return;
     }
     try {
@@ -405,33 +414,63 @@ final class SimulatedWorker implements WorkerBackend {
 
   private long computeValue(Task task) {
     Stage stage = task.context().stage();
-    if (!(stage.output() instanceof StageOutput.Cache(var bucketIndexes))) {
+    if (!(stage.output() instanceof StageOutput.Cache output)) {
       return SyntheticQuery.computeTaskValue(
           stage, task.assignment().input(), read -> fetchInput(task, read));
     }
-    if (bucketIndexes.contains(task.getId().taskIndex())) {
-      LocationTable table = task.tables().get(stage.getInputIds().getFirst());
-      cachedBuckets.computeIfAbsent(
-          task.getId().taskIndex(), _ -> fetchSum(table, table.getSources()));
+    for (LocationTable table : task.tables().values()) {
+      assertThat(fetchSum(table, table.getSources()))
+          .isEqualTo(SyntheticQuery.computeWaveValue(output.groups()));
+      BucketRange range = output.ranges().get(task.getId().taskIndex()).range();
+      for (FileGroup group : output.groups()) {
+        IntStream.range(range.start(), range.end())
+            .forEach(index -> cachedBuckets.put(output.layout().getGroupKey(group.id()), index));
+      }
     }
     return 0;
   }
 
-  private void copyBucket(Task task) {
-    WorkerEntry peerEntry = task.assignment().input().bucketPeer();
-    SimulatedWorker peer = peerEntry == null ? this : cluster.getWorker(peerEntry.host());
-    if (peer != this && peer.process.isAlive() && !peer.process.isPaused()) {
-      cachedBuckets.computeIfAbsent(task.getId().taskIndex(), peer.cachedBuckets::get);
+  /**
+   * Copies the entries that {@code task} requires, and returns the keys of the incomplete groups.
+   */
+  private List<String> copyBuckets(Task task) {
+    int taskIndex = task.getId().taskIndex();
+    Stage stage = task.context().stage();
+    if (stage.output() instanceof StageOutput.Cache output && task.tables().isEmpty()) {
+      return copyBuckets(
+          task, output.layout(), output.groups(), output.ranges().get(taskIndex).range());
     }
+    return Scan.findBucketSources(stage.root()).stream()
+        .flatMap(source ->
+            copyBuckets(
+                task, source.layout(), source.groups(), new BucketRange(taskIndex, taskIndex + 1))
+                .stream())
+        .toList();
+  }
+
+  private List<String> copyBuckets(
+      Task task, BucketLayout layout, List<FileGroup> groups, BucketRange range) {
+    List<String> groupKeys = groups.stream().map(group -> layout.getGroupKey(group.id())).toList();
+    List<Integer> bucketIndexes = IntStream.range(range.start(), range.end()).boxed().toList();
+    for (WorkerEntry entry : task.assignment().input().bucketPeers()) {
+      SimulatedWorker peer = cluster.getWorker(entry.host());
+      if (peer.process.isAlive()
+          && !peer.process.isPaused()
+          && cluster.network.canExchange(process.host, entry.host())) {
+        groupKeys.forEach(key ->
+            cachedBuckets.putAll(
+                key,
+                bucketIndexes.stream().filter(peer.cachedBuckets.get(key)::contains).toList()));
+      }
+    }
+    return groupKeys.stream()
+        .filter(key -> !cachedBuckets.get(key).containsAll(bucketIndexes))
+        .toList();
   }
 
   private long fetchInput(Task task, ShuffleRead read) {
     LocationTable table = task.tables().get(read.stageId());
     TaskInput input = task.assignment().input();
-    if (!Scan.findBucketSources(task.context().stage().root()).isEmpty()) {
-      return cachedBuckets.computeIfAbsent(
-          task.getId().taskIndex(), _ -> fetchSum(table, table.getSources()));
-    }
     return read.mode() == ShuffleRead.Mode.SPLITTABLE && input.hasMapRange()
         ? fetchSum(table, table.getSources(input.mapStart(), input.mapEnd()))
         : task.fetchedSums()

@@ -18,7 +18,6 @@ import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.protocol.TaskInput;
-import dev.waybill.sql.bucket.BucketOffer;
 import dev.waybill.sql.bucket.FileGroups;
 import dev.waybill.storage.table.DataFile;
 import dev.waybill.storage.table.FileList;
@@ -149,9 +148,7 @@ final class SyntheticQuery {
     return query;
   }
 
-  /**
-   * Returns a shareable query whose second stage reads the buckets of the table of {@code seed}.
-   */
+  /** Returns a query whose first stage reads the buckets of the table of {@code seed}. */
   static SyntheticQuery createBucketReader(long seed, SplittableRandom random) {
     var tableRandom = new SplittableRandom(seed);
     SyntheticQuery query =
@@ -166,39 +163,42 @@ final class SyntheticQuery {
           false,
           false);
       query.addStage(
-          List.of(createRead(1, ShuffleRead.Mode.PARTITIONED)), Volume.TINY, true, false);
+          List.of(createRead(0, ShuffleRead.Mode.PARTITIONED)), Volume.TINY, true, false);
     }
     return query;
   }
 
-  /** Returns a shared shuffle of {@code fileCount} files and a stage that reads its buckets. */
+  /** Returns a stage that reads the buckets of {@code fileCount} files. */
   static SyntheticQuery createBucketReader(int fileCount, int bucketCount, Volume volume) {
-    var query = new SyntheticQuery(fileCount, FILE_BYTES, bucketCount);
+    return createBucketReader(fileCount, 1, fileCount, bucketCount, volume);
+  }
+
+  static SyntheticQuery createBucketReader(
+      int fileCount, long rowsPerFile, int filesPerGroup, int bucketCount, Volume volume) {
+    var query = new SyntheticQuery(fileCount, FILE_BYTES, rowsPerFile, bucketCount);
     var layout =
         new BucketLayout(
-            "layout",
+            "layout " + bucketCount,
             query.table.uri(),
             query.table.getFields(),
             1,
             bucketCount,
             1,
-            fileCount,
+            filesPerGroup * rowsPerFile,
             false);
     List<FileGroup> groups = FileGroups.divideFiles(query.table, layout.groupRowCount());
-    query.addStage(List.of(createScan()), Volume.LARGE, false, false);
     query.addStage(
-        List.of(createScan().withBuckets(new BucketSource(layout, groups, groups, "selection", 0))),
+        List.of(createScan().withBuckets(new BucketSource(layout, groups, "selection"))),
         volume,
         true,
         false);
-    query.stages.set(
-        0, withOutput(query.stages.getFirst(), new StageOutput.Buckets(layout, groups)));
-    query.isShareable = true;
     return query;
   }
 
-  private static Stage withOutput(Stage stage, StageOutput output) {
-    return new Stage(stage.id(), stage.root(), output, List.of(), false);
+  /** Makes later plans shuffle the table instead of reading its buckets. */
+  void removeBuckets() {
+    stages.clear();
+    addChain(this, 2, Volume.TINY);
   }
 
   private void addRandomStages(SplittableRandom random, int stageCount) {
@@ -234,23 +234,8 @@ final class SyntheticQuery {
     stages.set(0, stage.withRoot(new Limit(scan, 0, (long) fileCount * partitionCount)));
   }
 
-  /** Returns a plan whose shared shuffle is empty if one of {@code offers} relies on the caches. */
-  QueryPlan getPlan(List<BucketOffer> offers) {
-    List<Stage> planned = new ArrayList<>(stages);
-    if (stages.getFirst().output() instanceof StageOutput.Buckets output
-        && offers.stream()
-            .anyMatch(
-                offer -> offer.shuffledGroups().isEmpty() && !offer.cachedGroupIds().isEmpty())) {
-      Scan scan =
-          createScan()
-              .withBuckets(
-                  new BucketSource(output.layout(), output.groups(), List.of(), "selection", 0));
-      planned.set(
-          0, withOutput(stages.getFirst(), new StageOutput.Buckets(output.layout(), List.of())));
-      planned.set(
-          1, stages.get(1).withRoot(new Union(List.of(scan), stages.get(1).root().outputs())));
-    }
-    return new QueryPlan(planned);
+  QueryPlan getPlan() {
+    return new QueryPlan(List.copyOf(stages));
   }
 
   /** Evaluates each stage as a single task. */
@@ -269,6 +254,13 @@ final class SyntheticQuery {
     return values[values.length - 1];
   }
 
+  /** Returns the sum of the map tasks of a wave that caches {@code groups}. */
+  static long computeWaveValue(List<FileGroup> groups) {
+    return FileGroup.collectFileIndexes(groups).stream()
+        .mapToLong(index -> mix(index, FILE_BYTES) - mix(index, 0))
+        .sum();
+  }
+
   /** Computes a task from the sum of the map outputs that it fetches for each read. */
   static long computeTaskValue(Stage stage, TaskInput input, ToLongFunction<ShuffleRead> fetcher) {
     List<PlanNode> sources = stage.root().inputs();
@@ -284,11 +276,6 @@ final class SyntheticQuery {
                 .toArray();
     long value = Arrays.stream(terms).sum();
     for (PlanNode source : sources) {
-      if (source instanceof Scan scan && scan.buckets() != null) {
-        value *=
-            mix(getSalt(stage), fetcher.applyAsLong(createRead(0, ShuffleRead.Mode.PARTITIONED)))
-                | 1;
-      }
       if (source instanceof ShuffleRead read) {
         long sum = fetcher.applyAsLong(read);
         value *= read.mode() == ShuffleRead.Mode.SPLITTABLE ? sum : mix(getSalt(stage), sum) | 1;
@@ -300,6 +287,9 @@ final class SyntheticQuery {
   static Volume getVolume(Stage stage) {
     if (stage.output() instanceof StageOutput.Cache) {
       return Volume.TINY;
+    }
+    if (stage.output() instanceof StageOutput.Buckets) {
+      return Volume.LARGE;
     }
     return Volume.values()[getSalt(stage) % Volume.values().length];
   }

@@ -10,10 +10,12 @@ import dev.waybill.execution.Operator;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.hash.RowHasher;
 import dev.waybill.execution.write.TableWriteOperator;
+import dev.waybill.plan.bucket.BucketRange;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.plan.stage.TableOutput;
+import java.util.Arrays;
 import java.util.List;
 
 /** Creates the sink that assigns a task's rows to partitions and writes them. */
@@ -38,13 +40,7 @@ final class StageSinks {
       case StageOutput.Hash hash -> createHashSink(hash, columns, context);
       case StageOutput.Cache _ ->
           throw new IllegalArgumentException("Stage " + stage.id() + " only caches buckets");
-      case StageOutput.Buckets buckets when buckets.isRepair() ->
-          createRepairSink(buckets, columns, context);
-      case StageOutput.Buckets(var layout, _, _) ->
-          createHashSink(
-              new StageOutput.Hash(columns.subList(0, layout.keyCount()), layout.bucketCount()),
-              columns,
-              context);
+      case StageOutput.Buckets buckets -> createRangeSink(buckets.target(), columns, context);
       case StageOutput.Indexed indexed -> createIndexedSink(indexed, columns, context);
     };
   }
@@ -61,29 +57,39 @@ final class StageSinks {
     };
   }
 
-  private static BatchSink createRepairSink(
-      StageOutput.Buckets output, List<Column> columns, TaskContext context) {
+  private static BatchSink createRangeSink(
+      StageOutput.Cache output, List<Column> columns, TaskContext context) {
     List<Column> keys = columns.subList(0, output.layout().keyCount());
     int[] keyIndexes = ColumnIndexes.findIndexes(keys, columns);
     var hasher = new RowHasher(Column.getTypes(keys), RowHasher.SHUFFLE_SEED);
-    boolean[] isLost = new boolean[output.partitionCount()];
-    output.lostBucketIndexes().forEach(index -> isLost[index] = true);
+    int[] rangeIndexes = new int[output.layout().bucketCount()];
+    Arrays.fill(rangeIndexes, -1);
+    for (int index = 0; index < output.ranges().size(); index++) {
+      BucketRange range = output.ranges().get(index).range();
+      Arrays.fill(rangeIndexes, range.start(), range.end(), index);
+    }
     int[] partitions = new int[Batch.MAX_ROW_COUNT];
     var selector = new BatchSelector(Column.getTypes(columns));
     int[] selectedRows = new int[Batch.MAX_ROW_COUNT];
     return batch -> {
       hasher.computePartitions(
-          batch.selectColumns(keyIndexes).columns(), batch.rowCount(), isLost.length, partitions);
+          batch.selectColumns(keyIndexes).columns(),
+          batch.rowCount(),
+          rangeIndexes.length,
+          partitions);
       int selectedCount = 0;
       for (int row = 0; row < batch.rowCount(); row++) {
-        int partition = partitions[row];
+        int partition = rangeIndexes[partitions[row]];
         selectedRows[selectedCount] = row;
         partitions[selectedCount] = partition;
-        selectedCount += isLost[partition] ? 1 : 0;
+        selectedCount += partition < 0 ? 0 : 1;
       }
       if (selectedCount > 0) {
         context.writeShuffle(
-            selector.selectRows(batch, selectedRows, 0, selectedCount), partitions);
+            selectedCount == batch.rowCount()
+                ? batch
+                : selector.selectRows(batch, selectedRows, 0, selectedCount),
+            partitions);
       }
     };
   }

@@ -32,6 +32,11 @@ public record BucketLayout(
         newId, tableUri, columns, keyCount, bucketCount, sliceCount, groupRowCount, dropsNullKeys);
   }
 
+  /** Returns a name of the file group {@code groupId} that differs between layouts. */
+  public String getGroupKey(String groupId) {
+    return id + groupId;
+  }
+
   /** Returns the largest partition count of a query that reads the buckets. */
   public int getMaxPartitionCount() {
     return bucketCount * sliceCount;

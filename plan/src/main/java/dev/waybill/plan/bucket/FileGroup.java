@@ -12,6 +12,11 @@ import java.util.Collection;
  */
 public record FileGroup(
     String id, int startFileIndex, int endFileIndex, long rowCount, String source) {
+  /** Returns a group that only names cache entries. */
+  public static FileGroup ofId(String id) {
+    return new FileGroup(id, 0, 0, 0, "");
+  }
+
   public static long sumRowCounts(Collection<FileGroup> groups) {
     return groups.stream().mapToLong(FileGroup::rowCount).sum();
   }

@@ -1,9 +1,7 @@
 package dev.waybill.plan.stage;
 
-import dev.waybill.plan.node.BucketSource;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.PlanStageId;
-import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
 import java.util.List;
 import java.util.stream.Stream;
@@ -46,30 +44,12 @@ public record Stage(
 
   /** Returns the distinct ids of the stages that this stage reads. */
   public List<PlanStageId> getInputIds() {
-    return Stream.concat(
-            findNodes(ShuffleRead.class).stream().map(ShuffleRead::stageId),
-            Scan.findBucketSources(root).stream()
-                .filter(BucketSource::hasShuffleStage)
-                .map(BucketSource::getShuffleStageId))
-        .distinct()
-        .toList();
+    return findNodes(ShuffleRead.class).stream().map(ShuffleRead::stageId).distinct().toList();
   }
 
   /** Returns the distinct ids of the stages that this stage reads or awaits. */
   public List<PlanStageId> getDependencyIds() {
     return Stream.concat(getInputIds().stream(), awaitedStageIds.stream()).distinct().toList();
-  }
-
-  public boolean isSharedShuffle() {
-    return output instanceof StageOutput.Buckets;
-  }
-
-  /**
-   * Returns whether the scan bypasses the worker caches. A shared shuffle reads each file once, but
-   * a lost worker causes a repair of every layout of the table.
-   */
-  public boolean bypassesCache() {
-    return output instanceof StageOutput.Buckets buckets && !buckets.isRepair();
   }
 
   /** Returns the table whose files this stage writes, or null. */

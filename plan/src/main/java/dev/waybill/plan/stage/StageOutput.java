@@ -3,6 +3,7 @@ package dev.waybill.plan.stage;
 import dev.waybill.common.type.Field;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.FileGroup;
+import dev.waybill.plan.bucket.PlacedRange;
 import dev.waybill.plan.expression.Column;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,33 +17,32 @@ public sealed interface StageOutput {
   record Hash(List<Column> keys, int partitionCount) implements StageOutput {}
 
   /**
-   * The shared shuffle of the files of {@code groups}, with one partition per bucket. A row has the
-   * columns of {@code layout} and the index of its file.
-   *
-   * @param lostBucketIndexes if not empty, the rows of all other buckets are omitted. Only a stage
-   *     with the output {@link Cache} may read such a shuffle
+   * The shuffle of the files of {@code target}'s groups, with one partition per range. A row has
+   * the columns of the layout and the index of its file. The rows of other buckets are omitted.
    */
-  record Buckets(BucketLayout layout, List<FileGroup> groups, List<Integer> lostBucketIndexes)
-      implements StageOutput {
-    public Buckets(BucketLayout layout, List<FileGroup> groups) {
-      this(layout, groups, List.of());
-    }
-
-    public boolean isRepair() {
-      return !lostBucketIndexes.isEmpty();
-    }
-
+  record Buckets(Cache target) implements StageOutput {
     @Override
     public int partitionCount() {
-      return layout.bucketCount();
+      return target.ranges().size();
     }
   }
 
   /**
-   * An empty shuffle. The tasks of {@code bucketIndexes} only fetch their buckets into the worker's
-   * cache, and the others do nothing.
+   * An empty shuffle. Each task puts the entries of one of {@code ranges} into its worker's cache.
+   * It builds them if the root reads a shuffle, and otherwise copies them from their holders.
+   *
+   * @param groups in the order of their files
    */
-  record Cache(List<Integer> bucketIndexes) implements StageOutput {
+  record Cache(BucketLayout layout, List<FileGroup> groups, List<PlacedRange> ranges)
+      implements StageOutput {
+    public int countBuckets() {
+      return ranges.stream().mapToInt(placed -> placed.range().getBucketCount()).sum();
+    }
+
+    public double estimateRowCount() {
+      return (double) FileGroup.sumRowCounts(groups) * countBuckets() / layout.bucketCount();
+    }
+
     @Override
     public int partitionCount() {
       return 1;

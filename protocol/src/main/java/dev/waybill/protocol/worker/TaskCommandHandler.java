@@ -8,6 +8,7 @@ import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.MetadataCache;
 import dev.waybill.metadata.StageId;
 import dev.waybill.plan.PlanCodec;
+import dev.waybill.plan.bucket.MissingBucketException;
 import dev.waybill.plan.expression.CastException;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.stage.Subdivision;
@@ -300,6 +301,9 @@ final class TaskCommandHandler implements AutoCloseable {
         TaskReport.Failure.newBuilder()
             .setErrorCode(error.getCode().name())
             .setMessage(truncateMessage(error.getMessage()));
+    if (error instanceof MissingBucketException miss) {
+      failure.addAllMissingGroupKeys(miss.getGroupKeys());
+    }
     if (error instanceof CastException cast) {
       cast.findColumn()
           .ifPresent(column ->

@@ -11,7 +11,7 @@ import java.util.Set;
  * Buckets that the planner may use.
  *
  * @param cachedGroupIds the file groups whose buckets the workers are believed to have cached
- * @param shuffledGroups the file groups of the run's shared shuffle
+ * @param shuffledGroups the other file groups that the run has chosen to fill
  * @param isForPass whether other queries read the buckets at the same time
  */
 public record BucketOffer(
@@ -49,11 +49,6 @@ public record BucketOffer(
 
   /** Returns the source of a {@code request} that this offer can serve. */
   public BucketSource createSource(ScanRequest request) {
-    return new BucketSource(
-        layout,
-        selectGroups(request),
-        shuffledGroups,
-        request.files().computeDigest(),
-        BucketSource.UNPLANNED);
+    return new BucketSource(layout, selectGroups(request), request.files().computeDigest());
   }
 }

@@ -17,9 +17,8 @@ public record LayoutSelection(List<Choice> choices) {
    * One layout.
    *
    * @param bucketBytes the size of its cached and new buckets
-   * @param shuffledBytes the size of its shared shuffle
    */
-  public record Choice(BucketOffer offer, double bucketBytes, double shuffledBytes) {}
+  public record Choice(BucketOffer offer, double bucketBytes) {}
 
   /** Returns a selection in which {@code newChoices} replace the choices of the same layouts. */
   public LayoutSelection withChoices(List<Choice> newChoices) {
@@ -41,12 +40,8 @@ public record LayoutSelection(List<Choice> choices) {
     return choices.stream().mapToDouble(Choice::bucketBytes).sum();
   }
 
-  public double sumShuffledBytes() {
-    return choices.stream().mapToDouble(Choice::shuffledBytes).sum();
-  }
-
-  /** Returns the fraction of the disks that the buckets and shuffles occupy together. */
+  /** Returns the fraction of the disks that the buckets occupy. */
   public double computeDiskShare(ClusterShape shape) {
-    return (sumBucketBytes() + sumShuffledBytes()) / (double) shape.cacheBytes();
+    return sumBucketBytes() / (double) shape.cacheBytes();
   }
 }

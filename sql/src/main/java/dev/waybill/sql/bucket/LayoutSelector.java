@@ -223,10 +223,7 @@ public final class LayoutSelector {
     List<FileGroup> groups =
         Lists.filter(FileGroups.divideFiles(table, candidate.groupRowCount()), offer::hasGroup);
     return new LayoutSelection.Choice(
-        offer,
-        candidate.estimateEncodedRowBytes() * (double) FileGroup.sumRowCounts(groups),
-        candidate.estimateEncodedRowBytes()
-            * (double) FileGroup.sumRowCounts(offer.shuffledGroups()));
+        offer, candidate.estimateEncodedRowBytes() * (double) FileGroup.sumRowCounts(groups));
   }
 
   /** Returns the best of a new layout and the cached ones for {@code demands} on one snapshot. */

@@ -43,7 +43,7 @@ public final class FilePruner {
     if (stage.output() instanceof StageOutput.Buckets buckets) {
       return table
           .selectFiles(FileFilter.ALL_FILES)
-          .retainFileIndexes(FileGroup.collectFileIndexes(buckets.groups()));
+          .retainFileIndexes(FileGroup.collectFileIndexes(buckets.target().groups()));
     }
     List<Expression> conjuncts =
         stage.findNodes(Filter.class).stream()

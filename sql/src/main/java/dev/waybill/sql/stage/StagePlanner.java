@@ -87,7 +87,7 @@ public final class StagePlanner {
   }
 
   private static double sumStageCosts(Candidate candidate, BucketCosts costs) {
-    List<Stage> stages = Lists.filter(candidate.plan().stages(), stage -> !stage.isSharedShuffle());
+    List<Stage> stages = candidate.plan().stages();
     Map<PlanStageId, Stage> stagesById = Lists.zipToMap(Lists.map(stages, Stage::id), stages);
     return stages.stream()
         .mapToDouble(stage -> costs.estimateStageCost(stage, stagesById, candidate.estimator()))
@@ -210,7 +210,6 @@ public final class StagePlanner {
       new ReplanMarker(graph, estimator, costModel, singleTaskRowCount).markStages();
     }
 
-    SharedShuffles.addStages(graph);
     if (settings.get(QuerySettings.SKEW_SPLITTING)) {
       SkewSplitMarker.markSplittableReads(graph);
     }

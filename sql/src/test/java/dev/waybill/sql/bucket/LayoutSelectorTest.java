@@ -88,7 +88,7 @@ class LayoutSelectorTest {
     List<BucketOffer> passOffers =
         LayoutSelector.restrictPassOffers(cached, LayoutSelection.EMPTY, shape);
     assertThat(readsBuckets(query, settings, shape, passOffers)).isEqualTo(isAdopted);
-    var selection = new LayoutSelection(List.of(new LayoutSelection.Choice(created, 0, 0)));
+    var selection = new LayoutSelection(List.of(new LayoutSelection.Choice(created, 0)));
     assertThat(LayoutSelector.restrictPassOffers(cached, selection, shape)).isEqualTo(cached);
   }
 

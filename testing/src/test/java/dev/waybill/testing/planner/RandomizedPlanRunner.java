@@ -17,6 +17,8 @@ import dev.waybill.execution.hash.RowHasher;
 import dev.waybill.execution.task.TaskExecutor;
 import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.bucket.BucketLayout;
+import dev.waybill.plan.bucket.BucketRange;
+import dev.waybill.plan.bucket.PlacedRange;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.BucketSource;
@@ -30,8 +32,10 @@ import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Window;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
+import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.plan.stage.StageStatistics;
 import dev.waybill.sql.QueryPlanner;
+import dev.waybill.sql.bucket.FillStages;
 import dev.waybill.sql.cost.ClusterShape;
 import dev.waybill.sql.cost.FilePruner;
 import dev.waybill.sql.frontend.AnalyzedStatement;
@@ -71,6 +75,9 @@ final class RandomizedPlanRunner {
 
   /** The attempts of each task of each started stage. */
   private final Map<PlanStageId, List<List<Task>>> attemptsByStage = new HashMap<>();
+
+  /** The same for the shuffles that fill buckets. */
+  private final Map<Stage, List<List<Task>>> mapsByShuffle = new HashMap<>();
 
   private final Map<PlanStageId, Stage> startedStages = new HashMap<>();
   private final Map<PlanStageId, StageStatistics> sealedStages = new HashMap<>();
@@ -148,12 +155,13 @@ final class RandomizedPlanRunner {
         .as("consecutive reshuffles up to %s", stage)
         .isLessThanOrEqualTo(MAX_RESHUFFLE_COUNT);
     startedStages.put(stage.id(), stage);
-    attemptsByStage.put(
-        stage.id(),
-        divideStage(stage, partitionCount).stream()
-            .map(
-                input -> Stream.generate(() -> runTask(stage, input)).limit(ATTEMPT_COUNT).toList())
-            .toList());
+    attemptsByStage.put(stage.id(), runTasks(stage, partitionCount));
+  }
+
+  private List<List<Task>> runTasks(Stage stage, int partitionCount) {
+    return divideStage(stage, partitionCount).stream()
+        .map(input -> Stream.generate(() -> runTask(stage, input)).limit(ATTEMPT_COUNT).toList())
+        .toList();
   }
 
   /**
@@ -272,11 +280,12 @@ final class RandomizedPlanRunner {
 
     @Override
     public void readShuffle(ShuffleRead read, int sliceIndex, BatchSink sink) {
-      readPartition(read, input.firstPartition() + sliceIndex, sink);
+      readPartition(
+          read, attemptsByStage.get(read.stageId()), input.firstPartition() + sliceIndex, sink);
     }
 
-    private void readPartition(ShuffleRead read, int partitionIndex, BatchSink sink) {
-      List<List<Task>> maps = attemptsByStage.get(read.stageId());
+    private void readPartition(
+        ShuffleRead read, List<List<Task>> maps, int partitionIndex, BatchSink sink) {
       List<List<Object>> rows = new ArrayList<>();
       for (int mapIndex = 0; mapIndex < maps.size(); mapIndex++) {
         Task map = chooseAttempt(maps.get(mapIndex));
@@ -305,15 +314,25 @@ final class RandomizedPlanRunner {
           new RowHasher(
               layout.getKeys().stream().map(Field::type).toList(), RowHasher.SHUFFLE_SEED);
       int[] keyIndexes = layout.getKeys().stream().mapToInt(scan.getFields()::indexOf).toArray();
+      var target =
+          new StageOutput.Cache(
+              layout,
+              scan.buckets().groups(),
+              IntStream.range(0, layout.bucketCount())
+                  .mapToObj(index -> new PlacedRange(new BucketRange(index, index + 1), 0))
+                  .toList());
+      Stage shuffle = FillStages.createStages(scan, target).getFirst();
+      List<List<Task>> maps = mapsByShuffle.computeIfAbsent(shuffle, _ -> runTasks(shuffle, 1));
       var read =
           new ShuffleRead(
-              scan.buckets().getShuffleStageId(),
+              shuffle.id(),
               ShuffleRead.Mode.PARTITIONED,
               scan.getFields().stream().map(layout.columns()::indexOf).toList(),
               scan.outputs());
       var selector = new BatchSelector(Column.getTypes(scan.outputs()));
       readPartition(
           read,
+          maps,
           input.firstPartition() / input.partitionCount(),
           batch -> {
             int[] partitions = new int[batch.rowCount()];

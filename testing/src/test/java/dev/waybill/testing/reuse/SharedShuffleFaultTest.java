@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.StageInfo;
 import dev.waybill.coordinator.query.StatementInfo;
 import dev.waybill.testing.EmbeddedCluster;
 import dev.waybill.testing.Polling;
@@ -144,7 +145,16 @@ class SharedShuffleFaultTest extends EventLakeFixture {
 
   /** No query is planned again with a shuffle of its own, and the next run misses no bucket. */
   private void assertBucketsAreRecomputedOnce() {
-    assertThat(countShuffledRows(runQueries(QUERIES))).isZero();
+    RunInfo run = runQueries(QUERIES);
+    long refilledRowCount =
+        run.statements().stream()
+            .flatMap(statement -> statement.stages().stream())
+            .filter(stage -> stage.fillsBuckets() && stage.outputPartitionCount() > 1)
+            .mapToLong(StageInfo::outputRowCount)
+            .sum();
+    assertThat(countShuffledRows(run))
+        .isEqualTo(refilledRowCount)
+        .isLessThan(SharedShuffleTest.EVENT_COUNT);
     long recomputedCount = cluster.getService().getMetrics().get(Metric.BUCKETS_RECOMPUTED);
     assertThat(recomputedCount).isPositive();
     assertThat(countShuffledRows(runQueries(QUERIES))).isZero();

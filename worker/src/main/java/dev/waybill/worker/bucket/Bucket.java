@@ -3,6 +3,8 @@ package dev.waybill.worker.bucket;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.storage.cache.CacheKey;
+import dev.waybill.storage.cache.ContentCache;
+import dev.waybill.storage.cache.EntryReader;
 
 /**
  * One bucket of a layout. Its rows of each file group are one cache entry.
@@ -16,6 +18,13 @@ public record Bucket(BucketLayout layout, int index) {
     return CacheKey.of("bucket", layout.id(), group.id(), Integer.toString(index))
         .withLayout(layout.id())
         .withSourceUri(group.source());
+  }
+
+  /** Returns whether {@code cache} has an intact entry of {@code group}. Discards a damaged one. */
+  boolean verifyEntry(ContentCache cache, FileGroup group) {
+    try (EntryReader entry = cache.openEntry(computeKey(group))) {
+      return entry != null && entry.verifyFrames();
+    }
   }
 
   int getFramesPerPart() {

@@ -1,8 +1,6 @@
 package dev.waybill.worker.bucket;
 
 import dev.waybill.common.encoding.PageDecoder;
-import dev.waybill.common.error.ErrorCode;
-import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.type.Field;
@@ -61,7 +59,8 @@ final class BucketReader implements AutoCloseable {
    * Pushes the rows of the slices {@code [startSlice, endSlice)} to {@code sink}, which may throw
    * to stop early.
    */
-  void readSlices(int startSlice, int endSlice, BatchSink sink, Runnable cancellationCheck) {
+  void readSlices(int startSlice, int endSlice, BatchSink sink, Runnable cancellationCheck)
+      throws CacheReadException {
     if (decoder.getRowCount() > 0) {
       var _ = decoder.takeBatch();
     }
@@ -76,8 +75,6 @@ final class BucketReader implements AutoCloseable {
           }
         }
       }
-    } catch (CacheReadException e) {
-      throw new WaybillException(ErrorCode.BUCKET_LOST, String.valueOf(e.getMessage()), e);
     } finally {
       releaseFrames();
     }

@@ -10,10 +10,10 @@ import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.execution.sort.OrderStatistics;
 import dev.waybill.plan.bucket.FileGroup;
-import dev.waybill.shuffle.page.ArrayPool;
 import dev.waybill.shuffle.page.PageSink;
 import dev.waybill.shuffle.run.BlockSizes;
 import dev.waybill.shuffle.write.PartitionBuffer;
+import dev.waybill.shuffle.write.WriterFactory;
 import dev.waybill.storage.cache.ContentCache;
 import dev.waybill.storage.cache.EntryWriter;
 import java.util.ArrayList;
@@ -21,17 +21,23 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the shuffled rows of a bucket by file group, and caches them. It buffers them as encoded
- * pages, so that a group usually becomes one part with large frames. A shuffle page within one
- * group is buffered without decoding it. Not thread-safe.
+ * Divides the shuffled rows of a range of buckets by file group, and caches them. It buffers them
+ * as encoded pages, so that a group usually becomes one part with large frames. A shuffle page
+ * within one group is buffered without decoding it. Not thread-safe.
  */
 final class BucketWriter implements PageSink, AutoCloseable {
   /** One of this many shuffle pages is decoded, to measure its strings. */
   private static final int PAGES_PER_SAMPLE = 32;
+
+  /** A larger buffer gives larger frames. */
+  private static final long MAX_BUFFER_BYTES = 384 << 20;
+
+  private static final long RESERVATION_STEP_BYTES = 1 << 20;
 
   private record Page(byte[] data, long firstFileIndex) {}
 
@@ -46,12 +52,12 @@ final class BucketWriter implements PageSink, AutoCloseable {
 
   private final int[] startFileIndexes;
 
-  /** Null for a group that is already cached. */
-  private final @Nullable EntryWriter[] entries;
+  /** By group and bucket. Null for an entry that is already cached. */
+  private final List<List<@Nullable EntryWriter>> entries;
 
   private final PendingRows[] pendingRows;
-  private final long maxEncodedBytes;
-  private final long maxSortBytes;
+  private final LongPredicate reserver;
+  private final long batchBufferBytes;
   private final int[] columnIndexes;
   private final PartitionBuffer buffer;
   private final PartWriter partWriter;
@@ -60,28 +66,47 @@ final class BucketWriter implements PageSink, AutoCloseable {
   private final int[] groupIndexes = new int[Batch.MAX_ROW_COUNT];
   private final PageDecoder fileIndexDecoder;
   private long encodedBytes;
+  private long reservedBytes;
+
+  /** The largest {@link PendingRows#sortBytes} so far, which {@link PartWriter} retains. */
+  private long maxSortBytes;
+
   private final PageDecoder decoder;
   private long pageCount;
 
   /** The mean length of the strings of a row in the last decoded page. */
   private long stringBytesPerRow;
 
+  /**
+   * Starts the entries of {@code buckets}, which are adjacent.
+   *
+   * @param reserver returns whether the writer may use the given number of bytes in total
+   */
   BucketWriter(
-      Bucket bucket, List<FileGroup> groups, ContentCache cache, ArrayPool pool, long bufferBytes) {
-    List<Type> types = bucket.layout().columns().stream().map(Field::type).toList();
+      List<Bucket> buckets,
+      List<FileGroup> groups,
+      ContentCache cache,
+      WriterFactory writers,
+      LongPredicate reserver) {
+    this.reserver = reserver;
+    List<Type> types = buckets.getFirst().layout().columns().stream().map(Field::type).toList();
     startFileIndexes = groups.stream().mapToInt(FileGroup::startFileIndex).toArray();
     columnIndexes = IntStream.range(0, types.size()).toArray();
     pendingRows = groups.stream().map(_ -> new PendingRows()).toArray(PendingRows[]::new);
-    maxEncodedBytes = bufferBytes * 5 / 8;
-    maxSortBytes = bufferBytes / 4;
-    buffer = new PartitionBuffer(types, groups.size(), this::encodePages, pool, bufferBytes / 8);
+    batchBufferBytes = writers.bufferBytes() / 4;
+    buffer =
+        new PartitionBuffer(
+            types, groups.size(), this::encodePages, writers.pool(), batchBufferBytes);
     decoder = new PageDecoder(types);
     fileIndexDecoder = new PageDecoder(List.of(Type.BIGINT), List.of(types.size()));
-    partWriter = new PartWriter(bucket.layout());
-    entries =
-        groups.stream()
-            .map(group -> cache.createPlannedEntry(bucket.computeKey(group)))
-            .toArray(EntryWriter[]::new);
+    partWriter = new PartWriter(buckets.getFirst().layout(), buckets.getFirst().index());
+    entries = new ArrayList<>();
+    for (FileGroup group : groups) {
+      List<@Nullable EntryWriter> groupEntries = new ArrayList<>();
+      buckets.forEach(
+          bucket -> groupEntries.add(cache.createPlannedEntry(bucket.computeKey(group))));
+      entries.add(groupEntries);
+    }
   }
 
   /** Adds rows that have the columns of the layout and the index of their file. */
@@ -112,26 +137,24 @@ final class BucketWriter implements PageSink, AutoCloseable {
     if (pageCount++ % PAGES_PER_SAMPLE == 0) {
       stringBytesPerRow = measureStringBytes(decoder.decodePage(data, offset)) / rowCount;
     }
-    if (entries[groupIndex] != null) {
-      addPage(
-          groupIndex,
-          new Page(copyPage(data, offset, endOffset), fileIndexes[0]),
-          stringBytesPerRow);
-    }
+    addPage(
+        groupIndex, new Page(copyPage(data, offset, endOffset), fileIndexes[0]), stringBytesPerRow);
     return true;
   }
 
   /** Publishes the entries that the cache has room for. */
   void commitEntries() {
     buffer.flushRun();
-    IntStream.range(0, entries.length).forEach(this::writePart);
-    Arrays.stream(entries).filter(Objects::nonNull).forEach(EntryWriter::commit);
+    for (int groupIndex = 0; groupIndex < entries.size(); groupIndex++) {
+      writePart(groupIndex);
+      entries.get(groupIndex).stream().filter(Objects::nonNull).forEach(EntryWriter::commit);
+    }
   }
 
   @Override
   public void close() {
     buffer.close();
-    Arrays.stream(entries).filter(Objects::nonNull).forEach(EntryWriter::close);
+    entries.stream().flatMap(List::stream).filter(Objects::nonNull).forEach(EntryWriter::close);
   }
 
   private int findGroupIndex(long fileIndex) {
@@ -145,9 +168,7 @@ final class BucketWriter implements PageSink, AutoCloseable {
     for (int index = 0; index < blocks.blockCount(); index++) {
       int groupIndex = (int) blocks.partitions()[index];
       int endRow = startRow + (int) blocks.rowCounts()[index];
-      for (int row = startRow;
-          entries[groupIndex] != null && row < endRow;
-          row += Batch.MAX_ROW_COUNT) {
+      for (int row = startRow; row < endRow; row += Batch.MAX_ROW_COUNT) {
         page.setSize(0);
         encoder.encodePage(rows.columns(), row, Math.min(Batch.MAX_ROW_COUNT, endRow - row), page);
         addPage(
@@ -181,16 +202,26 @@ final class BucketWriter implements PageSink, AutoCloseable {
     pending.sortBytes +=
         rowCount * PartWriter.BYTES_PER_ROW + 2 * Math.max(byteCount, rowCount * meanStringBytes);
     encodedBytes += byteCount;
-    if (pending.sortBytes > maxSortBytes) {
-      writePart(groupIndex);
-    }
-    while (encodedBytes > maxEncodedBytes) {
+    if (tryReserveBytes(Math.max(maxSortBytes, pending.sortBytes))) {
+      maxSortBytes = Math.max(maxSortBytes, pending.sortBytes);
+    } else {
       writePart(
-          IntStream.range(0, entries.length)
-              .boxed()
-              .max(Comparator.comparingLong(index -> pendingRows[index].encodedBytes))
-              .orElseThrow());
+          pending.sortBytes > maxSortBytes
+              ? groupIndex
+              : IntStream.range(0, pendingRows.length)
+                  .boxed()
+                  .max(Comparator.comparingLong(index -> pendingRows[index].encodedBytes))
+                  .orElseThrow());
     }
+  }
+
+  private boolean tryReserveBytes(long sortBytes) {
+    long totalBytes = batchBufferBytes + encodedBytes + sortBytes;
+    if (totalBytes > reservedBytes && totalBytes <= MAX_BUFFER_BYTES) {
+      long newBytes = totalBytes + Math.min(RESERVATION_STEP_BYTES, totalBytes / 8);
+      reservedBytes = reserver.test(newBytes) ? newBytes : reservedBytes;
+    }
+    return totalBytes <= reservedBytes;
   }
 
   private void writePart(int groupIndex) {
@@ -199,8 +230,7 @@ final class BucketWriter implements PageSink, AutoCloseable {
       // The rows of a key keep the order of the files, which is often that of its windows.
       pending.pages.sort(Comparator.comparingLong(Page::firstFileIndex));
       partWriter.writePart(
-          pending.pages.stream().map(Page::data).toList(),
-          Objects.requireNonNull(entries[groupIndex]));
+          pending.pages.stream().map(Page::data).toList(), entries.get(groupIndex));
       encodedBytes -= pending.encodedBytes;
       pendingRows[groupIndex] = new PendingRows();
     }

@@ -20,17 +20,20 @@ import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.storage.cache.EntryWriter;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes pages as one part of a {@link Bucket}, with the rows ordered by the hash of their key.
- * Equal keys are then adjacent, so a hash table looks up one row of each, and a window gathers
- * neighboring rows (journal/worker-cpu.md). It decodes one column at a time. Not thread-safe.
+ * Writes pages as one part of each of some adjacent {@link Bucket}s, with the rows ordered by the
+ * hash of their key. Equal keys are then adjacent, so a hash table looks up one row of each, and a
+ * window gathers neighboring rows (journal/worker-cpu.md). It decodes one column at a time. Not
+ * thread-safe.
  */
 final class PartWriter {
   /** The memory for ordering a row, and for one of its values without the bytes of a string. */
   static final int BYTES_PER_ROW = 32;
 
   private final BucketLayout layout;
+  private final int firstBucketIndex;
   private final List<Type> types;
   private final RowHasher hasher;
   private final PageDecoder keyDecoder;
@@ -49,7 +52,8 @@ final class PartWriter {
   private int[] rangeOffsets = new int[0];
   private int[] sortedRows = new int[0];
 
-  PartWriter(BucketLayout layout) {
+  PartWriter(BucketLayout layout, int firstBucketIndex) {
+    this.firstBucketIndex = firstBucketIndex;
     this.layout = layout;
     types = layout.columns().stream().map(Field::type).toList();
     hasher = new RowHasher(types.subList(0, layout.keyCount()), RowHasher.SHUFFLE_SEED);
@@ -69,17 +73,24 @@ final class PartWriter {
     selectors = types.stream().map(VectorSelector::new).toList();
   }
 
-  void writePart(List<byte[]> pages, EntryWriter entry) {
-    sortRows(pages);
+  /** Writes to the non-null elements of {@code entries}, which has one per bucket. */
+  void writePart(List<byte[]> pages, List<@Nullable EntryWriter> entries) {
+    sortRows(pages, entries.size() * layout.sliceCount());
     for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
-      writeColumn(decodeColumn(pages, columnIndex), selectors.get(columnIndex), entry);
+      Vector column = decodeColumn(pages, columnIndex);
+      for (int index = 0; index < entries.size(); index++) {
+        EntryWriter entry = entries.get(index);
+        if (entry != null) {
+          writeColumn(column, selectors.get(columnIndex), index * layout.sliceCount(), entry);
+        }
+      }
     }
   }
 
-  private void sortRows(List<byte[]> pages) {
+  private void sortRows(List<byte[]> pages, int sliceCount) {
     int rowCount = pages.stream().mapToInt(page -> PageDecoder.readRowCount(page, 0)).sum();
-    rangesPerSlice = Math.ceilDiv(rowCount, layout.sliceCount());
-    int rangeCount = rangesPerSlice * layout.sliceCount();
+    rangesPerSlice = Math.ceilDiv(rowCount, sliceCount);
+    int rangeCount = rangesPerSlice * sliceCount;
     if (sortedRows.length < rangeCount) {
       sortedRows = new int[rangeCount];
       rangeIndexes = new int[rangeCount];
@@ -96,9 +107,9 @@ final class PartWriter {
 
   private void assignRanges(long[] hashes, int rowCount, int startRow) {
     int partitionCount = layout.getMaxPartitionCount();
-    int sliceMask = layout.sliceCount() - 1;
+    int firstPartition = firstBucketIndex * layout.sliceCount();
     for (int row = 0; row < rowCount; row++) {
-      int sliceIndex = Hashes.getBucket(hashes[row], partitionCount) & sliceMask;
+      int sliceIndex = Hashes.getBucket(hashes[row], partitionCount) - firstPartition;
       // The multiplication discards the bits that have selected the partition.
       rangeIndexes[startRow + row] =
           sliceIndex * rangesPerSlice
@@ -143,12 +154,13 @@ final class PartWriter {
     return new DictionaryVector(builder.build(), isUsed.length, column.ids(), column.nulls());
   }
 
-  private void writeColumn(Vector column, VectorSelector selector, EntryWriter entry) {
+  private void writeColumn(
+      Vector column, VectorSelector selector, int firstSliceIndex, EntryWriter entry) {
     int[] endOffsets = new int[layout.sliceCount()];
     frames.setSize(0);
     for (int sliceIndex = 0; sliceIndex < endOffsets.length; sliceIndex++) {
-      int startRow = rangeOffsets[sliceIndex * rangesPerSlice];
-      int endRow = rangeOffsets[(sliceIndex + 1) * rangesPerSlice];
+      int startRow = rangeOffsets[(firstSliceIndex + sliceIndex) * rangesPerSlice];
+      int endRow = rangeOffsets[(firstSliceIndex + sliceIndex + 1) * rangesPerSlice];
       for (int row = startRow; row < endRow; row += Batch.MAX_ROW_COUNT) {
         int rowCount = Math.min(Batch.MAX_ROW_COUNT, endRow - row);
         Vector[] pageColumns = {selector.selectRows(column, sortedRows, row, rowCount)};

@@ -15,6 +15,8 @@ import dev.waybill.execution.hash.RowHasher;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.shuffle.page.ArrayPool;
+import dev.waybill.shuffle.write.WriterFactory;
+import dev.waybill.storage.cache.CacheReadException;
 import dev.waybill.storage.cache.ContentCache;
 import dev.waybill.storage.store.ReadCounters;
 import java.nio.file.Path;
@@ -45,17 +47,26 @@ class BucketStorageTest {
   private static final int ROW_COUNT = 40_000;
   private static final int BATCH_ROW_COUNT = 1000;
   private static final int KEY_COUNT = 2003;
+  private static final int BUCKET_COUNT = 4;
 
   @TempDir Path directory;
 
   @ParameterizedTest
   @CsvSource({"1, 1, 64000000", "16, 1, 64000000", "16, 4, 200000", "128, 2, 200000"})
-  void readsEachRowInTheSliceOfItsKey(int sliceCount, int slicesPerRead, long bufferBytes) {
-    var bucket =
-        new Bucket(new BucketLayout("id", "table", COLUMNS, 1, 1, sliceCount, 1, false), 0);
+  void readsEachRowInTheSliceOfItsKey(int sliceCount, int slicesPerRead, long bufferBytes)
+      throws CacheReadException {
+    var layout = new BucketLayout("id", "table", COLUMNS, 1, BUCKET_COUNT, sliceCount, 1, false);
+    List<Bucket> buckets =
+        IntStream.range(0, BUCKET_COUNT).mapToObj(index -> new Bucket(layout, index)).toList();
     var cache = new ContentCache(directory, "build", 1 << 20, _ -> 1 << 30);
     var pool = new ArrayPool(1 << 20);
-    try (var writer = new BucketWriter(bucket, GROUPS, cache, pool, bufferBytes)) {
+    try (var writer =
+        new BucketWriter(
+            buckets,
+            GROUPS,
+            cache,
+            new WriterFactory(pool, bufferBytes / 2),
+            bytes -> bytes <= bufferBytes)) {
       for (int startId = 0; startId < ROW_COUNT; startId += BATCH_ROW_COUNT) {
         addRows(writer, createBatch(startId));
       }
@@ -64,26 +75,28 @@ class BucketStorageTest {
 
     List<List<Object>> rows = new ArrayList<>();
     var hasher = new RowHasher(TYPES.subList(0, 1), RowHasher.SHUFFLE_SEED);
-    try (var reader =
-        new BucketReader(bucket, COLUMNS, new FrameCache(bufferBytes), pool, new ReadCounters())) {
-      GROUPS.forEach(group -> reader.addEntry(cache.openEntry(bucket.computeKey(group))));
-      for (int index = 0; index < sliceCount; index += slicesPerRead) {
-        int expectedPartition = index / slicesPerRead;
-        BatchSink sink =
-            batch -> {
-              int[] partitions = new int[batch.rowCount()];
-              hasher.computePartitions(
-                  new Vector[] {batch.getColumn(0)},
-                  batch.rowCount(),
-                  sliceCount / slicesPerRead,
-                  partitions);
-              assertThat(Arrays.stream(partitions).distinct()).containsExactly(expectedPartition);
-              rows.addAll(Values.getRows(TYPES, batch));
-            };
-        reader.readSlices(index, index + slicesPerRead, sink, () -> {});
+    for (Bucket bucket : buckets) {
+      try (var reader =
+          new BucketReader(
+              bucket, COLUMNS, new FrameCache(bufferBytes), pool, new ReadCounters())) {
+        GROUPS.forEach(group -> reader.addEntry(cache.openEntry(bucket.computeKey(group))));
+        for (int index = 0; index < sliceCount; index += slicesPerRead) {
+          int expectedPartition = (bucket.index() * sliceCount + index) / slicesPerRead;
+          BatchSink sink =
+              batch -> {
+                int[] partitions = new int[batch.rowCount()];
+                hasher.computePartitions(
+                    new Vector[] {batch.getColumn(0)},
+                    batch.rowCount(),
+                    BUCKET_COUNT * sliceCount / slicesPerRead,
+                    partitions);
+                assertThat(Arrays.stream(partitions).distinct()).containsExactly(expectedPartition);
+                rows.addAll(Values.getRows(TYPES, batch));
+              };
+          reader.readSlices(index, index + slicesPerRead, sink, () -> {});
+        }
       }
     }
-
     if (bufferBytes > 1 << 20) {
       assertThat(
               IntStream.range(1, ROW_COUNT)

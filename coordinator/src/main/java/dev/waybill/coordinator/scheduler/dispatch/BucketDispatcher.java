@@ -1,12 +1,8 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
-import dev.waybill.common.error.ErrorCode;
-import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.cluster.Metric;
-import dev.waybill.coordinator.planning.TaskLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.execution.QueryExecution;
-import dev.waybill.coordinator.scheduler.stage.Attempt;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerPool;
@@ -14,7 +10,6 @@ import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -50,7 +45,7 @@ final class BucketDispatcher {
   private final SchedulerContext context;
   private final WorkerPool pool;
   private final TaskLauncher launcher;
-  private final BucketFetches fetches;
+
   private final Map<Integer, BucketOwnership> ownerships = new HashMap<>();
 
   /** The stages of each pass for which other statements wait. They run ahead of the cycle. */
@@ -64,7 +59,6 @@ final class BucketDispatcher {
     this.context = context;
     this.pool = pool;
     this.launcher = launcher;
-    fetches = new BucketFetches(context, launcher);
   }
 
   /** Shares the free slots with {@code otherLauncher}. */
@@ -79,32 +73,10 @@ final class BucketDispatcher {
     passes.forEach(pass -> launchTasks(pass, WorkerPool::hasQueueCapacity));
   }
 
-  /** Returns the worker on which a task should run, or null if any may run it. */
+  /** Returns the owner of the bucket of a task, or null if it receives no tasks now. */
   @Nullable WorkerState findOwner(StageExecution stage, int taskIndex) {
-    return stage.plan.readsBuckets()
-        ? pool.findCacheOwner(
-            context.state.getBuckets().getOwners(stage.layout.getTaskCount()).get(taskIndex))
-        : null;
-  }
-
-  /** The log retains the owners of only a few bucket counts. */
-  boolean hasOwner(StageExecution stage, int taskIndex) {
-    return stage.plan.readsBuckets()
-        && context.state.getBuckets().getOwners(stage.layout.getTaskCount()).get(taskIndex)
-            != TaskLayout.NO_CACHE_ID;
-  }
-
-  void onAttemptSucceeded(Attempt attempt) {
-    if (attempt.worker().equals(findOwner(attempt.stage(), attempt.getTaskIndex()))
-        || (attempt.stage().plan.readsBuckets()
-            && attempt.worker().getCacheId()
-                == context
-                    .state
-                    .getBuckets()
-                    .getReplicas(attempt.stage().layout.getTaskCount())
-                    .get(attempt.getTaskIndex()))) {
-      fetches.onAttemptSucceeded(attempt);
-    }
+    return pool.findCacheOwner(
+        launcher.placement.getOwners(stage.layout.getTaskCount()).getCacheId(taskIndex));
   }
 
   private List<Pass> collectPasses(Collection<QueryExecution> queries) {
@@ -141,26 +113,19 @@ final class BucketDispatcher {
       Pass pass =
           Pass.of(
               ownerships.computeIfAbsent(
-                  bucketCount, _ -> new BucketOwnership(context, pool, bucketCount)),
+                  bucketCount, _ -> new BucketOwnership(launcher.placement, bucketCount)),
               stages);
       passes.add(pass);
       priorityPasses.put(
           pass.ownership(),
           Pass.of(pass.ownership(), stages.stream().filter(priorityStages::contains).toList()));
       if (isRefreshDue) {
-        fetches.onBucketsMoved(bucketCount, pass.ownership().reassignBuckets());
+        pass.ownership().refreshOwners();
         stealBuckets(pass, bucketCount);
       }
     });
     if (isRefreshDue && !passes.isEmpty()) {
       lastRefreshMillis = context.getTickMillis();
-
-      if (pool.findLeastLoaded(null) != null && pool.listCachingWorkers().isEmpty()) {
-        var error =
-            new WaybillException(
-                ErrorCode.SHARED_SHUFFLE_FAILED, "No worker has a cache for buckets");
-        passes.forEach(pass -> pass.stages().forEach(stage -> stage.failConsumers(error)));
-      }
     }
     return passes;
   }
@@ -226,7 +191,7 @@ final class BucketDispatcher {
     if (!pass.pendingBuckets().get(bucketIndex)) {
       return 0;
     }
-    List<StageExecution> awaitedShuffles = fetches.listAwaitedShuffles(bucketIndex, worker);
+
     int launchedCount = 0;
     boolean hasPendingTask = false;
     for (StageExecution stage : pass.stages()) {
@@ -236,13 +201,8 @@ final class BucketDispatcher {
       if (!hasCapacity.test(worker)) {
         return launchedCount;
       }
-      if (Collections.disjoint(stage.inputs, awaitedShuffles)
-          && stage.isRunnable()
-          && launcher.launchTasks(stage, new int[] {bucketIndex}, worker)) {
+      if (stage.isRunnable() && launcher.launchTasks(stage, new int[] {bucketIndex}, worker)) {
         launchedCount++;
-        if (fetches.recordLaunch(launcher.getAttempts(worker).lastEntry().getValue())) {
-          awaitedShuffles = fetches.listAwaitedShuffles(bucketIndex, worker);
-        }
       } else {
         hasPendingTask = true;
       }

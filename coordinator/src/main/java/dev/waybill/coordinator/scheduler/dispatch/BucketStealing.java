@@ -14,7 +14,7 @@ import java.util.Queue;
  * Decides which workers take tasks from the buckets of slower ones.
  *
  * <p>Such a worker copies the bucket and remains its replica, so later passes can use the copy. A
- * bucket has at most one replica, and each of its two holders finds a missing entry at the other.
+ * bucket has at most one replica.
  */
 final class BucketStealing {
   static final long NO_REPLICA = 0;

@@ -12,7 +12,6 @@ import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerPool;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
-import dev.waybill.plan.stage.StageOutput;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -186,10 +185,9 @@ public final class TaskBalancer {
         && allowsAttempt(attempt, MAX_OPTIONAL_ATTEMPT_COUNT);
   }
 
-  /** The second attempt copies the bucket. A repair is useful only on the bucket's owner. */
+  /** The second attempt copies the bucket. */
   private static boolean allowsBucketCopy(Attempt attempt, WorkerState worker) {
     return worker.getCacheId() != TaskLayout.NO_CACHE_ID
-        && !(attempt.stage().plan.stage().output() instanceof StageOutput.Cache)
         && allowsAttempt(attempt, MAX_OPTIONAL_BUCKET_ATTEMPT_COUNT);
   }
 

@@ -56,7 +56,6 @@ public final class TaskDispatcher {
 
   void onAttemptSucceeded(Attempt attempt) {
     WorkerPool.recordSuccess(attempt.worker());
-    buckets.onAttemptSucceeded(attempt);
   }
 
   /** Launches tasks until every worker's queue is full or no task is runnable. */
@@ -116,7 +115,7 @@ public final class TaskDispatcher {
    */
   private @Nullable WorkerState findRetryWorker(Attempt failedAttempt) {
     StageExecution stage = failedAttempt.stage();
-    return buckets.hasOwner(stage, failedAttempt.getTaskIndex())
+    return stage.plan.readsBuckets()
             && stage.tasks.getAttemptCount(failedAttempt.getTaskIndex()) < MAX_OWNER_ATTEMPT_COUNT
         ? buckets.findOwner(stage, failedAttempt.getTaskIndex())
         : pool.findLeastLoaded(failedAttempt.worker());

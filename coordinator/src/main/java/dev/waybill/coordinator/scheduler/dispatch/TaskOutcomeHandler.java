@@ -4,7 +4,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
-import dev.waybill.coordinator.scheduler.execution.BucketRepairs;
+import dev.waybill.coordinator.scheduler.execution.BucketFills;
 import dev.waybill.coordinator.scheduler.execution.DiskArbiter;
 import dev.waybill.coordinator.scheduler.health.ConnectivityMonitor;
 import dev.waybill.coordinator.scheduler.health.FailingWorkers;
@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,8 @@ import org.slf4j.LoggerFactory;
 public final class TaskOutcomeHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskOutcomeHandler.class);
 
+  private static final long MISS_RETRY_DELAY_MILLIS = 100;
+
   private final SchedulerContext context;
   private final WorkerRegistry workers;
   private final TaskLauncher launcher;
@@ -41,7 +44,7 @@ public final class TaskOutcomeHandler {
   private final ConnectivityMonitor connectivity;
   private final SuspectSources suspectSources;
   private final DiskArbiter diskArbiter;
-  private final BucketRepairs repairs;
+  private final BucketFills fills;
   private final FailingWorkers failingWorkers;
   private final WorkerCrashes crashes;
 
@@ -53,7 +56,7 @@ public final class TaskOutcomeHandler {
       ConnectivityMonitor connectivity,
       SuspectSources suspectSources,
       DiskArbiter diskArbiter,
-      BucketRepairs repairs) {
+      BucketFills fills) {
     this.context = context;
     this.workers = workers;
     this.launcher = launcher;
@@ -61,7 +64,7 @@ public final class TaskOutcomeHandler {
     this.connectivity = connectivity;
     this.suspectSources = suspectSources;
     this.diskArbiter = diskArbiter;
-    this.repairs = repairs;
+    this.fills = fills;
     failingWorkers = new FailingWorkers(context, workers);
     crashes = new WorkerCrashes(context, workers);
   }
@@ -95,6 +98,11 @@ public final class TaskOutcomeHandler {
       attempt
           .stage()
           .failConsumers(ColumnCastException.decodeFailure(report.getFailure(), attempt.stage()));
+    } else if (report.getFailure().getErrorCode().equals(ErrorCode.BUCKET_LOST.name())) {
+      fills.handleMiss(
+          attempt,
+          Set.copyOf(report.getFailure().getMissingGroupKeysList()),
+          () -> dispatcher.scheduleRetry(attempt, MISS_RETRY_DELAY_MILLIS, false));
     } else if (report.hasFailure()) {
       handleError(
           attempt,
@@ -174,14 +182,6 @@ public final class TaskOutcomeHandler {
   }
 
   private void handleError(Attempt attempt, ErrorCode code, String message) {
-    if ((code == ErrorCode.BUCKET_LOST || code == ErrorCode.SHARED_SHUFFLE_FAILED)
-        && !attempt.stage().tasks.getAttempts(attempt.getTaskIndex()).isEmpty()) {
-      // The worker of the task's other attempt may have the bucket.
-      return;
-    }
-    if (code == ErrorCode.BUCKET_LOST && repairs.tryRepairBuckets(attempt)) {
-      return;
-    }
     LOGGER.info(
         "Query {}: {} failed on worker {} with {}: {}",
         attempt.stage().queryId,

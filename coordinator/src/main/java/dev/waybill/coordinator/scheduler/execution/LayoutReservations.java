@@ -87,7 +87,8 @@ final class LayoutReservations {
       if (stage.plan.stage().output() instanceof StageOutput.Buckets output
           && statistics.rowCount() > 0) {
         measuredRowBytesByLayoutId.put(
-            output.layout().id(), (double) statistics.byteCount() / (double) statistics.rowCount());
+            output.target().layout().id(),
+            (double) statistics.byteCount() / (double) statistics.rowCount());
       }
     }
     List<BucketLayout> idleLayouts =
@@ -204,7 +205,7 @@ final class LayoutReservations {
       LOGGER.info(
           "Deleting {} bytes of unused buckets of {}", getCachedBytes(victim), victim.tableUri());
       context.appendRecord(
-          LoggedBuckets.createRecord(victim, List.of(), List.of(), context.environment.buildId()));
+          LoggedBuckets.createRecord(victim, Map.of(), context.environment.buildId()));
       context.addToCounter(Metric.LAYOUTS_EVICTED, 1);
       idleLayouts.remove(victim);
       nextEvictionMillis = nowMillis + EVICTION_INTERVAL_MILLIS;

@@ -1,10 +1,8 @@
 package dev.waybill.coordinator.scheduler.execution;
 
-import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
-import dev.waybill.coordinator.state.LoggedRun;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -22,20 +20,16 @@ final class OutputRetention {
    */
   private static final long EXPENSIVE_SHUFFLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long SHARED_SHUFFLE_RETENTION_MILLIS = 3000;
-
-  private final SchedulerContext context;
   private final WorkerRegistry workers;
 
-  OutputRetention(SchedulerContext context, WorkerRegistry workers) {
-    this.context = context;
+  OutputRetention(WorkerRegistry workers) {
+
     this.workers = workers;
   }
 
   /** Returns whether the outputs of the suspended {@code stage} stay. */
   boolean isRetained(StageExecution stage) {
-    return stage.outputs.getOutputCount() > 0
-        && (isRetainedForConsumers(stage) || isRetainedForPlanning(stage));
+    return stage.outputs.getOutputCount() > 0 && isRetainedForConsumers(stage);
   }
 
   /**
@@ -56,16 +50,6 @@ final class OutputRetention {
           .filter(Objects::nonNull)
           .forEach(channel -> channel.releaseStage(stage.id));
     }
-  }
-
-  /**
-   * A query that is being planned now may have been offered a shared shuffle that was still needed.
-   */
-  private boolean isRetainedForPlanning(StageExecution stage) {
-    return stage.plan.stage().isSharedShuffle()
-        && stage.getMillisInState() < SHARED_SHUFFLE_RETENTION_MILLIS
-        && !context.state.getLoggedRuns().getRuns().values().stream()
-            .allMatch(LoggedRun::isFinished);
   }
 
   private boolean isRetainedForConsumers(StageExecution stage) {

@@ -4,10 +4,12 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.thread.Cancellation;
+import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.InputTable;
 import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.coordinator.planning.ScanLayout;
+import dev.waybill.coordinator.query.StageInfo;
 import dev.waybill.coordinator.record.InputSnapshot;
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.SavedResult;
@@ -24,6 +26,7 @@ import dev.waybill.plan.stage.StageStatistics;
 import dev.waybill.sql.cost.ClusterShape;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,14 +72,19 @@ public final class QueryExecution implements ConsumingQuery {
 
   final QueryId queryId;
 
-  /** False for a {@link BucketRepair}, which no later leader resumes. */
+  /** False for a {@link Wave}, which no later leader resumes. */
   boolean isLogged = true;
+
+  boolean isAwaitingBuckets;
 
   private final SchedulerContext context;
   private final WorkerRegistry workers;
   private final StageScheduler scheduler;
   private final QueryStages stages;
   private final String poolName;
+
+  /** The stages of the waves that this query reports, by wave. */
+  private final List<List<StageSummary>> fillSummaries = new ArrayList<>();
 
   /** The statistics that the latest revision received. */
   private Map<PlanStageId, StageStatistics> revisedStatistics = Map.of();
@@ -210,8 +218,26 @@ public final class QueryExecution implements ConsumingQuery {
     return plan.stages().stream().anyMatch(stage -> !stage.writesResult() && !isBound(stage));
   }
 
-  boolean isLastStageComplete() {
-    return hasCompletedOnce(plan.stages().getLast().getId());
+  /** Returns whether a wave must build buckets that the query reads. */
+  public boolean isAwaitingBuckets() {
+    return isAwaitingBuckets;
+  }
+
+  boolean readsBuckets() {
+    return plan.stages().stream().anyMatch(PlannedStage::readsBuckets);
+  }
+
+  @Nullable StageExecution findStage(PlanStageId stageId) {
+    return stages.findStage(stageId);
+  }
+
+  @Nullable StageExecution findCompleteLastStage() {
+    PlanStageId stageId = plan.stages().getLast().getId();
+    return hasCompletedOnce(stageId) ? stages.getStage(stageId) : null;
+  }
+
+  void addFillSummaries(List<StageSummary> summaries) {
+    fillSummaries.add(summaries);
   }
 
   /**
@@ -271,7 +297,10 @@ public final class QueryExecution implements ConsumingQuery {
     scheduler.onQueryStopped(this);
   }
 
-  /** Returns the counters of the plan's stages and of started stages that a revision dropped. */
+  /**
+   * Returns the counters of the reported waves, of started stages that a revision dropped, and of
+   * the plan's stages.
+   */
   public List<StageSummary> createSummaries() {
     Map<PlanStageId, StageSummary> summaries = new LinkedHashMap<>();
     for (StageConsumer consumer : stages.getConsumers()) {
@@ -283,7 +312,24 @@ public final class QueryExecution implements ConsumingQuery {
           planned.getId(),
           summary == null ? StageConsumer.describeStage(planned).build() : summary);
     }
-    return List.copyOf(summaries.values());
+    List<StageSummary> allSummaries = new ArrayList<>();
+    int firstFillId = Collections.max(summaries.keySet()).value() + 1;
+    for (List<StageSummary> wave : fillSummaries) {
+      int idOffset = firstFillId + allSummaries.size();
+      for (StageSummary summary : wave) {
+        allSummaries.add(
+            summary.toBuilder()
+                .setPlanStageId(idOffset + summary.getPlanStageId())
+                .addOperatorNames(StageInfo.FILL_OPERATOR_NAME)
+                .clearOperatorCounters()
+                .clearInputStageIds()
+                .addAllInputStageIds(
+                    summary.getInputStageIdsList().stream().map(id -> idOffset + id).toList())
+                .build());
+      }
+    }
+    allSummaries.addAll(summaries.values());
+    return allSummaries;
   }
 
   @Override
@@ -371,6 +417,8 @@ public final class QueryExecution implements ConsumingQuery {
       StageExecution shared = findSharedStage(planned);
       if (shared == null || !stages.tryShareStage(planned, shared)) {
         stages.startStage(planned);
+        context.addToCounter(
+            Metric.STAGES_REUSED, planned.readsBuckets() && fillSummaries.isEmpty() ? 1 : 0);
       }
     }
     return !readyStages.isEmpty();
@@ -410,7 +458,8 @@ public final class QueryExecution implements ConsumingQuery {
   private boolean canStart(PlannedStage planned) {
     return !isBound(planned)
         && planned.inputStageIds().stream().allMatch(this::isSealed)
-        && planned.stage().awaitedStageIds().stream().allMatch(this::hasCompletedOnce);
+        && planned.stage().awaitedStageIds().stream().allMatch(this::hasCompletedOnce)
+        && scheduler.fills.isFilled(planned);
   }
 
   private boolean hasCompletedOnce(PlanStageId stageId) {

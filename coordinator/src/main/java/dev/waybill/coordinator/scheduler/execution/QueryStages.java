@@ -83,8 +83,7 @@ final class QueryStages {
       if (stageBytes.isEmpty() && (planned.readsBuckets() || planned.scanLayout() != null)) {
         return stageBytes;
       }
-      byteCount +=
-          planned.writesResult() || planned.stage().isSharedShuffle() ? 0 : stageBytes.orElse(0);
+      byteCount += planned.writesResult() ? 0 : stageBytes.orElse(0);
     }
     return OptionalDouble.of(byteCount);
   }

@@ -12,8 +12,6 @@ import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.metadata.StageId;
-import dev.waybill.plan.bucket.BucketLayout;
-import dev.waybill.plan.node.BucketSource;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,7 +21,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +38,8 @@ public final class StageScheduler {
    */
   private static final int MAX_SHARED_ATTEMPT_COUNT = 32;
 
-  public final BucketRepairs repairs;
   public final DiskLedger disks;
+  public final BucketFills fills;
 
   private final SchedulerContext context;
   private final WorkerRegistry workers;
@@ -59,9 +56,10 @@ public final class StageScheduler {
     this.context = context;
     this.workers = workers;
     this.launcher = launcher;
-    repairs = new BucketRepairs(context, workers, this);
-    retention = new OutputRetention(context, workers);
+
     disks = new DiskLedger(context, workers, launcher, this);
+    fills = new BucketFills(context, workers, launcher.placement, this);
+    retention = new OutputRetention(workers);
   }
 
   /** Returns an execution that starts stages when it is updated. The caller must stop it. */
@@ -92,13 +90,9 @@ public final class StageScheduler {
     return query;
   }
 
-  /** Returns the scans of {@code layout} in the plans of the running queries, except repairs. */
-  Stream<BucketSource> streamBucketSources(BucketLayout layout) {
-    return queries.stream()
-        .filter(query -> query.isLogged)
-        .flatMap(query -> query.getPlan().stages().stream())
-        .flatMap(stage -> stage.bucketSources().stream())
-        .filter(source -> source.layout().equals(layout));
+  /** Returns the running queries that read buckets. */
+  List<QueryExecution> listBucketReaders() {
+    return queries.stream().filter(query -> !query.hasEnded() && query.readsBuckets()).toList();
   }
 
   Collection<QueryExecution> getQueries() {
@@ -126,6 +120,9 @@ public final class StageScheduler {
     var stage = new StageExecution(stageId, definition, context, workers, launcher);
     stagesById.put(stageId, stage);
     disks.requestRefresh();
+    if (stage.plan.readsBuckets()) {
+      fills.blockTasks(stage);
+    }
     if (stage.contentKey != null) {
       stagesByKey.put(stage.contentKey, stage);
     }
@@ -139,11 +136,14 @@ public final class StageScheduler {
   void onQueryStopped(QueryExecution query) {
     queries.remove(query);
     disks.requestRefresh();
+    if (query.readsBuckets()) {
+      fills.requestPlanning();
+    }
   }
 
   /** Makes the next updates check timeouts, disk space and the limits on retained outputs. */
   public void requestMaintenance() {
-    repairs.removeUnusedRepairs();
+
     disks.requestLayoutRefresh();
     Map<Integer, WorkerState> lowWorkers =
         workers.getWorkers().stream()
@@ -154,6 +154,7 @@ public final class StageScheduler {
     if (!lowWorkers.isEmpty()) {
       stagesById.values().forEach(stage -> retention.releaseOutputs(stage, lowWorkers));
     }
+    fills.requestPlanning();
     queries.forEach(QueryExecution::requestUpdate);
     retirementCandidates.addAll(stagesById.values());
   }
@@ -171,6 +172,9 @@ public final class StageScheduler {
   private QueryExecution addQuery(QueryId queryId, ExecutablePlan plan) {
     var query = new QueryExecution(queryId, plan, context, workers, this);
     queries.add(query);
+    if (query.readsBuckets()) {
+      fills.requestPlanning();
+    }
 
     return query;
   }

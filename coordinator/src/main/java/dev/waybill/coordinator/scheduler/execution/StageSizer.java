@@ -13,6 +13,7 @@ import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.stage.StageOutput;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -91,6 +92,9 @@ final class StageSizer {
   }
 
   private StageLayout planTasks(PlannedStage planned, int minTaskCount) {
+    if (planned.stage().output() instanceof StageOutput.Cache) {
+      return StageLayout.getDefaultInstance();
+    }
     if (planned.scanLayout() != null) {
       return StageLayout.newBuilder()
           .setScan(

@@ -148,12 +148,12 @@ public final class QueryManager {
   }
 
   /**
-   * Returns the repairs of buckets, and then the planned queries in submission order. A query runs
-   * only once its submission is durable, so that every result file belongs to a logged query.
+   * Returns the waves that cache buckets, and then the planned queries in submission order. A query
+   * runs only once its submission is durable, so that every result file belongs to a logged query.
    */
   public List<QueryExecution> getExecutions() {
     List<QueryExecution> executions = new ArrayList<>(admittedQueries.size());
-    executions.addAll(stages.repairs.listExecutions());
+    executions.addAll(stages.fills.listExecutions());
     for (ActiveQuery query : admittedQueries) {
       if (query.execution != null && query.commit == null && query.submissionDurable.isDone()) {
         executions.add(query.execution);
@@ -178,8 +178,8 @@ public final class QueryManager {
 
   /** Advances the running queries, finishes those that are done and admits others. */
   public void updateQueries() {
-    stages.repairs.updateRepairs();
     startPendingPlans();
+    stages.fills.updateWaves();
     for (ActiveQuery query : List.copyOf(admittedQueries)) {
       if (query.execution != null && query.commit == null && query.submissionDurable.isDone()) {
         completer.updateQuery(query, query.execution);

@@ -11,11 +11,12 @@ import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.execution.StageScheduler;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.state.QueryRecords;
-import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.sql.cost.ClusterShape;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -91,11 +92,7 @@ record QueryManagerRunner(
   }
 
   @Override
-  public List<StageOutput.Buckets> listSharedShuffles() {
-    return stages.getStages().stream()
-        .filter(stage -> stage.plan.stage().isSharedShuffle() && stage.getState().isNeeded())
-        .map(stage -> (StageOutput.Buckets) stage.plan.stage().output())
-        .filter(shuffle -> !shuffle.isRepair())
-        .toList();
+  public Map<BucketLayout, Set<String>> getReadGroupIds() {
+    return stages.fills.getReadGroupIds();
   }
 }

@@ -35,6 +35,12 @@ public final class PendingTasks {
   private final Set<Long> pendingCacheIds = new LinkedHashSet<>();
   private final BitSet tasks = new BitSet();
 
+  /** The tasks whose buckets no worker holds. */
+  private BitSet blockedTasks = new BitSet();
+
+  /** The pending tasks that are not blocked. */
+  private final BitSet unblockedTasks = new BitSet();
+
   /** Tasks from this index on are not launched yet. */
   private int windowEnd = Integer.MAX_VALUE;
 
@@ -51,12 +57,14 @@ public final class PendingTasks {
         (cacheId, indexes) -> groups.put(cacheId, new Group(indexes.build().toArray())));
     pendingCacheIds.addAll(indexesByCacheId.keySet());
     tasks.set(0, layout.getTaskCount());
+    unblockedTasks.or(tasks);
   }
 
   void addTask(int taskIndex) {
     long cacheId = layout.getPreferredCacheId(taskIndex);
     Group group = getGroup(cacheId);
     tasks.set(taskIndex);
+    unblockedTasks.set(taskIndex, !blockedTasks.get(taskIndex));
     group.pendingIndexes.set(group.findIndex(taskIndex));
     pendingCacheIds.add(cacheId);
   }
@@ -65,19 +73,37 @@ public final class PendingTasks {
     long cacheId = layout.getPreferredCacheId(taskIndex);
     Group group = getGroup(cacheId);
     tasks.clear(taskIndex);
+    unblockedTasks.clear(taskIndex);
     group.pendingIndexes.clear(group.findIndex(taskIndex));
     if (group.pendingIndexes.isEmpty()) {
       pendingCacheIds.remove(cacheId);
     }
   }
 
-  /** Sets the bit of each pending task in {@code taskIndexes}. */
+  /** Sets the bit of each pending task that is not blocked in {@code taskIndexes}. */
   public void collectTasks(BitSet taskIndexes) {
-    taskIndexes.or(tasks);
+    taskIndexes.or(unblockedTasks);
   }
 
+  /** Returns whether the task is pending and not blocked. */
   public boolean containsTask(int taskIndex) {
-    return tasks.get(taskIndex);
+    return unblockedTasks.get(taskIndex);
+  }
+
+  public boolean isBlocked(int taskIndex) {
+    return tasks.get(taskIndex) && blockedTasks.get(taskIndex);
+  }
+
+  /** Returns whether one of {@code taskIndexes} is pending, even if it is blocked. */
+  public boolean waitsForAny(BitSet taskIndexes) {
+    return tasks.intersects(taskIndexes);
+  }
+
+  /** Hides {@code taskIndexes}, of a stage that reads buckets, instead of the previous ones. */
+  public void setBlockedTasks(BitSet taskIndexes) {
+    blockedTasks = taskIndexes;
+    unblockedTasks.or(tasks);
+    unblockedTasks.andNot(taskIndexes);
   }
 
   /** Restricts launches to the tasks below {@code taskIndex}. */

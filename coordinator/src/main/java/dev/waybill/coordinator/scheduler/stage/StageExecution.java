@@ -2,12 +2,10 @@ package dev.waybill.coordinator.scheduler.stage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.ContentKey;
-import dev.waybill.coordinator.planning.PartitionLayout;
 import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.coordinator.planning.TaskLayout;
 import dev.waybill.coordinator.record.SealRecord;
@@ -112,10 +110,7 @@ public final class StageExecution {
     plan = definition.plan();
     inputs = definition.inputs();
     layoutRecord = definition.layout();
-    layout =
-        layoutRecord.hasScan()
-            ? plan.createScanLayout(layoutRecord.getScan())
-            : new PartitionLayout(layoutRecord.getRanges());
+    layout = plan.createLayout(layoutRecord);
     layoutChecksum = layout.computeChecksum();
     checkpoints = new CheckpointSchedule(layout.getTaskCount(), context.getTickMillis());
     rowLimit =
@@ -213,16 +208,9 @@ public final class StageExecution {
     return activeConsumers.contains(consumer);
   }
 
-  /**
-   * Fails the queries that need the outputs now. Each would have had {@code error} by itself,
-   * unless this is a shared shuffle, which also reads the files and columns of other queries.
-   */
+  /** Fails the queries that need the outputs now. */
   public void failConsumers(WaybillException error) {
-    WaybillException consumerError =
-        plan.stage().isSharedShuffle()
-            ? new WaybillException(ErrorCode.SHARED_SHUFFLE_FAILED, error.getMessage(), error)
-            : error;
-    activeConsumers.forEach(consumer -> consumer.query.fail(consumerError));
+    activeConsumers.forEach(consumer -> consumer.query.fail(error));
   }
 
   /** Makes every task done, with the outputs of a logged table. */

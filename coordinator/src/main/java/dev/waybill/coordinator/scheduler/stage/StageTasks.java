@@ -103,11 +103,13 @@ public final class StageTasks {
     return runningTasks.stream().mapToObj(this::getAttempts).flatMap(List::stream).toList();
   }
 
-  /** Defers the task if it is pending, and returns whether it was. */
+  /** Defers the task if it is pending and not blocked, and returns whether it was. */
   public boolean deferTask(int taskIndex) {
     boolean isPending = pendingTasks.containsTask(taskIndex);
-    pendingTasks.removeTask(taskIndex);
-    deferredTasks.set(taskIndex, isPending);
+    if (isPending) {
+      pendingTasks.removeTask(taskIndex);
+      deferredTasks.set(taskIndex);
+    }
     return isPending;
   }
 

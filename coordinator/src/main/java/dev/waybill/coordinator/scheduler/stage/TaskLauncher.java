@@ -1,16 +1,22 @@
 package dev.waybill.coordinator.scheduler.stage;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.planning.CacheLayout;
 import dev.waybill.coordinator.planning.PartitionLayout;
 import dev.waybill.coordinator.planning.ScanLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
+import dev.waybill.coordinator.scheduler.worker.BucketPlacement;
 import dev.waybill.coordinator.scheduler.worker.WorkerChannel;
 import dev.waybill.coordinator.scheduler.worker.WorkerPool;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
+import dev.waybill.coordinator.state.BucketHolders;
+import dev.waybill.plan.bucket.BucketRange;
+import dev.waybill.plan.node.BucketSource;
 import dev.waybill.protocol.AttemptId;
 import dev.waybill.protocol.FetchRange;
 import dev.waybill.protocol.MetadataMessages;
@@ -31,7 +37,6 @@ import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Starts and ends attempts, keeping the stage, the worker and the worker pool consistent. */
 public final class TaskLauncher {
@@ -57,6 +62,7 @@ public final class TaskLauncher {
 
   public final PoolShares shares;
   public final TaskReservations disks = new TaskReservations();
+  public final BucketPlacement placement;
 
   private final SchedulerContext context;
   private final WorkerPool pool;
@@ -66,7 +72,8 @@ public final class TaskLauncher {
   /** The query id of each launched attempt that may write a result file. */
   private final Multiset<String> resultAttemptQueryIds = HashMultiset.create();
 
-  public TaskLauncher(SchedulerContext context, WorkerPool pool) {
+  public TaskLauncher(SchedulerContext context, WorkerPool pool, BucketPlacement placement) {
+    this.placement = placement;
     this.context = context;
     this.pool = pool;
     shares = new PoolShares(context);
@@ -239,12 +246,12 @@ public final class TaskLauncher {
     int firstIndex = tasks.stream().mapToInt(TaskLaunch::getTaskIndex).min().orElseThrow();
     int lastIndex = tasks.stream().mapToInt(TaskLaunch::getTaskIndex).max().orElseThrow();
     if (stage.plan.readsBuckets()) {
-      List<Long> ownerIds = context.state.getBuckets().getOwners(layout.getTaskCount());
+      BucketHolders owners = placement.getOwners(layout.getTaskCount());
       IntPredicate isExpected =
           index ->
               index >= 0
                   && stage.tasks.getPendingTasks().containsTask(index)
-                  && ownerIds.get(index) == worker.getCacheId();
+                  && owners.getCacheId(index) == worker.getCacheId();
       while (isExpected.test(firstIndex - 1)) {
         firstIndex--;
       }
@@ -275,12 +282,8 @@ public final class TaskLauncher {
       TaskLaunch task =
           TaskMessages.encodeLaunch(
               taskIndex, stage.tasks.getNextAttempt(taskIndex), stage.layout.getInput(taskIndex));
-      WorkerState peer =
-          stage.plan.readsBuckets()
-              ? findBucketPeer(stage.layout.getTaskCount(), taskIndex, worker)
-              : null;
-      if (peer != null) {
-        task = task.toBuilder().setBucketPeer(MetadataMessages.encodeEntry(peer.entry)).build();
+      for (WorkerState peer : listBucketPeers(stage, taskIndex, worker)) {
+        task = task.toBuilder().addBucketPeers(MetadataMessages.encodeEntry(peer.entry)).build();
       }
       messageBytes += FIELD_BYTES + task.getSerializedSize();
       if (messageBytes > context.options.maxLaunchBytes()) {
@@ -300,13 +303,15 @@ public final class TaskLauncher {
     return tasks;
   }
 
-  /** Returns the bucket's replica if {@code worker} is its owner, and otherwise its owner. */
-  private @Nullable WorkerState findBucketPeer(
-      int bucketCount, int bucketIndex, WorkerState worker) {
-    long ownerId = context.state.getBuckets().getOwners(bucketCount).get(bucketIndex);
-    return pool.findCacheOwner(
-        ownerId == worker.getCacheId()
-            ? context.state.getBuckets().getReplicas(bucketCount).get(bucketIndex)
-            : ownerId);
+  private List<WorkerState> listBucketPeers(
+      StageExecution stage, int taskIndex, WorkerState worker) {
+    if (stage.layout instanceof CacheLayout(var output, var isCopy) && isCopy) {
+      return placement.listPeers(
+          List.of(output.layout()), output.ranges().get(taskIndex).range(), worker);
+    }
+    return placement.listPeers(
+        Lists.transform(stage.plan.bucketSources(), BucketSource::layout),
+        new BucketRange(taskIndex, taskIndex + 1),
+        worker);
   }
 }

@@ -31,7 +31,7 @@ class BucketStealingTest {
   }
 
   private static Owner createOwner(long cacheId, Integer... bucketIndexes) {
-    var owner = new Owner(cacheId, 0);
+    var owner = new Owner(cacheId);
     owner.bucketIndexes.addAll(List.of(bucketIndexes));
     return owner;
   }

@@ -1,7 +1,8 @@
-package dev.waybill.coordinator.scheduler.dispatch;
+package dev.waybill.coordinator.scheduler.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.coordinator.state.BucketHolders;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -77,9 +78,7 @@ class BucketSharesTest {
   }
 
   private static long countRanges(long[] ownerIds) {
-    return IntStream.range(0, ownerIds.length)
-        .filter(index -> BucketShares.findRange(ownerIds, index).start() == index)
-        .count();
+    return BucketHolders.of(ownerIds).listRanges().size();
   }
 
   private static long countMoves(long[] left, long[] right) {

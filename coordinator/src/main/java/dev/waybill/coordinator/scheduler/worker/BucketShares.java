@@ -1,6 +1,7 @@
-package dev.waybill.coordinator.scheduler.dispatch;
+package dev.waybill.coordinator.scheduler.worker;
 
 import dev.waybill.coordinator.planning.TaskLayout;
+import dev.waybill.coordinator.state.BucketHolders;
 import dev.waybill.plan.bucket.BucketRange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,9 +84,7 @@ final class BucketShares {
   /** Releases the shortest ranges first, which reunites those that an earlier loss divided. */
   private void releaseSurpluses(Map<Long, Integer> surpluses) {
     List<BucketRange> ranges = new ArrayList<>();
-    for (int start = 0; start < ownerIds.length; start = ranges.getLast().end()) {
-      ranges.add(findRange(ownerIds, start));
-    }
+    BucketHolders.of(ownerIds).listRanges().forEach(placed -> ranges.add(placed.range()));
     ranges.sort(Comparator.comparingInt(BucketRange::getBucketCount));
     for (BucketRange range : ranges) {
       long ownerId = ownerIds[range.start()];
@@ -93,19 +92,6 @@ final class BucketShares {
       Arrays.fill(ownerIds, range.end() - count, range.end(), TaskLayout.NO_CACHE_ID);
       surpluses.merge(ownerId, -count, Integer::sum);
     }
-  }
-
-  /** Returns the longest range around {@code bucketIndex} that has one owner. */
-  static BucketRange findRange(long[] ownerIds, int bucketIndex) {
-    int start = bucketIndex;
-    int end = bucketIndex + 1;
-    while (start > 0 && ownerIds[start - 1] == ownerIds[bucketIndex]) {
-      start--;
-    }
-    while (end < ownerIds.length && ownerIds[end] == ownerIds[bucketIndex]) {
-      end++;
-    }
-    return new BucketRange(start, end);
   }
 
   private boolean isFarFromShare(long cacheId) {

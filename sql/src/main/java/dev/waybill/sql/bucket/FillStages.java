@@ -1,4 +1,4 @@
-package dev.waybill.sql.stage;
+package dev.waybill.sql.bucket;
 
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
@@ -9,10 +9,11 @@ import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
-import dev.waybill.plan.node.BucketSource;
+import dev.waybill.plan.node.ConstantRows;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.sql.rewrite.ColumnAllocator;
@@ -20,38 +21,35 @@ import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
-/**
- * Adds the stage from which workers fetch the buckets of each scan. That stage depends only on the
- * layout and the shuffled files, so it has the same content key in all queries and runs once.
- */
-final class SharedShuffles {
-  private SharedShuffles() {}
+/** Creates the stages that put buckets into the workers' caches. */
+public final class FillStages {
+  private static final PlanStageId FIRST_ID = new PlanStageId(0);
 
-  static void addStages(StageGraph graph) {
-    for (Stage stage : graph.listUnstartedStages()) {
-      graph.replaceStage(
-          stage.withRoot(
-              PlanNodes.rewriteBottomUp(
-                  stage.root(),
-                  node ->
-                      node instanceof Scan scan && scan.buckets() != null
-                          ? scan.withBuckets(
-                              scan.buckets()
-                                  .withShuffleStage(findOrAddStage(graph, scan, scan.buckets())))
-                          : node)));
-    }
+  private FillStages() {}
+
+  /** Returns a shuffle of the table of {@code consumer}, and the stage that caches its rows. */
+  public static List<Stage> createStages(Scan consumer, StageOutput.Cache target) {
+    PlanNode root = createRoot(consumer, target.layout());
+    var read =
+        new ShuffleRead(
+            FIRST_ID,
+            ShuffleRead.Mode.PARTITIONED,
+            IntStream.range(0, root.outputs().size()).boxed().toList(),
+            root.outputs());
+    return List.of(
+        createStage(FIRST_ID, root, new StageOutput.Buckets(target)),
+        createStage(new PlanStageId(1), read, target));
   }
 
-  private static PlanStageId findOrAddStage(StageGraph graph, Scan scan, BucketSource source) {
-    var output = new StageOutput.Buckets(source.layout(), source.shuffledGroups());
-    PlanNode root = createRoot(scan, source.layout());
-    return graph.getStages().values().stream()
-        .filter(stage -> stage.output().equals(output) && stage.root().equals(root))
-        .map(Stage::id)
-        .findFirst()
-        .orElseGet(
-            () -> graph.addStage(new Pipeline(root, Distribution.Basic.ARBITRARY, null), output));
+  /** Returns a stage that copies the entries of {@code target} from their holders. */
+  public static Stage createCopyStage(StageOutput.Cache target) {
+    return createStage(FIRST_ID, new ConstantRows(List.of(), List.of()), target);
+  }
+
+  private static Stage createStage(PlanStageId id, PlanNode root, StageOutput output) {
+    return new Stage(id, root, output, List.of(), /* triggersReplan= */ false);
   }
 
   private static PlanNode createRoot(Scan consumer, BucketLayout layout) {

@@ -1,0 +1,79 @@
+package dev.waybill.coordinator.planning;
+
+import com.google.common.primitives.Doubles;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.plan.bucket.BucketRange;
+import dev.waybill.plan.bucket.PlacedRange;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.stage.QueryPlan;
+import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.sql.bucket.FillStages;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Creates the plans that bring some buckets of some file groups into their owners' caches. */
+public final class WavePlans {
+  /** A smaller task would mostly cost its launch and its requests. */
+  private static final double MIN_TASK_ROW_COUNT = 64 << 10;
+
+  private static final double PREFERRED_TASK_ROW_COUNT = 512 << 10;
+
+  /** With more ranges, the blocks of a map's run have fewer than 512 rows. */
+  private static final int PREFERRED_MAX_TASK_COUNT = 512;
+
+  /** A task orders its rows in memory. */
+  private static final double MAX_TASK_ROW_COUNT = 3 << 20;
+
+  private WavePlans() {}
+
+  /**
+   * Returns a plan that shuffles the rows of {@code target} and caches them.
+   *
+   * @param scan a scan of the layout in {@code reader}, whose snapshot has the groups
+   */
+  public static ExecutablePlan createFillPlan(
+      ExecutablePlan reader, Scan scan, StageOutput.Cache target, int slotCount) {
+    StageOutput.Cache output = divideRanges(target, slotCount);
+    return ExecutablePlan.create(
+        new QueryPlan(FillStages.createStages(scan, output)),
+        Map.of(scan.tableName(), Objects.requireNonNull(reader.tables().get(scan.tableName()))),
+        reader.settings(),
+        slotCount);
+  }
+
+  /** Returns a plan that copies the entries of {@code target} from their holders. */
+  public static ExecutablePlan createCopyPlan(StageOutput.Cache target) {
+    return ExecutablePlan.create(
+        new QueryPlan(List.of(FillStages.createCopyStage(target))),
+        Map.of(),
+        new QuerySettings(Map.of()),
+        1);
+  }
+
+  private static StageOutput.Cache divideRanges(StageOutput.Cache target, int slotCount) {
+    double rowCount = target.estimateRowCount();
+    double taskCount =
+        Doubles.max(
+            1,
+            Math.min(slotCount, rowCount / MIN_TASK_ROW_COUNT),
+            Math.min(PREFERRED_MAX_TASK_COUNT, rowCount / PREFERRED_TASK_ROW_COUNT),
+            rowCount / MAX_TASK_ROW_COUNT);
+    double bucketsPerTask = target.countBuckets() / taskCount;
+    List<PlacedRange> parts = new ArrayList<>();
+    for (PlacedRange placed : target.ranges()) {
+      int start = placed.range().start();
+      int length = placed.range().getBucketCount();
+      int partCount = Math.clamp(Math.round(length / bucketsPerTask), 1, length);
+      for (long index = 0; index < partCount; index++) {
+        var part =
+            new BucketRange(
+                start + (int) (index * length / partCount),
+                start + (int) ((index + 1) * length / partCount));
+        parts.add(new PlacedRange(part, placed.cacheId()));
+      }
+    }
+    return new StageOutput.Cache(target.layout(), target.groups(), parts);
+  }
+}

@@ -1,0 +1,362 @@
+package dev.waybill.coordinator.scheduler.execution;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Table;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.planning.PlannedStage;
+import dev.waybill.coordinator.planning.TaskLayout;
+import dev.waybill.coordinator.scheduler.context.SchedulerContext;
+import dev.waybill.coordinator.scheduler.execution.BucketDemands.Demand;
+import dev.waybill.coordinator.scheduler.stage.Attempt;
+import dev.waybill.coordinator.scheduler.stage.StageExecution;
+import dev.waybill.coordinator.scheduler.worker.BucketPlacement;
+import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
+import dev.waybill.coordinator.scheduler.worker.WorkerState;
+import dev.waybill.coordinator.state.BucketHolders;
+import dev.waybill.coordinator.state.LoggedBuckets;
+import dev.waybill.plan.bucket.BucketLayout;
+import dev.waybill.plan.bucket.BucketRange;
+import dev.waybill.plan.bucket.FileGroup;
+import dev.waybill.plan.bucket.PlacedRange;
+import dev.waybill.plan.node.BucketSource;
+import dev.waybill.plan.stage.StageOutput;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings the buckets that running queries read into their owners' caches.
+ *
+ * <p>The log names the holder of each bucket of each file group. A {@link Wave} builds the buckets
+ * that have no live holder from the table's files, whether they were never built or have been lost.
+ * Other waves copy buckets from their holders to their owners. Tasks wait for their own buckets,
+ * and a query starts again only if a wave that it waits for fails.
+ */
+public final class BucketFills {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BucketFills.class);
+
+  /**
+   * Bounds the logged groups of a layout that no query reads, such as those of earlier snapshots.
+   */
+  private static final int MAX_UNREAD_GROUP_COUNT = 512;
+
+  private static final int MAX_UNREAD_LAYOUT_COUNT = 64;
+
+  /** A cache that loses a group more often than this does not keep its entries. */
+  private static final int MAX_LOSS_COUNT = 2;
+
+  /** From this many attempts on, the dispatcher no longer returns a task to its owner. */
+  private static final int CONCLUSIVE_ATTEMPT_COUNT = 4;
+
+  /** What happened to one file group of a layout while queries read it. */
+  private static final class GroupHistory {
+    final Multiset<Long> losingCacheIds = HashMultiset.create();
+    long lastWaveMillis = -1;
+  }
+
+  private final SchedulerContext context;
+  private final WorkerRegistry workers;
+  private final BucketPlacement placement;
+  private final StageScheduler stages;
+  private final List<Wave> waves = new ArrayList<>();
+  private final Table<BucketLayout, String, GroupHistory> histories = HashBasedTable.create();
+  private BucketDemands demands;
+  private boolean isPlanningDue;
+
+  BucketFills(
+      SchedulerContext context,
+      WorkerRegistry workers,
+      BucketPlacement placement,
+      StageScheduler stages) {
+    this.context = context;
+    this.workers = workers;
+    this.placement = placement;
+    this.stages = stages;
+    demands = new BucketDemands(context, placement);
+  }
+
+  /** Advances the waves, and starts further ones if queries, workers or holders have changed. */
+  public void updateWaves() {
+    for (Wave wave : List.copyOf(waves)) {
+      if (wave.update()) {
+        finishWave(wave);
+      }
+    }
+    if (isPlanningDue) {
+      isPlanningDue = false;
+      planWaves();
+    }
+  }
+
+  /** Returns the executions whose tasks must be dispatched, the oldest first. */
+  public List<QueryExecution> listExecutions() {
+    return waves.stream().map(Wave::findExecution).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns the ids of the groups in the plans of the running queries. */
+  public Map<BucketLayout, Set<String>> getReadGroupIds() {
+    return demands.readGroupIds;
+  }
+
+  /** Returns whether {@code worker} holds buckets that another worker can take. */
+  public boolean holdsMovableBuckets(WorkerState worker) {
+    return worker.getCacheId() != TaskLayout.NO_CACHE_ID
+        && placement.hasEligibleCache()
+        && !listLayoutsHeldBy(cacheId -> cacheId == worker.getCacheId()).isEmpty();
+  }
+
+  /**
+   * Handles an attempt that could neither open nor copy the entries of {@code groupKeys}. Their
+   * holders then count as having lost those groups, unless another attempt may succeed.
+   *
+   * @param retry runs the task again soon, on the owner of its bucket
+   */
+  public void handleMiss(Attempt attempt, Set<String> groupKeys, Runnable retry) {
+    isPlanningDue = true;
+    StageExecution stage = attempt.stage();
+    int taskIndex = attempt.getTaskIndex();
+    if (stage.plan.stage().output() instanceof StageOutput.Cache output) {
+      BucketRange range = output.ranges().get(taskIndex).range();
+      removeHolders(
+          output.layout(), selectGroups(output.layout(), output.groups(), groupKeys), range);
+      waves.stream()
+          .filter(wave -> attempt.consumer().query.equals(wave.findExecution()))
+          .findAny()
+          .ifPresent(this::stopWave);
+      return;
+    }
+    boolean isConclusive =
+        attempt.worker().getCacheId()
+                == placement.getOwners(stage.layout.getTaskCount()).getCacheId(taskIndex)
+            || stage.tasks.getAttemptCount(taskIndex) >= CONCLUSIVE_ATTEMPT_COUNT;
+    for (BucketSource source :
+        isConclusive ? stage.plan.bucketSources() : List.<BucketSource>of()) {
+      BucketLayout layout = source.layout();
+      List<FileGroup> groups =
+          selectGroups(layout, source.groups(), groupKeys).stream()
+              .filter(group -> getHistory(layout, group).lastWaveMillis < attempt.launchMillis())
+              .toList();
+      if (removeHolders(layout, groups, new BucketRange(taskIndex, taskIndex + 1))
+          > MAX_LOSS_COUNT) {
+        stage.failConsumers(
+            new WaybillException(
+                ErrorCode.BUCKET_LOST,
+                "A cache has lost buckets of %s more than %d times"
+                    .formatted(layout.tableUri(), MAX_LOSS_COUNT)));
+        return;
+      }
+    }
+    blockTasks(stage);
+    if (stage.tasks.getPendingTasks().containsTask(taskIndex)) {
+      retry.run();
+    }
+  }
+
+  void requestPlanning() {
+    isPlanningDue = true;
+  }
+
+  /** Returns whether a wave has built each group that {@code stage} reads. */
+  boolean isFilled(PlannedStage stage) {
+    return stage.bucketSources().stream()
+        .allMatch(source ->
+            source.groups().stream()
+                .allMatch(group -> getHolders(source.layout()).containsKey(group.id())));
+  }
+
+  void blockTasks(StageExecution stage) {
+    new BucketDemands(context, placement).blockTasks(stage);
+  }
+
+  private void planWaves() {
+    List<QueryExecution> readers = stages.listBucketReaders();
+    Set<BucketLayout> layouts = new LinkedHashSet<>();
+    readers.forEach(query ->
+        query
+            .getPlan()
+            .stages()
+            .forEach(
+                stage -> stage.bucketSources().forEach(source -> layouts.add(source.layout()))));
+    placement.updateWorkers();
+    if (workers.getWorkers().stream()
+        .anyMatch(worker -> placement.isDraining(worker.getCacheId()))) {
+      layouts.addAll(listLayoutsHeldBy(placement::isDraining));
+    }
+    placement.updateOwners(
+        layouts.stream().map(BucketLayout::bucketCount).collect(Collectors.toSet()));
+    histories.rowKeySet().retainAll(layouts);
+    demands = new BucketDemands(context, placement);
+    readers.forEach(demands::addQuery);
+    stages.getStages().stream()
+        .filter(stage -> stage.plan.readsBuckets())
+        .forEach(demands::blockTasks);
+    List.copyOf(waves).stream()
+        .filter(wave -> !wave.isCopy() && listWaitingQueries(wave).isEmpty())
+        .forEach(this::stopWave);
+    if (placement.hasEligibleCache()) {
+      var planner =
+          new WavePlanner(context, stages, placement, demands, workers.getClusterShape(), waves);
+      planner.startFills();
+      layouts.forEach(planner::startCopies);
+    } else if (placement.hasEligibleWorker()) {
+      var error =
+          new WaybillException(
+              ErrorCode.SHARED_SHUFFLE_FAILED, "No worker has a cache for buckets");
+      demands.demands.forEach(demand -> demand.query().fail(error));
+    }
+  }
+
+  private void finishWave(Wave wave) {
+    StageOutput.Cache target = wave.target;
+    WaybillException failure = wave.findFailure();
+    if (failure == null) {
+      if (!wave.isCopy()
+          && getHolders(target.layout()).containsKey(target.groups().getFirst().id())) {
+        LOGGER.info(
+            "Recomputed {} buckets of {} file groups of {}",
+            target.countBuckets(),
+            target.groups().size(),
+            target.layout().tableUri());
+        context.addToCounter(Metric.BUCKETS_RECOMPUTED, target.countBuckets());
+      }
+      List<PlacedRange> ranges = wave.listHolders(workers);
+      logHolders(target.layout(), target.groups(), holders -> holders.withRanges(ranges));
+      target
+          .groups()
+          .forEach(
+              group -> getHistory(target.layout(), group).lastWaveMillis = context.getTickMillis());
+      listWaitingQueries(wave).forEach(QueryExecution::requestUpdate);
+    } else {
+      LOGGER.warn(
+          "Cannot cache buckets of {}: {}", target.layout().tableUri(), failure.getMessage());
+      if (wave.isCopy()) {
+        target
+            .ranges()
+            .forEach(placed -> removeHolders(target.layout(), target.groups(), placed.range()));
+      } else {
+        // The wave also reads files and columns that a query may not select.
+        var error =
+            new WaybillException(ErrorCode.SHARED_SHUFFLE_FAILED, failure.getMessage(), failure);
+        listWaitingQueries(wave).forEach(query -> query.fail(error));
+      }
+    }
+    stopWave(wave);
+  }
+
+  private void stopWave(Wave wave) {
+    waves.remove(wave);
+    isPlanningDue = true;
+    wave.stop(
+        wave.requester == null || !wave.requester.hasEnded()
+            ? wave.requester
+            : Iterables.getFirst(listWaitingQueries(wave), null));
+  }
+
+  private List<QueryExecution> listWaitingQueries(Wave wave) {
+    Set<String> groupIds =
+        wave.target.groups().stream().map(FileGroup::id).collect(Collectors.toSet());
+    return demands.demands.stream()
+        .filter(demand ->
+            !demand.query().hasEnded()
+                && demand.source().layout().equals(wave.target.layout())
+                && demand.lostGroups().stream().anyMatch(group -> groupIds.contains(group.id())))
+        .map(Demand::query)
+        .toList();
+  }
+
+  private static List<FileGroup> selectGroups(
+      BucketLayout layout, List<FileGroup> groups, Set<String> groupKeys) {
+    return groups.stream()
+        .filter(group -> groupKeys.contains(layout.getGroupKey(group.id())))
+        .toList();
+  }
+
+  /**
+   * Removes the holders of {@code range} from all buckets of {@code groups}, because one scan of a
+   * group builds any number of them. Returns how often one of those holders has lost a group.
+   */
+  private int removeHolders(BucketLayout layout, List<FileGroup> groups, BucketRange range) {
+    int maxLossCount = 0;
+    List<FileGroup> heldGroups = new ArrayList<>();
+    for (FileGroup group : groups) {
+      BucketHolders holders = getHolders(layout).get(group.id());
+      for (long cacheId : holders == null ? Set.<Long>of() : findLiveHolders(holders, range)) {
+        maxLossCount =
+            Math.max(maxLossCount, getHistory(layout, group).losingCacheIds.add(cacheId, 1) + 1);
+        heldGroups.add(group);
+      }
+    }
+    if (!heldGroups.isEmpty()) {
+      logHolders(
+          layout, heldGroups, holders -> holders.withoutCaches(findLiveHolders(holders, range)));
+    }
+    return maxLossCount;
+  }
+
+  private Set<Long> findLiveHolders(BucketHolders holders, BucketRange range) {
+    return holders
+        .streamCacheIds(range)
+        .filter(cacheId -> placement.findHolder(cacheId) != null)
+        .boxed()
+        .collect(Collectors.toSet());
+  }
+
+  private void logHolders(
+      BucketLayout layout, List<FileGroup> groups, UnaryOperator<BucketHolders> change) {
+    Map<String, BucketHolders> previous = getHolders(layout);
+    BucketHolders noHolders = BucketHolders.createEmpty(layout.bucketCount());
+    Map<BucketHolders, BucketHolders> changedHolders = new HashMap<>();
+    Map<String, BucketHolders> holdersByGroupId = new LinkedHashMap<>();
+    for (FileGroup group : groups) {
+      holdersByGroupId.put(
+          group.id(),
+          changedHolders.computeIfAbsent(previous.getOrDefault(group.id(), noHolders), change));
+    }
+    Set<String> readIds = demands.readGroupIds.getOrDefault(layout, Set.of());
+    previous.forEach((groupId, holders) -> {
+      if (readIds.contains(groupId) || holdersByGroupId.size() < MAX_UNREAD_GROUP_COUNT) {
+        holdersByGroupId.putIfAbsent(groupId, holders);
+      }
+    });
+    String buildId = context.environment.buildId();
+    context.appendRecord(LoggedBuckets.createRecord(layout, holdersByGroupId, buildId));
+    context.state.getBuckets().listLayouts(buildId).stream()
+        .filter(other -> !demands.readGroupIds.containsKey(other))
+        .skip(MAX_UNREAD_LAYOUT_COUNT)
+        .forEach(
+            other -> context.appendRecord(LoggedBuckets.createRecord(other, Map.of(), buildId)));
+  }
+
+  private List<BucketLayout> listLayoutsHeldBy(LongPredicate isSelectedCache) {
+    LoggedBuckets logged = context.state.getBuckets();
+    String buildId = context.environment.buildId();
+    return logged.listLayouts(buildId).stream()
+        .filter(layout ->
+            logged.getDistinctHolders(layout, buildId).stream()
+                .anyMatch(holders -> !holders.selectBuckets(isSelectedCache).isEmpty()))
+        .toList();
+  }
+
+  private Map<String, BucketHolders> getHolders(BucketLayout layout) {
+    return context.state.getBuckets().getHolders(layout, context.environment.buildId());
+  }
+
+  private GroupHistory getHistory(BucketLayout layout, FileGroup group) {
+    return histories.row(layout).computeIfAbsent(group.id(), _ -> new GroupHistory());
+  }
+}

@@ -1,0 +1,112 @@
+package dev.waybill.coordinator.scheduler.execution;
+
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.coordinator.planning.ExecutablePlan;
+import dev.waybill.coordinator.planning.TaskLayout;
+import dev.waybill.coordinator.scheduler.context.SchedulerContext;
+import dev.waybill.coordinator.scheduler.stage.StageExecution;
+import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
+import dev.waybill.coordinator.scheduler.worker.WorkerState;
+import dev.waybill.metadata.LocationTable;
+import dev.waybill.plan.bucket.PlacedRange;
+import dev.waybill.plan.stage.StageOutput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution that caches some buckets of some file groups. It is not logged: a new leader finds
+ * the same buckets missing, and its tasks skip the entries that exist.
+ */
+final class Wave {
+  /** The buckets, and the workers that are to hold them. */
+  final StageOutput.Cache target;
+
+  /** The query that reports the work. Null for a wave that copies buckets from their holders. */
+  final @Nullable QueryExecution requester;
+
+  /** An estimate of the size of the wave's shuffle. */
+  final double shuffleBytes;
+
+  private @Nullable QueryExecution execution;
+  private @Nullable WaybillException planningFailure;
+  private boolean isStopped;
+
+  Wave(StageOutput.Cache target, @Nullable QueryExecution requester, double shuffleBytes) {
+    this.target = target;
+    this.requester = requester;
+    this.shuffleBytes = shuffleBytes;
+  }
+
+  void start(SchedulerContext context, StageScheduler stages, Supplier<ExecutablePlan> planner) {
+    context.runInBackground(
+        context.environment.plannerPool(),
+        planner,
+        plan -> {
+          if (!isStopped) {
+            execution = stages.startUnloggedQuery(plan);
+            execution.hasDependents = true;
+          }
+        },
+        error -> planningFailure = error);
+  }
+
+  boolean isCopy() {
+    return requester == null;
+  }
+
+  Stream<String> streamGroupKeys() {
+    return target.groups().stream().map(group -> target.layout().getGroupKey(group.id()));
+  }
+
+  /** Returns null during planning. */
+  @Nullable QueryExecution findExecution() {
+    return execution;
+  }
+
+  @Nullable WaybillException findFailure() {
+    return execution == null ? planningFailure : execution.getFailure();
+  }
+
+  /** Advances the execution, and returns whether it has succeeded or failed. */
+  boolean update() {
+    if (execution != null) {
+      try {
+        execution.update();
+      } catch (RuntimeException e) {
+        execution.fail(WaybillException.from(e));
+      }
+    }
+    return findFailure() != null
+        || (execution != null && execution.findCompleteLastStage() != null);
+  }
+
+  /** Returns the caches to which the tasks of a successful wave have written their ranges. */
+  List<PlacedRange> listHolders(WorkerRegistry workers) {
+    StageExecution stage =
+        Objects.requireNonNull(Objects.requireNonNull(execution).findCompleteLastStage());
+    LocationTable table = stage.outputs.getPublishedTable().locations();
+    List<PlacedRange> holders = new ArrayList<>();
+    for (PlacedRange placed : ((StageOutput.Cache) stage.plan.stage().output()).ranges()) {
+      WorkerState worker = workers.findWorker(table.getWorker(holders.size()).workerId());
+      holders.add(
+          new PlacedRange(
+              placed.range(), worker == null ? TaskLayout.NO_CACHE_ID : worker.getCacheId()));
+    }
+    return holders;
+  }
+
+  /** Releases the shuffle, and adds the counters to the summary of {@code reporter}. */
+  void stop(@Nullable QueryExecution reporter) {
+    isStopped = true;
+    if (execution != null) {
+      execution.stop();
+      if (reporter != null) {
+        reporter.addFillSummaries(execution.createSummaries());
+      }
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.waybill.coordinator.scheduler.worker;
+
+import com.google.common.collect.Sets;
+import dev.waybill.coordinator.planning.TaskLayout;
+import dev.waybill.coordinator.scheduler.context.SchedulerContext;
+import dev.waybill.coordinator.state.BucketHolders;
+import dev.waybill.coordinator.state.LoggedBuckets;
+import dev.waybill.plan.bucket.BucketLayout;
+import dev.waybill.plan.bucket.BucketRange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which worker owns each bucket, and knows which holders of buckets are alive.
+ *
+ * <p>The owner runs the tasks of a bucket in all layouts with one bucket count. The holder of a
+ * bucket's file group is the worker that has cached it. A change of the owner loses nothing: the
+ * new owner copies from the holder, whatever that one's status. Owners are not logged, because a
+ * new leader starts from the holders.
+ */
+public final class BucketPlacement {
+  /** A worker that restarts within this time returns with its cache. */
+  private static final long RESTART_TIMEOUT_MILLIS = 2500;
+
+  /** Exceeds the exclusion of a worker after a failed task. */
+  private static final long EXCLUDED_OWNER_TIMEOUT_MILLIS = 5000;
+
+  private final SchedulerContext context;
+  private final WorkerRegistry workers;
+  private final WorkerPool pool;
+  private final Map<Integer, BucketHolders> ownersByBucketCount = new HashMap<>();
+  private final Map<Long, Long> lastEligibleMillis = new HashMap<>();
+  private Map<Long, WorkerState> workersByCacheId = Map.of();
+
+  /** The caches of recently removed workers, with the time at which each counts as lost. */
+  private final Map<Long, Long> lossDeadlinesMillis = new HashMap<>();
+
+  /** No cache counts as lost before this time, because workers are still attaching. */
+  private long attachmentDeadlineMillis = RESTART_TIMEOUT_MILLIS;
+
+  public BucketPlacement(SchedulerContext context, WorkerRegistry workers, WorkerPool pool) {
+    this.context = context;
+    this.workers = workers;
+    this.pool = pool;
+  }
+
+  /**
+   * Returns the owners. None has the id {@link TaskLayout#NO_CACHE_ID} while a worker has a cache.
+   */
+  public BucketHolders getOwners(int bucketCount) {
+    return ownersByBucketCount.computeIfAbsent(
+        bucketCount, _ -> assignOwners(findLatestHolders(bucketCount)));
+  }
+
+  /** Returns the registered worker with {@code cacheId}, even if it receives no tasks. */
+  public @Nullable WorkerState findHolder(long cacheId) {
+    return workersByCacheId.get(cacheId);
+  }
+
+  /** Returns whether no worker has {@code cacheId}, or is expected to return with it. */
+  public boolean isLost(long cacheId) {
+    return cacheId == TaskLayout.NO_CACHE_ID
+        || (findHolder(cacheId) == null
+            && !lossDeadlinesMillis.containsKey(cacheId)
+            && context.getTickMillis() >= attachmentDeadlineMillis);
+  }
+
+  public boolean isEligible(long cacheId) {
+    return pool.findCacheOwner(cacheId) != null;
+  }
+
+  public boolean isDraining(long cacheId) {
+    WorkerState worker = findHolder(cacheId);
+    return worker != null && worker.getHeartbeat().getIsDraining();
+  }
+
+  /** Returns the other workers that hold a file group of {@code layouts} in {@code range}. */
+  public List<WorkerState> listPeers(
+      List<BucketLayout> layouts, BucketRange range, WorkerState worker) {
+    List<WorkerState> peers = new ArrayList<>(0);
+    for (BucketLayout layout : layouts) {
+      for (BucketHolders holders :
+          context.state.getBuckets().getDistinctHolders(layout, context.environment.buildId())) {
+        for (int index = range.start();
+            index < range.end();
+            index = holders.findRange(index).end()) {
+          WorkerState peer = findHolder(holders.getCacheId(index));
+          if (peer != null && peer != worker && !peers.contains(peer)) {
+            peers.add(peer);
+          }
+        }
+      }
+    }
+    return peers;
+  }
+
+  public boolean hasEligibleWorker() {
+    return pool.findLeastLoaded(null) != null;
+  }
+
+  public boolean hasEligibleCache() {
+    return workersByCacheId.keySet().stream().anyMatch(this::isEligible);
+  }
+
+  /** Reads the workers' current statuses. */
+  public void updateWorkers() {
+    long nowMillis = context.getTickMillis();
+    Map<Long, WorkerState> previousWorkers = workersByCacheId;
+    workersByCacheId = new HashMap<>();
+    workers.getWorkers().forEach(worker -> workersByCacheId.put(worker.getCacheId(), worker));
+    workersByCacheId.remove(TaskLayout.NO_CACHE_ID);
+    if (workersByCacheId.isEmpty()
+        || workers.getWorkers().stream()
+            .anyMatch(worker -> !worker.getRegistration().hasWorker())) {
+      attachmentDeadlineMillis = nowMillis + RESTART_TIMEOUT_MILLIS;
+    }
+    Sets.difference(previousWorkers.keySet(), workersByCacheId.keySet())
+        .forEach(cacheId -> lossDeadlinesMillis.put(cacheId, nowMillis + RESTART_TIMEOUT_MILLIS));
+    lossDeadlinesMillis.values().removeIf(deadlineMillis -> deadlineMillis <= nowMillis);
+    lastEligibleMillis.keySet().retainAll(workersByCacheId.keySet());
+    workersByCacheId.keySet().stream()
+        .filter(cacheId -> isEligible(cacheId) || !lastEligibleMillis.containsKey(cacheId))
+        .forEach(cacheId -> lastEligibleMillis.put(cacheId, nowMillis));
+  }
+
+  /**
+   * Moves the buckets of {@code bucketCounts} that require a new owner, and forgets other counts.
+   */
+  public void updateOwners(Set<Integer> bucketCounts) {
+    ownersByBucketCount.keySet().retainAll(bucketCounts);
+    ownersByBucketCount.replaceAll((_, owners) -> assignOwners(owners));
+  }
+
+  private BucketHolders findLatestHolders(int bucketCount) {
+    LoggedBuckets logged = context.state.getBuckets();
+    String buildId = context.environment.buildId();
+    return logged.listLayouts(buildId).stream()
+        .filter(layout -> layout.bucketCount() == bucketCount)
+        .map(layout -> logged.getDistinctHolders(layout, buildId).getFirst())
+        .findFirst()
+        .orElseGet(() -> BucketHolders.createEmpty(bucketCount));
+  }
+
+  private BucketHolders assignOwners(BucketHolders owners) {
+    Map<Long, Double> weights = new LinkedHashMap<>();
+    pool.listCachingWorkers()
+        .forEach(worker -> weights.put(worker.getCacheId(), (double) worker.entry.slotCount()));
+    if (weights.isEmpty()) {
+      return owners;
+    }
+    long[] ownerIds = owners.toArray();
+    owners.selectBuckets(cacheId -> !keepsBuckets(cacheId)).stream()
+        .forEach(index -> ownerIds[index] = TaskLayout.NO_CACHE_ID);
+    BucketShares.assignBuckets(ownerIds, weights);
+    BucketHolders newOwners = BucketHolders.of(ownerIds);
+    return newOwners.equals(owners) ? owners : newOwners;
+  }
+
+  private boolean keepsBuckets(long cacheId) {
+    long nowMillis = context.getTickMillis();
+    return !isLost(cacheId)
+        && !isDraining(cacheId)
+        && nowMillis - lastEligibleMillis.getOrDefault(cacheId, nowMillis)
+            < EXCLUDED_OWNER_TIMEOUT_MILLIS;
+  }
+}

@@ -1,0 +1,127 @@
+package dev.waybill.worker.bucket;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.memory.MemoryReservation;
+import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.BatchSink;
+import dev.waybill.execution.TaskContext;
+import dev.waybill.plan.bucket.BucketRange;
+import dev.waybill.plan.bucket.FileGroup;
+import dev.waybill.plan.bucket.MissingBucketException;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.PlanStageId;
+import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.protocol.TaskInput;
+import dev.waybill.shuffle.ShuffleService;
+import dev.waybill.shuffle.write.WriterFactory;
+import dev.waybill.storage.cache.CacheKey;
+import dev.waybill.storage.cache.ContentCache;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Runs one task of a {@link StageOutput.Cache} stage. If it succeeds, the worker's cache has every
+ * entry of the task's range of buckets.
+ */
+public final class BucketLoader {
+  /** Reads one partition of a shuffle. */
+  @FunctionalInterface
+  public interface PartitionFetcher {
+    void fetchPartition(PlanStageId stageId, List<Type> types, int partitionIndex, BatchSink sink);
+  }
+
+  private final TaskContext context;
+  private final ContentCache cache;
+  private final ShuffleService shuffle;
+  private final StageOutput.Cache output;
+  private final TaskInput input;
+  private final BucketRange range;
+  private final List<Bucket> buckets;
+
+  public BucketLoader(
+      TaskContext context,
+      ContentCache cache,
+      ShuffleService shuffle,
+      StageOutput.Cache output,
+      TaskInput input) {
+    this.context = context;
+    this.cache = cache;
+    this.shuffle = shuffle;
+    this.output = output;
+    this.input = input;
+    range = output.ranges().get(input.partitionStart()).range();
+    buckets =
+        IntStream.range(range.start(), range.end())
+            .mapToObj(index -> new Bucket(output.layout(), index))
+            .toList();
+  }
+
+  /**
+   * Builds the entries from the shuffle that {@code root} reads, or copies them if it reads none.
+   */
+  public void loadBuckets(PlanNode root, PartitionFetcher fetcher) {
+    if (root instanceof ShuffleRead read) {
+      buildEntries(read, fetcher);
+    } else {
+      copyEntries();
+    }
+  }
+
+  private void copyEntries() {
+    var copier = new EntryCopier(cache, shuffle);
+    buckets.forEach(bucket ->
+        copier.copyBucket(input.bucketPeers(), bucket, output.groups(), context::checkCanceled));
+    List<String> groupKeys =
+        listIncompleteGroups().stream()
+            .map(group -> output.layout().getGroupKey(group.id()))
+            .toList();
+    if (!groupKeys.isEmpty()) {
+      throw new MissingBucketException(
+          "Cannot copy %d file groups of %s".formatted(groupKeys.size(), range), groupKeys);
+    }
+  }
+
+  private void buildEntries(ShuffleRead read, PartitionFetcher fetcher) {
+    long validCount =
+        output.groups().stream()
+            .flatMap(group -> buckets.stream().filter(bucket -> bucket.verifyEntry(cache, group)))
+            .count();
+    if (validCount == (long) buckets.size() * output.groups().size()) {
+      return;
+    }
+    WriterFactory writers = shuffle.getWriterFactory();
+    try (MemoryReservation reservation = context.getMemoryPool().createReservation();
+        var writer =
+            new BucketWriter(
+                buckets,
+                output.groups(),
+                cache,
+                writers,
+                // The task writes no shuffle, so that share of the heap is free.
+                bytes -> reservation.tryResize(Math.max(0, bytes - writers.bufferBytes())))) {
+      fetcher.fetchPartition(
+          read.stageId(), Column.getTypes(read.outputs()), input.partitionStart(), writer);
+      writer.commitEntries();
+    }
+    if (!listIncompleteGroups().isEmpty()) {
+      throw new WaybillException(
+          ErrorCode.DISK_FULL,
+          "The cache cannot store %s of %s".formatted(range, output.layout().tableUri()));
+    }
+  }
+
+  private List<FileGroup> listIncompleteGroups() {
+    // Another attempt on this worker may be writing some of the entries.
+    listKeys(output.groups()).forEach(cache::awaitWrite);
+    return output.groups().stream()
+        .filter(group -> !listKeys(List.of(group)).stream().allMatch(cache::containsEntry))
+        .toList();
+  }
+
+  private List<CacheKey> listKeys(List<FileGroup> groups) {
+    return buckets.stream().flatMap(bucket -> groups.stream().map(bucket::computeKey)).toList();
+  }
+}
