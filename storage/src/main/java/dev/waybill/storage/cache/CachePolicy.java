@@ -5,12 +5,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which keys are worth their disk space and disk time. Not thread-safe.
  *
- * <p>A key is stored if its expected number of uses reaches a price. The price is two uses, because
- * a write costs about as much as a hit saves. It rises with the uses of the entry that would be
- * evicted, and while the disk is slower than the source of the values.
+ * <p>A key is stored if its expected number of uses reaches a price. With free space, that is the
+ * price of its {@link EntryKind}. In a full cache it rises with the uses of the entry that would be
+ * evicted. It also rises while the disk is slower than the source of the values.
  */
 final class CachePolicy {
-  private static final int MIN_PRICE = 2;
+  /** A replacement costs a write and the hits of its victim. */
+  private static final int REPLACEMENT_FACTOR = 2;
 
   /** With this share of repeated bytes, a first use predicts another. */
   private static final double MIN_REPEATED_SHARE = 1.0 / 3;
@@ -44,9 +45,11 @@ final class CachePolicy {
   }
 
   /** {@code victim} is null if the cache has free space. */
-  boolean isWorthStoring(CacheKey key, @Nullable CacheKey victim) {
-    int victimUseCount = victim == null ? 0 : accessCounts.getCount(victim);
-    return estimateUseCount(key) >= MIN_PRICE * (1 + victimUseCount) && isWorthReading(key);
+  boolean isWorthStoring(CacheKey key, EntryKind kind, @Nullable CacheKey victim) {
+    int replacementPrice =
+        victim == null ? 0 : REPLACEMENT_FACTOR * (1 + accessCounts.getCount(victim));
+    return estimateUseCount(key) >= Math.max(kind.minUseCount, replacementPrice)
+        && isWorthReading(key);
   }
 
   boolean isWorthReading(CacheKey key) {

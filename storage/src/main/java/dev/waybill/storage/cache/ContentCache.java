@@ -186,8 +186,8 @@ public final class ContentCache {
   }
 
   /** Starts a write, or returns null if the key is cached, being written or not admitted. */
-  public synchronized @Nullable EntryWriter createEntry(CacheKey key) {
-    return !containsEntryOrWrite(key) && admitsKey(key) ? startWrite(key, false) : null;
+  public synchronized @Nullable EntryWriter createEntry(CacheKey key, EntryKind kind) {
+    return !containsEntryOrWrite(key) && admitsKey(key, kind) ? startWrite(key, false) : null;
   }
 
   private synchronized @Nullable EntryWriter startWrite(CacheKey key, boolean isPlanned) {
@@ -220,9 +220,9 @@ public final class ContentCache {
     }
   }
 
-  /** Stores a value of one frame, if {@link #createEntry} permits. */
+  /** Stores downloaded bytes as one frame, if {@link #createEntry} permits. */
   public void putBytes(CacheKey key, byte[] source, int offset, int length) {
-    try (EntryWriter writer = createEntry(key)) {
+    try (EntryWriter writer = createEntry(key, EntryKind.DOWNLOAD)) {
       if (writer != null) {
         writer.appendFrame(source, offset, length);
         writer.commit();
@@ -361,15 +361,15 @@ public final class ContentCache {
     return entries.size() + pinnedEntries.size();
   }
 
-  private boolean admitsKey(CacheKey key) {
+  private boolean admitsKey(CacheKey key, EntryKind kind) {
     if (!isFull()) {
-      return policy.isWorthStoring(key, null);
+      return policy.isWorthStoring(key, kind, null);
     }
     if (entries.isEmpty()) {
       return false;
     }
     Map.Entry<CacheKey, Long> victim = entries.firstEntry();
-    if (policy.isWorthStoring(key, victim.getKey())) {
+    if (policy.isWorthStoring(key, kind, victim.getKey())) {
       return true;
     }
     // An entry that once was hot must not block all admissions.

@@ -10,10 +10,15 @@ package dev.waybill.storage.cache;
 final class DiskCongestion {
   private static final long INTERVAL_NANOS = 500_000_000;
 
-  /** A read from the page cache takes a tenth of this time; a download and decoding, twice. */
-  private static final long EXPECTED_NANOS_PER_BYTE = 2;
+  /**
+   * A download transfers a byte in this time. The page cache is 50 times faster, so a reader that
+   * merely waits for a processor does not count as stalled.
+   */
+  private static final long EXPECTED_NANOS_PER_BYTE = 10;
 
-  private static final long EXPECTED_NANOS_PER_READ = 50_000;
+  /** Several times the latency of an unsaturated solid-state disk. */
+  private static final long EXPECTED_NANOS_PER_READ = 500_000;
+
   private static final long MAX_STALL_NANOS = INTERVAL_NANOS / 4;
   private static final double GROWTH_FACTOR = 1.4;
   private static final double DECAY_PER_INTERVAL = 0.98;

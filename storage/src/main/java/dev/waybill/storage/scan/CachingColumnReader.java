@@ -5,6 +5,7 @@ import dev.waybill.common.vector.Vector;
 import dev.waybill.storage.cache.CacheKey;
 import dev.waybill.storage.cache.CacheReadException;
 import dev.waybill.storage.cache.ContentCache;
+import dev.waybill.storage.cache.EntryKind;
 import dev.waybill.storage.cache.EntryReader;
 import dev.waybill.storage.cache.EntryWriter;
 import dev.waybill.storage.decoder.ColumnReader;
@@ -113,7 +114,9 @@ final class CachingColumnReader implements AutoCloseable {
     if (entry != null || cache.containsEntry(createRejectionKey(key))) {
       return entry;
     }
-    try (EntryWriter writer = cache.createEntry(key)) {
+    EntryKind kind =
+        chunk.isRemote() ? EntryKind.TRANSCODED_REMOTE_CHUNK : EntryKind.TRANSCODED_LOCAL_CHUNK;
+    try (EntryWriter writer = cache.createEntry(key, kind)) {
       if (writer == null) {
         cache.awaitWrite(key);
       } else if (tryTranscodeChunk(chunk, writer)) {

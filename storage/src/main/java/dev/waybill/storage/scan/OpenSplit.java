@@ -192,7 +192,8 @@ final class OpenSplit {
                 rowGroup,
                 stored.column(),
                 new ByteRange(range.offset(), range.length(), key, shouldBypassCache(key)),
-                batchRowCount));
+                batchRowCount,
+                ObjectStores.isRemote(uri)));
       } else {
         chunks.add(null);
       }

@@ -12,7 +12,12 @@ import org.apache.parquet.format.RowGroup;
  * @param batchRowCount the row count of each batch of the row group, except the last
  */
 record StoredChunk(
-    ParquetFile file, RowGroup rowGroup, ParquetColumn column, ByteRange range, int batchRowCount) {
+    ParquetFile file,
+    RowGroup rowGroup,
+    ParquetColumn column,
+    ByteRange range,
+    int batchRowCount,
+    boolean isRemote) {
   /** Returns the row count of the batch that starts at {@code firstRow}. */
   int getBatchRowCount(long firstRow) {
     return (int) Math.min(batchRowCount, rowGroup.getNum_rows() - firstRow);

@@ -118,9 +118,9 @@ class ContentCacheTest {
   void permitsOneWriterPerKeyAndDiscardsAnUncommittedWrite() {
     ContentCache cache = openCache("build");
     CompletableFuture<Void> waiter;
-    try (EntryWriter writer = cache.createEntry(createKey(1))) {
+    try (EntryWriter writer = cache.createEntry(createKey(1), EntryKind.DOWNLOAD)) {
       writer.appendFrame(createValue(2), 0, VALUE_BYTES);
-      assertThat(cache.createEntry(createKey(1))).isNull();
+      assertThat(cache.createEntry(createKey(1), EntryKind.DOWNLOAD)).isNull();
       waiter = CompletableFuture.runAsync(() -> cache.awaitWrite(createKey(1)));
     }
 
@@ -141,10 +141,31 @@ class ContentCacheTest {
     assertThat(isStoredAfterAccess(cache, 3, "query 2")).isFalse();
   }
 
+  @Test
+  void storesADownloadAtItsFirstUseAndTranscodesItAtItsThird() {
+    ContentCache cache = openCache("build");
+    CacheKey chunkKey = createKey(2);
+    cache.recordAccess(createKey(1), 1 << 30, "");
+
+    cache.putBytes(createKey(1), createValue(1), 0, VALUE_BYTES);
+
+    assertThat(cache.containsEntry(createKey(1))).isTrue();
+    for (int useCount = 1; useCount <= 3; useCount++) {
+      cache.recordAccess(chunkKey, 1 << 30, "query " + useCount);
+      try (EntryWriter writer = cache.createEntry(chunkKey, EntryKind.TRANSCODED_REMOTE_CHUNK)) {
+        assertThat(writer != null).isEqualTo(useCount == 3);
+      }
+    }
+  }
+
   private static boolean isStoredAfterAccess(ContentCache cache, int id, String queryId) {
     cache.recordAccess(createKey(id), 1 << 30, queryId);
-    cache.putBytes(createKey(id), createValue(id), 0, VALUE_BYTES);
-    return cache.containsEntry(createKey(id));
+    try (EntryWriter writer = cache.createEntry(createKey(id), EntryKind.TRANSCODED_LOCAL_CHUNK)) {
+      if (writer != null) {
+        writer.appendFrame(createValue(id), 0, VALUE_BYTES);
+      }
+      return writer != null && writer.commit();
+    }
   }
 
   @Test
