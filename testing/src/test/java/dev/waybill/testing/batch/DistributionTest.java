@@ -26,7 +26,7 @@ class DistributionTest {
             .findFirst();
     assumeTrue(
         tarball.isPresent() || "true".equals(System.getenv("CI")),
-        "Only 'verify' without -Dquick builds the tarball");
+        "Only 'package' without -Dquick builds the tarball");
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
     var builder =
         new ProcessBuilder(
