@@ -9,6 +9,7 @@ import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.expression.WindowFunctionKind;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.DefinitionRead;
 import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
@@ -27,6 +28,7 @@ import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
 import dev.waybill.plan.node.WindowFrame;
+import dev.waybill.plan.node.With;
 import dev.waybill.plan.node.WorkingTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,8 @@ public final class PlanFailures {
       case RecursiveUnion _ -> true;
       case Scan _,
           WorkingTable _,
+          With _,
+          DefinitionRead _,
           ConstantRows _,
           Unnest _,
           ShuffleRead _,

@@ -11,6 +11,7 @@ import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.BucketSource;
 import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.DefinitionRead;
 import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
@@ -28,6 +29,7 @@ import dev.waybill.plan.node.SortKey;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.node.Window;
+import dev.waybill.plan.node.With;
 import dev.waybill.plan.node.WorkingTable;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
@@ -170,7 +172,11 @@ public final class PlanPrinter {
               + formatList(
                   window.calls(),
                   call ->
-                      call.output() + " := " + call.function().displayName() + call.arguments());
+                      call.output()
+                          + " := "
+                          + call.function().displayName()
+                          + call.arguments()
+                          + (call.outerState().isEmpty() ? "" : " merging " + call.outerState()));
       case Sort sort -> formatOrder(sort.keys(), sort.tieBreakers());
       case GroupTopN topN ->
           topN.limit() + " by " + topN.partitionBy() + " " + formatOrder(topN.orderBy(), List.of());
@@ -178,7 +184,7 @@ public final class PlanPrinter {
           (limit.count() == Limit.UNLIMITED ? "ALL" : String.valueOf(limit.count()))
               + (limit.offset() == 0 ? "" : " offset " + limit.offset());
       case RangeIndex range -> range.output() + " " + formatOrder(range.keys(), List.of());
-      case Union _, WorkingTable _ -> node.outputs().toString();
+      case Union _, WorkingTable _, With _, DefinitionRead _ -> node.outputs().toString();
       case RecursiveUnion recursion ->
           (recursion.isDistinct() ? "distinct " : "") + recursion.outputs();
     };

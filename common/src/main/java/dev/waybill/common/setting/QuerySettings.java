@@ -103,6 +103,12 @@ public record QuerySettings(Map<String, String> overrides) {
           "100000",
           text -> SettingParsers.parseInteger(text, 0, Integer.MAX_VALUE),
           "One task scans, aggregates or sorts up to this many rows");
+  public static final Setting<Integer> MAX_GROUP_ROWS =
+      define(
+          "optimizer.max_group_rows",
+          "2000000",
+          text -> SettingParsers.parseInteger(text, 0, Integer.MAX_VALUE),
+          "A key with more rows is divided between tasks if it would leave slots idle");
   public static final Setting<Boolean> SIMPLIFICATION =
       defineSwitch("optimizer.simplification", "Folds constants and simplifies expressions");
   public static final Setting<Boolean> PREFILTERS =
@@ -147,9 +153,11 @@ public record QuerySettings(Map<String, String> overrides) {
           "Shuffles by a subset of the keys that also serves the next operator");
 
   public static final Setting<Boolean> WINDOW_SPLITTING =
+      defineSwitch("optimizer.window_splitting", "Computes large window partitions in parallel");
+  public static final Setting<Boolean> QUANTILE_SPLITTING =
       defineSwitch(
-          "optimizer.window_splitting",
-          "Computes totals and global ranks of large windows in parallel");
+          "optimizer.quantile_splitting",
+          "Computes quantiles, mad and mode of large groups from the count of each value");
   public static final Setting<Boolean> PROJECTION_PUSHDOWN =
       defineSwitch(
           "optimizer.projection_pushdown",

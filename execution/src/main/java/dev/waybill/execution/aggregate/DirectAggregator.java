@@ -78,7 +78,7 @@ final class DirectAggregator implements Aggregator {
 
   @Override
   public void readOutputs(int startGroupId, int count, Vector[] columns) {
-    if (step.producesState()) {
+    if (step.producesState() || step == Aggregate.Step.MERGE) {
       Vector[] states = accumulator.getStates(startGroupId, count);
       System.arraycopy(states, 0, columns, firstOutputIndex, states.length);
     } else {

@@ -26,7 +26,24 @@ public final class RangeBoundaries implements AutoCloseable {
   private final long[] prefixes;
   private final BoundaryWords boundaryWords;
 
-  private RangeBoundaries(RowOrder order, Batch boundaries, long[] prefixes) {
+  /** The order by the group keys, which has no keys if there are no groups. */
+  private final RowOrder groupOrder;
+
+  /** For each boundary, the output for range 0 of its group, or {@link RangeIndex#UNDIVIDED}. */
+  private final long[] groupOffsets;
+
+  private RangeBoundaries(RangeIndex node, RowOrder order, Batch boundaries, long[] prefixes) {
+    groupOrder = new RowOrder(order.columns(), order.keys().subList(0, node.groupKeyCount()));
+    groupOffsets = new long[boundaries.rowCount()];
+    Arrays.fill(groupOffsets, RangeIndex.UNDIVIDED);
+    for (int index = 1, groupId = 0; index < groupOffsets.length; index++) {
+      if (groupOrder.compareRows(boundaries, groupId, boundaries, index) == 0) {
+        groupOffsets[groupId] = (long) groupId * node.rangeCount();
+        groupOffsets[index] = groupOffsets[groupId];
+      } else {
+        groupId = index;
+      }
+    }
     this.order = order;
     this.boundaries = boundaries;
     this.prefixes = prefixes;
@@ -53,7 +70,7 @@ public final class RangeBoundaries implements AutoCloseable {
         sorter.addBatch(batch);
         sampleSize.addAndGet(batch.rowCount());
       });
-      return selectQuantiles(order, sorter.finishInput(), sampleSize.get(), node.rangeCount());
+      return selectQuantiles(node, order, sorter.finishInput(), sampleSize.get());
     }
   }
 
@@ -66,7 +83,7 @@ public final class RangeBoundaries implements AutoCloseable {
     private final int[] starts = new int[Batch.MAX_ROW_COUNT];
     private final int[] ends = new int[Batch.MAX_ROW_COUNT];
 
-    /** Writes, for each row of {@code keys}, the number of boundaries that are not after it. */
+    /** Writes the output of the {@link RangeIndex} for each row of {@code keys}. */
     void findRanges(Batch keys, long[] rangeIndexes) {
       order.computePrefixes(keys, rangeIndexes);
       int tiedCount = searchPrefixes(rangeIndexes, keys.rowCount());
@@ -77,9 +94,23 @@ public final class RangeBoundaries implements AutoCloseable {
         int row = tiedRows[index];
         starts[row] = searchTiedBoundaries(keys, row, starts[row], ends[row]);
       }
+      boolean hasGroups = !groupOrder.keys().isEmpty();
       for (int row = 0; row < keys.rowCount(); row++) {
-        rangeIndexes[row] = starts[row];
+        rangeIndexes[row] = hasGroups ? findGroupRange(keys, row, starts[row]) : starts[row];
       }
+    }
+
+    /** A row of a divided group shares its group with one of the two boundaries around it. */
+    private long findGroupRange(Batch keys, int row, int rangeIndex) {
+      for (int index = Math.max(0, rangeIndex - 1);
+          index <= rangeIndex && index < groupOffsets.length;
+          index++) {
+        if (groupOffsets[index] != RangeIndex.UNDIVIDED
+            && groupOrder.compareRows(boundaries, index, keys, row) == 0) {
+          return groupOffsets[index] + rangeIndex;
+        }
+      }
+      return RangeIndex.UNDIVIDED;
     }
 
     /**
@@ -122,7 +153,8 @@ public final class RangeBoundaries implements AutoCloseable {
   }
 
   private static RangeBoundaries selectQuantiles(
-      RowOrder order, BatchCursor sample, long sampleSize, int rangeCount) {
+      RangeIndex node, RowOrder order, BatchCursor sample, long sampleSize) {
+    int rangeCount = node.rangeCount();
     var boundaries = new BatchBuilder(order.getTypes());
     // Padding to a power of two gives the binary search a fixed number of steps.
     long[] prefixes = new long[Integer.highestOneBit(2 * rangeCount - 1)];
@@ -141,6 +173,6 @@ public final class RangeBoundaries implements AutoCloseable {
       }
       batchStart += batch.rowCount();
     }
-    return new RangeBoundaries(order, boundaries.build(), prefixes);
+    return new RangeBoundaries(node, order, boundaries.build(), prefixes);
   }
 }

@@ -31,6 +31,7 @@ import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.DefinitionRead;
 import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
@@ -47,6 +48,7 @@ import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.node.Window;
+import dev.waybill.plan.node.With;
 import dev.waybill.plan.node.WorkingTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -141,6 +143,9 @@ final class OperatorPipeline implements AutoCloseable {
       case RangeIndex range -> createRangeIndex(range, output);
       case Union union -> createUnion(union, output);
       case RecursiveUnion recursion -> createRecursion(recursion, output);
+      case With _, DefinitionRead _ ->
+          throw new IllegalArgumentException(
+              node.getClass().getSimpleName() + " is not a physical operator");
       case WorkingTable _ -> (_, _) -> Objects.requireNonNull(workingTable).readAll(output);
     };
   }

@@ -36,6 +36,7 @@ final class AggregateTree {
   private final Accumulator accumulator;
   private final MergeQueue merges;
   private final List<Operand> arguments;
+  private final List<Operand> outerState;
   private final @Nullable Operand filter;
   private final BlockCache cache = new BlockCache(CACHED_BLOCK_COUNT);
   private final int[] remainingScanLengths = new int[CACHED_BLOCK_COUNT];
@@ -51,6 +52,7 @@ final class AggregateTree {
     this.accumulator = accumulator;
     merges = new MergeQueue(accumulator);
     arguments = call.arguments().stream().map(argument -> new Operand(argument, columns)).toList();
+    outerState = call.outerState().stream().map(column -> new Operand(column, columns)).toList();
     filter = Operand.createFilter(call, columns);
   }
 
@@ -126,9 +128,20 @@ final class AggregateTree {
     }
   }
 
-  Vector getResults(int resultCount) {
+  /** Completes and returns the results, whose ids for the rows of {@code block} are ascending. */
+  Vector getResults(WindowBlock block, int[] resultIds) {
     merges.applyMerges();
-    return accumulator.getResults(0, resultCount);
+    int rowCount = block.getRowCount();
+    if (!outerState.isEmpty()) {
+      for (int row = 0; row < rowCount; row++) {
+        groupIds[row] =
+            row > 0 && resultIds[row] == resultIds[row - 1] ? DISCARDED_GROUP : resultIds[row];
+      }
+      var states = new Vector[outerState.size()];
+      Arrays.setAll(states, index -> outerState.get(index).getCurrentValues(block));
+      accumulator.addStates(groupIds, states, rowCount);
+    }
+    return accumulator.getResults(0, resultIds[rowCount - 1] + 1);
   }
 
   private int getRowTreeBase(int slot) {

@@ -52,7 +52,7 @@ final class RunningAggregateEvaluator implements WindowEvaluator {
           continuingIds, findContinuingIds(ids, partitions.getStartFlags(), rowCount));
     }
     int resultCount = ids[rowCount - 1] + 1;
-    Vector results = tree.getResults(resultCount);
+    Vector results = tree.getResults(block, ids);
     return resultCount == rowCount ? results : selector.selectRows(results, ids, 0, rowCount);
   }
 

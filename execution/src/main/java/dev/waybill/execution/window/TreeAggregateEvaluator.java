@@ -27,7 +27,7 @@ final class TreeAggregateEvaluator implements WindowEvaluator {
     int rowCount = block.getRowCount();
     int resultCount =
         frames.getRangeCount() == 1 ? addContiguousFrames(rowCount) : addSplitFrames(rowCount);
-    Vector results = tree.getResults(resultCount);
+    Vector results = tree.getResults(block, resultIds);
     return resultCount == rowCount ? results : selector.selectRows(results, resultIds, 0, rowCount);
   }
 
@@ -57,6 +57,7 @@ final class TreeAggregateEvaluator implements WindowEvaluator {
     for (int range = 0; range < frames.getRangeCount(); range++) {
       for (int row = 0; row < rowCount; row++) {
         tree.addRange(row, frames.getStarts(range)[row], frames.getEnds(range)[row]);
+        resultIds[row] = row;
       }
     }
     return rowCount;

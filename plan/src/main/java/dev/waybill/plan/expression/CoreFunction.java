@@ -43,7 +43,13 @@ public enum CoreFunction implements FunctionHandle {
   REQUIRE_SINGLE_ROW("require_single_row", /* canFail= */ true),
   ERROR("error", /* canFail= */ true),
   /** The DATE of a TIMESTAMPTZ in the time zone that the second argument, a literal, names. */
-  LOCAL_DATE("local_date", /* canFail= */ false);
+  LOCAL_DATE("local_date", /* canFail= */ false),
+  /** Distinguishes and orders the encodings of equal floating-point values or intervals. */
+  ENCODING_KEY("encoding_key", /* canFail= */ false),
+  /** From (count, fraction, isContinuous, isEnd), the index of a value that a quantile reads. */
+  QUANTILE_INDEX("quantile_index", /* canFail= */ false),
+  /** From (count, fraction, start value, end value), the continuous quantile. */
+  INTERPOLATE_QUANTILE("interpolate_quantile", /* canFail= */ false);
 
   private final String displayName;
   private final boolean canFail;
@@ -55,9 +61,12 @@ public enum CoreFunction implements FunctionHandle {
 
   @Override
   public FunctionId id() {
-    return this == LOCAL_DATE
-        ? new FunctionId(FunctionId.SPARK_LIBRARY, name())
-        : FunctionId.ofBuiltin(name());
+    return switch (this) {
+      case LOCAL_DATE -> new FunctionId(FunctionId.SPARK_LIBRARY, name());
+      case ENCODING_KEY, QUANTILE_INDEX, INTERPOLATE_QUANTILE ->
+          new FunctionId(FunctionId.PLANNER_LIBRARY, name());
+      default -> FunctionId.ofBuiltin(name());
+    };
   }
 
   @Override
@@ -97,6 +106,9 @@ public enum CoreFunction implements FunctionHandle {
           JSON_EXTRACT,
           REQUIRE_SINGLE_ROW,
           LOCAL_DATE,
+          ENCODING_KEY,
+          QUANTILE_INDEX,
+          INTERPOLATE_QUANTILE,
           ERROR ->
           true;
     };

@@ -10,6 +10,9 @@ public record FunctionId(String library, String name) {
 
   public static final String SPARK_LIBRARY = "spark";
 
+  /** The functions that only the optimizer generates, and SQL cannot call. */
+  public static final String PLANNER_LIBRARY = "planner";
+
   public static FunctionId ofBuiltin(String name) {
     return new FunctionId(BUILTIN_LIBRARY, name);
   }

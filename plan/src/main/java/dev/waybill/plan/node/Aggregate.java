@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /** Groups by {@code keys}. Without keys, the SINGLE and FINAL steps return exactly one row. */
 public record Aggregate(PlanNode input, Step step, List<Column> keys, List<AggregateCall> calls)
     implements PlanNode {
-  /** What the calls consume and produce. A step that produces state may repeat a group. */
+  /** What the calls consume and produce. */
   public enum Step {
     /** Arguments to results. */
     SINGLE,
@@ -16,12 +16,15 @@ public record Aggregate(PlanNode input, Step step, List<Column> keys, List<Aggre
     /** State to state. */
     INTERMEDIATE,
     /** State to results. */
-    FINAL;
+    FINAL,
+    /** State to state, with exactly one row per group. */
+    MERGE;
 
     public boolean consumesState() {
-      return this == INTERMEDIATE || this == FINAL;
+      return this != SINGLE && this != PARTIAL;
     }
 
+    /** Returns whether the outputs are state in which a group may be repeated. */
     public boolean producesState() {
       return this == PARTIAL || this == INTERMEDIATE;
     }

@@ -23,7 +23,9 @@ public sealed interface PlanNode
         RangeIndex,
         Union,
         RecursiveUnion,
-        WorkingTable {
+        WorkingTable,
+        With,
+        DefinitionRead {
   /** Returns the distinct columns of the output batches, in order. */
   List<Column> outputs();
 

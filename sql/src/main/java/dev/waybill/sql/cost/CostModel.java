@@ -50,12 +50,23 @@ public final class CostModel {
   private static final int MAX_PARTITIONS_PER_SLOT = 8;
   private static final int MIN_KEY_VALUES_PER_PARTITION = 32;
 
+  /** Dividing a group costs about twice the work, which pays from this many shares of a slot. */
+  private static final double OVERSIZED_SLOT_SHARES = 3;
+
+  /** A sample cannot tell a smaller fraction of the rows from a uniform distribution. */
+  private static final double MIN_OVERSIZED_FRACTION = 0.01;
+
+  /** A group of this many times the limit is divided whatever its fraction of the rows. */
+  private static final double UNCONDITIONAL_OVERSIZE_FACTOR = 32;
+
   private final ClusterShape shape;
   private final boolean allowsBroadcast;
   private final long broadcastLimitBytes;
+  private final double maxGroupRowCount;
 
   public CostModel(QuerySettings settings, ClusterShape shape) {
     this.shape = shape;
+    maxGroupRowCount = settings.get(QuerySettings.MAX_GROUP_ROWS);
     allowsBroadcast = settings.get(QuerySettings.JOIN_BROADCAST);
     long configuredLimit = settings.get(QuerySettings.JOIN_BROADCAST_LIMIT);
     broadcastLimitBytes =
@@ -95,6 +106,16 @@ public final class CostModel {
         && estimate.getGroupCount(keys)
             >= (double) MIN_KEY_VALUES_PER_PARTITION
                 * choosePartitionCount(estimate.getByteCount());
+  }
+
+  /** Returns whether the largest group of {@code keys} is worth dividing between tasks. */
+  public boolean hasOversizedGroup(Estimate estimate, Collection<Column> keys) {
+    double fraction = estimate.getLargestGroupFraction(keys, /* assumesSkew= */ false);
+    return (fraction * estimate.rowCount() > maxGroupRowCount
+            && fraction
+                >= Math.max(MIN_OVERSIZED_FRACTION, OVERSIZED_SLOT_SHARES / shape.slotCount()))
+        || estimate.getLargestGroupFraction(keys, /* assumesSkew= */ true) * estimate.rowCount()
+            > UNCONDITIONAL_OVERSIZE_FACTOR * maxGroupRowCount;
   }
 
   /** Returns whether a partial aggregate by {@code keys} removes most rows of {@code input}. */
@@ -180,10 +201,12 @@ public final class CostModel {
     if (groupCount > MAX_PARTIAL_GROUP_COUNT) {
       return inputRowCount;
     }
-    double taskCount =
-        Math.clamp(
-            inputRowCount / SINGLE_TASK_ROW_COUNT, 1, (double) shape.slotCount() * TASKS_PER_SLOT);
-    return Math.min(inputRowCount, groupCount * taskCount);
+    return Math.min(inputRowCount, groupCount * estimateTaskCount(inputRowCount));
+  }
+
+  double estimateTaskCount(double rowCount) {
+    return Math.clamp(
+        rowCount / SINGLE_TASK_ROW_COUNT, 1, (double) shape.slotCount() * TASKS_PER_SLOT);
   }
 
   /** Returns a power of two that divides a shuffle of {@code byteCount} into cache-sized parts. */

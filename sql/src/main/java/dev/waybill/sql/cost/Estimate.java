@@ -84,6 +84,29 @@ public record Estimate(double rowCount, double maxRowCount, Map<Column, ColumnEs
   }
 
   /**
+   * Returns the fraction of the rows in the largest group of {@code keys}: those with the most
+   * frequent value of one key, divided evenly by the others.
+   *
+   * @param assumesSkew whether a value of unknown distribution counts as skewed
+   */
+  public double getLargestGroupFraction(Collection<Column> keys, boolean assumesSkew) {
+    double groupCount = getGroupCount(keys);
+    double upperBound = 1;
+    double largest = 1 / groupCount;
+    for (Column key : keys) {
+      ColumnEstimate column = getColumn(key);
+      boolean isUnknown =
+          column.topValueFraction() == ExpressionEstimator.UNKNOWN_TOP_VALUE_FRACTION;
+      double fraction =
+          (isUnknown && !assumesSkew ? column.withTopValueFraction(0) : column)
+              .getLargestGroupFraction();
+      upperBound = Math.min(upperBound, fraction);
+      largest = Math.max(largest, fraction * column.distinctCount() / groupCount);
+    }
+    return Math.min(upperBound, largest);
+  }
+
+  /**
    * Estimates {@code key} in the {@code groupCount} groups by {@code keys}, where a frequent value
    * is rarer.
    */

@@ -12,6 +12,7 @@ import dev.waybill.plan.expression.WindowHandle;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.DefinitionRead;
 import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
@@ -30,6 +31,7 @@ import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
+import dev.waybill.plan.node.With;
 import dev.waybill.plan.node.WorkingTable;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageStatistics;
@@ -58,6 +60,7 @@ public final class Estimator {
   private final Map<PlanStageId, Stage> stages;
   private final Map<PlanStageId, StageStatistics> sealedStages;
   private final IdentityHashMap<PlanNode, Estimate> cache = new IdentityHashMap<>();
+  private List<PlanNode> definitions = List.of();
 
   /** Creates an estimator for plans without shuffle reads. */
   public Estimator(List<TableEstimate> tables, CostModel costModel) {
@@ -84,6 +87,11 @@ public final class Estimator {
       PlanningBudget.chargeSteps(1 + estimate.columns().size());
     }
     return estimate;
+  }
+
+  /** Resolves each {@link DefinitionRead} in {@code newDefinitions}, which may grow. */
+  public void setDefinitions(List<PlanNode> newDefinitions) {
+    definitions = newDefinitions;
   }
 
   public double estimateRowCount(PlanNode node) {
@@ -130,7 +138,17 @@ public final class Estimator {
       case RuntimeFilter filter -> estimateRuntimeFilter(filter);
       case Aggregate aggregate -> estimateAggregate(aggregate);
       case Window window -> estimateWindow(window);
-      case Sort _, GroupTopN _ -> estimateNode(node.inputs().getFirst());
+      case Sort sort -> estimateNode(sort.input());
+      case GroupTopN topN -> estimateGroupTopN(topN);
+      case With with -> {
+        setDefinitions(with.definitions());
+        yield estimateNode(with.body());
+      }
+      case DefinitionRead read -> {
+        PlanNode definition = definitions.get(read.definitionIndex());
+        yield selectOutputs(
+            estimateNode(definition), definition, read.columnIndexes(), read.outputs());
+      }
       case Limit limit -> {
         Estimate input = estimateNode(limit.input());
         yield new Estimate(
@@ -142,7 +160,8 @@ public final class Estimator {
           estimateNode(range.input())
               .withColumn(
                   range.output(),
-                  ExpressionEstimator.createUnknown(Type.BIGINT, range.rangeCount()));
+                  ExpressionEstimator.createUnknown(Type.BIGINT, range.rangeCount())
+                      .withTopValueFraction(0));
       case Union union -> estimateUnion(union);
       case WorkingTable _ -> estimateUnknownRows(node, WORKING_TABLE_ROW_COUNT);
       case RecursiveUnion recursion ->
@@ -177,11 +196,33 @@ public final class Estimator {
     Estimate source = estimateNode(root);
     StageStatistics actual = sealedStages.get(read.stageId());
     Estimate corrected = actual == null ? source : correctEstimate(source, actual);
-    List<Column> sourceColumns = root.outputs();
+    return selectOutputs(corrected, root, read.columnIndexes(), read.outputs());
+  }
+
+  private static Estimate selectOutputs(
+      Estimate estimate, PlanNode source, List<Integer> columnIndexes, List<Column> outputs) {
+    List<Column> sourceColumns = source.outputs();
     List<ColumnEstimate> columns =
-        Lists.map(read.columnIndexes(), index -> corrected.getColumn(sourceColumns.get(index)));
+        Lists.map(columnIndexes, index -> estimate.getColumn(sourceColumns.get(index)));
     return new Estimate(
-        corrected.rowCount(), corrected.maxRowCount(), Lists.zipToMap(read.outputs(), columns));
+        estimate.rowCount(), estimate.maxRowCount(), Lists.zipToMap(outputs, columns));
+  }
+
+  /** Each task keeps at most the limit of each group, which also removes the skew. */
+  private Estimate estimateGroupTopN(GroupTopN topN) {
+    Estimate input = estimateNode(topN.input());
+    double groupCount = input.getGroupCount(topN.partitionBy());
+    double rowCount =
+        costModel.estimatePartialRowCount(input.rowCount(), groupCount * topN.limit());
+    double unitCount =
+        Math.max(
+            groupCount, rowCount / (topN.limit() * costModel.estimateTaskCount(input.rowCount())));
+    Estimate estimate = input;
+    for (Column key : topN.partitionBy()) {
+      estimate =
+          estimate.withColumn(key, input.estimateGroupedKey(key, topN.partitionBy(), unitCount));
+    }
+    return estimate.withRowCount(rowCount);
   }
 
   /** Scales distinct counts and widths up if a sealed stage wrote more than estimated. */
@@ -277,14 +318,33 @@ public final class Estimator {
 
   private Estimate estimateAggregate(Aggregate aggregate) {
     Estimate input = estimateNode(aggregate.input());
-    double groupCount = input.getGroupCount(aggregate.keys());
+    List<Estimate> parts =
+        aggregate.input() instanceof Expand expand
+            ? Lists.map(
+                expand.projections(),
+                row ->
+                    estimateProjections(
+                        estimateNode(expand.input()), List.of(row), expand.outputs()))
+            : List.of(input);
+    double groupCount =
+        Math.min(
+            input.getGroupCount(aggregate.keys()),
+            parts.stream().mapToDouble(part -> part.getGroupCount(aggregate.keys())).sum());
     boolean isLocal =
         aggregate.step().producesState() && !(aggregate.input() instanceof ShuffleRead);
     Map<Column, ColumnEstimate> columns =
         new LinkedHashMap<>(input.selectColumns(aggregate.keys()).columns());
-    if (!isLocal) {
-      columns.replaceAll((key, _) -> input.estimateGroupedKey(key, aggregate.keys(), groupCount));
-    }
+    double rowCount =
+        isLocal
+            ? parts.stream()
+                .mapToDouble(part ->
+                    costModel.estimatePartialRowCount(
+                        part.rowCount(), part.getGroupCount(aggregate.keys())))
+                .sum()
+            : groupCount;
+    double rowsPerGroup = isLocal ? costModel.estimateTaskCount(input.rowCount()) : 1;
+    columns.replaceAll(
+        (key, _) -> input.estimateGroupedKey(key, aggregate.keys(), rowCount / rowsPerGroup));
     for (AggregateCall call : aggregate.calls()) {
       // Distinct counts sum to at most the row count, so few of them can differ.
       double maxDistinctCount =
@@ -295,9 +355,18 @@ public final class Estimator {
             ExpressionEstimator.createUnknown(output.type(), groupCount)
                 .limitDomainSize(maxDistinctCount));
       }
+      if ((call.function() == AggregateHandle.MIN || call.function() == AggregateHandle.MAX)
+          && call.inputs().size() == 1
+          && call.outputs().size() == 1) {
+        ColumnEstimate argument = input.getColumn(call.inputs().getFirst());
+        columns.computeIfPresent(
+            call.outputs().getFirst(),
+            (_, output) ->
+                output
+                    .withRange(argument.minimum(), argument.maximum())
+                    .limitDomainSize(argument.distinctCount()));
+      }
     }
-    double rowCount =
-        isLocal ? costModel.estimatePartialRowCount(input.rowCount(), groupCount) : groupCount;
     return new Estimate(
         rowCount, aggregate.keys().isEmpty() ? rowCount : input.maxRowCount(), columns);
   }

@@ -31,7 +31,7 @@ public final class ExpressionEstimator {
   private static final double DEFAULT_STRING_WIDTH = 24;
 
   /** A computed value may be skewed, so it is not chosen as the only key of a shuffle. */
-  private static final double UNKNOWN_TOP_VALUE_FRACTION = 0.25;
+  static final double UNKNOWN_TOP_VALUE_FRACTION = 0.25;
 
   private static final double SECONDS_PER_DAY = 86_400;
   private static final Map<String, Double> DAYS_PER_UNIT =

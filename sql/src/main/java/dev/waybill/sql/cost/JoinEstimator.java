@@ -7,6 +7,7 @@ import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
 import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +47,31 @@ public final class JoinEstimator {
       }
     }
     applyEqualities(equalities);
+    if (!equalities.isEmpty()) {
+      repeatMatchedRow(left, Lists.map(equalities, Joins.Equality::left), right);
+      repeatMatchedRow(right, Lists.map(equalities, Joins.Equality::right), left);
+    }
+  }
+
+  /** The rows of {@code other} that match a frequent key of {@code input} become as frequent. */
+  private void repeatMatchedRow(Estimate input, List<Expression> keys, Estimate other) {
+    double fraction =
+        keys.stream()
+            .mapToDouble(
+                key -> ExpressionEstimator.estimateExpression(key, input).topValueFraction())
+            .min()
+            .orElseThrow();
+    if (fraction == ExpressionEstimator.UNKNOWN_TOP_VALUE_FRACTION) {
+      return;
+    }
+    double matchCount = Math.max(1, other.rowCount() * pairSelectivity);
+    for (Column column : other.columns().keySet()) {
+      matchedColumns.computeIfPresent(
+          column,
+          (_, estimate) ->
+              estimate.withTopValueFraction(
+                  Math.max(estimate.topValueFraction(), fraction / matchCount)));
+    }
   }
 
   /** Returns an estimate with at least the columns that a join of {@code type} provides. */
@@ -131,6 +157,10 @@ public final class JoinEstimator {
   }
 
   private Estimate estimateSemiJoin() {
+    left.columns()
+        .forEach((column, own) ->
+            matchedColumns.computeIfPresent(
+                column, (_, matched) -> matched.withTopValueFraction(own.topValueFraction())));
     return new Estimate(
         left.rowCount() * getMatchedLeftFraction(), left.maxRowCount(), matchedColumns);
   }
@@ -147,7 +177,11 @@ public final class JoinEstimator {
     Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
     left.columns().keySet().forEach(column -> columns.put(column, left.getColumn(column)));
     for (Column column : right.columns().keySet()) {
-      ColumnEstimate estimate = right.getColumn(column);
+      ColumnEstimate estimate =
+          right
+              .getColumn(column)
+              .withTopValueFraction(
+                  Objects.requireNonNull(matchedColumns.get(column)).topValueFraction());
       columns.put(
           column,
           estimate.withNullFraction(Math.max(estimate.nullFraction(), getUnmatchedLeftFraction())));

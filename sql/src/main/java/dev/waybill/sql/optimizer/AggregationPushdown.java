@@ -119,7 +119,8 @@ final class AggregationPushdown {
         EnumSet.of(JoinType.LEFT_SEMI, JoinType.LEFT_ANTI, JoinType.MARK).contains(join.type());
     if (!testsExistence
         || !canGroupBy(right.outputs())
-        || getLocalRowRatio(right, right.outputs()) > MAX_ROW_RATIO) {
+        || (getLocalRowRatio(right, right.outputs()) > MAX_ROW_RATIO
+            && !context.hasOversizedGroup(right, right.outputs()))) {
       return join;
     }
     return Joins.replaceInput(

@@ -8,6 +8,7 @@ import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.With;
 import dev.waybill.sql.cost.CostModel;
 import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.cost.TableEstimator;
@@ -64,9 +65,14 @@ public final class LogicalOptimizer {
           plan -> JoinRangeDeriver.deriveRanges(plan, snapshots, optimizer.optionalPushdown));
     }
     List<TableEstimate> tables = TableEstimator.estimateTables(optimizer.plan, snapshots);
+    var estimator = new Estimator(tables, costModel);
     optimizer.applyCostBasedRules(
         new OptimizerContext(
-            optimizer.allocator, new Estimator(tables, costModel), costModel, bucketKeysOfScan));
+            optimizer.allocator,
+            new Definitions(estimator),
+            estimator,
+            costModel,
+            bucketKeysOfScan));
     return new OptimizedPlan(optimizer.plan, tables);
   }
 
@@ -103,6 +109,8 @@ public final class LogicalOptimizer {
     applyRule(
         QuerySettings.AGGREGATE_MERGING, root -> AggregateMerger.mergeAggregates(root, context));
     applyRule(
+        QuerySettings.QUANTILE_SPLITTING, root -> QuantileSplitter.splitAggregates(root, context));
+    applyRule(
         QuerySettings.DISTINCT_MERGING,
         root -> DistinctArgumentMerger.mergeArguments(root, allocator));
     applyRule(
@@ -127,13 +135,17 @@ public final class LogicalOptimizer {
     plan = JoinKeyExtractor.extractKeys(plan, allocator);
     simplifyAndPrune();
     applyRule(QuerySettings.GROUP_TOP_N, GroupTopNInsertion::insertGroupTopN);
-    applyRule(
-        QuerySettings.WINDOW_SPLITTING, root -> GlobalRankSplitter.splitWindows(root, context));
+
     applyRule(QuerySettings.PROJECTION_PUSHDOWN, new ProjectionPushdown(context)::pushProjections);
     applyRule(
         QuerySettings.AGGREGATION_PUSHDOWN,
         root -> AggregationPushdown.pushAggregates(root, context));
     simplifyAndPrune();
+    applyRule(QuerySettings.WINDOW_SPLITTING, new WindowSplitter(context)::splitWindows);
+    if (context.definitions().completePlan(plan) instanceof With with) {
+      plan = with;
+      simplifyAndPrune();
+    }
     applyRule(QuerySettings.JSON_SHARING, root -> JsonIndexSharing.shareIndexes(root, allocator));
   }
 

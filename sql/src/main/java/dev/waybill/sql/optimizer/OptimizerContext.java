@@ -21,6 +21,7 @@ import java.util.function.Function;
  */
 record OptimizerContext(
     ColumnAllocator allocator,
+    Definitions definitions,
     Estimator estimator,
     CostModel costModel,
     Function<PlanNode, List<List<Column>>> bucketKeysOfScan) {
@@ -31,6 +32,10 @@ record OptimizerContext(
         .chooseJoinStrategy(
             join.type(), hasKeys, describeInput(join.left()), describeInput(join.right()))
         .isBroadcast();
+  }
+
+  boolean hasOversizedGroup(PlanNode node, List<Column> keys) {
+    return costModel.hasOversizedGroup(estimator.estimateNode(node), keys);
   }
 
   CostModel.JoinInput describeInput(PlanNode input) {

@@ -6,6 +6,7 @@ import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.DefinitionRead;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.JoinType;
@@ -132,7 +133,7 @@ final class PlanSimplifier {
 
   private static boolean isAlwaysEmpty(PlanNode node) {
     return switch (node) {
-      case Scan _, ConstantRows _, ShuffleRead _ -> false;
+      case Scan _, ConstantRows _, ShuffleRead _, DefinitionRead _ -> false;
       case Filter filter when filter.condition() instanceof Literal ->
           !filter.condition().equals(Literal.TRUE);
       case Limit limit when limit.count() == 0 -> true;

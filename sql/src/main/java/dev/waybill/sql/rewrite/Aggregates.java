@@ -4,6 +4,7 @@ import dev.waybill.function.aggregate.AggregateFunction;
 import dev.waybill.function.aggregate.AggregateFunctions;
 import dev.waybill.plan.expression.AggregateHandle;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Aggregate.Step;
 import dev.waybill.plan.node.AggregateCall;
 import java.util.ArrayList;
@@ -69,6 +70,11 @@ public final class Aggregates {
   public static AggregateCall createMergeCall(AggregateCall call, List<Column> state) {
     return new AggregateCall(
         call.function(), call.argumentTypes(), state, false, null, List.of(), call.outputs());
+  }
+
+  /** Returns the step that completes {@code aggregate} after its calls have been split. */
+  public static Step getLastStep(Aggregate aggregate) {
+    return aggregate.step() == Step.MERGE ? Step.MERGE : Step.FINAL;
   }
 
   public static Step getStep(boolean consumesState, boolean producesState) {

@@ -3,6 +3,7 @@ package dev.waybill.sql.rewrite;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.DefinitionRead;
 import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
@@ -19,6 +20,7 @@ import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.node.Window;
+import dev.waybill.plan.node.With;
 import dev.waybill.plan.node.WorkingTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +41,7 @@ public final class ColumnPruner {
    * Returns the columns that each input must provide for {@code node} to output {@code required}.
    */
   public static List<List<Column>> findRequiredInputColumns(PlanNode node, Set<Column> required) {
-    if (node instanceof RecursiveUnion) {
+    if (node instanceof RecursiveUnion || node instanceof With) {
       return Lists.map(node.inputs(), PlanNode::outputs);
     }
     if (node instanceof Union union) {
@@ -97,6 +99,11 @@ public final class ColumnPruner {
               read.mode(),
               selectByOutput(read.columnIndexes(), node, required),
               outputs);
+      case DefinitionRead read ->
+          new DefinitionRead(
+              read.definitionIndex(),
+              selectByOutput(read.columnIndexes(), node, required),
+              outputs);
       case Project project ->
           new Project(
               project.input(), selectByOutput(project.expressions(), node, required), outputs);
@@ -129,7 +136,8 @@ public final class ColumnPruner {
           Limit _,
           RangeIndex _,
           RecursiveUnion _,
-          WorkingTable _ ->
+          WorkingTable _,
+          With _ ->
           node;
     };
   }

@@ -6,6 +6,7 @@ import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.DefinitionRead;
 import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
@@ -25,6 +26,7 @@ import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
 import dev.waybill.plan.node.WindowFrame;
+import dev.waybill.plan.node.With;
 import dev.waybill.plan.node.WorkingTable;
 import java.util.HashMap;
 import java.util.List;
@@ -115,7 +117,16 @@ public final class ColumnRenamer {
               renameSortKeys(range.keys()),
               renameNode(range.sample()),
               range.rangeCount(),
-              renameColumn(range.output()));
+              renameColumn(range.output()),
+              range.groupKeyCount());
+      case With with ->
+          new With(
+              Lists.map(with.definitions(), this::renameNode),
+              Lists.map(with.keys(), this::renameAll),
+              renameNode(with.body()));
+      case DefinitionRead read ->
+          new DefinitionRead(
+              read.definitionIndex(), read.columnIndexes(), renameAll(read.outputs()));
       case WorkingTable table -> new WorkingTable(renameAll(table.outputs()));
       case RecursiveUnion recursion ->
           new RecursiveUnion(
@@ -168,7 +179,8 @@ public final class ColumnRenamer {
         renameOptionalColumn(call.filter()),
         new WindowFrame(
             frame.unit(), renameBound(frame.start()), renameBound(frame.end()), frame.exclusion()),
-        renameColumn(call.output()));
+        renameColumn(call.output()),
+        renameAll(call.outerState()));
   }
 
   private WindowFrame.Bound renameBound(WindowFrame.Bound bound) {

@@ -4,8 +4,10 @@ import dev.waybill.function.window.WindowFunctions;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.DefinitionRead;
 import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
@@ -24,6 +26,7 @@ import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
+import dev.waybill.plan.node.With;
 import dev.waybill.plan.node.WorkingTable;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -90,7 +93,10 @@ public final class PlanNodes {
 
   public static PlanNode replaceInputs(PlanNode node, List<PlanNode> inputs) {
     return switch (node) {
-      case Scan _, ConstantRows _, ShuffleRead _, WorkingTable _ -> node;
+      case Scan _, ConstantRows _, ShuffleRead _, WorkingTable _, DefinitionRead _ -> node;
+      case With with ->
+          new With(
+              List.copyOf(inputs.subList(0, inputs.size() - 1)), with.keys(), inputs.getLast());
       case RecursiveUnion recursion ->
           new RecursiveUnion(
               inputs.getFirst(), inputs.get(1), recursion.isDistinct(), recursion.outputs());
@@ -125,7 +131,12 @@ public final class PlanNodes {
       case Limit limit -> new Limit(inputs.getFirst(), limit.offset(), limit.count());
       case RangeIndex range ->
           new RangeIndex(
-              inputs.getFirst(), range.keys(), inputs.get(1), range.rangeCount(), range.output());
+              inputs.getFirst(),
+              range.keys(),
+              inputs.get(1),
+              range.rangeCount(),
+              range.output(),
+              range.groupKeyCount());
       case Union union -> new Union(inputs, union.outputs());
     };
   }
@@ -140,7 +151,9 @@ public final class PlanNodes {
           Limit _,
           Union _,
           RecursiveUnion _,
-          WorkingTable _ -> {}
+          WorkingTable _,
+          DefinitionRead _ -> {}
+      case With with -> with.keys().forEach(references::addAll);
       case Filter filter -> references.add(filter.condition());
       case Project project -> references.addAll(project.expressions());
       case Join join -> references.addAll(Joins.getAllConditions(join));
@@ -158,6 +171,7 @@ public final class PlanNodes {
         for (WindowCall call : window.calls()) {
           references.addAll(call.arguments());
           references.add(call.filter());
+          references.addAll(call.outerState());
           references.add(call.frame().start().value());
           references.add(call.frame().end().value());
         }
@@ -281,6 +295,25 @@ public final class PlanNodes {
             : List.of();
       }
       default -> List.of();
+    };
+  }
+
+  /** Returns the constant that {@code node} outputs as {@code value}, or null if it varies. */
+  public static @Nullable Literal findConstant(PlanNode node, Expression value) {
+    if (!(value instanceof Column)) {
+      return value instanceof Literal literal ? literal : null;
+    }
+    return switch (node) {
+      case Project project ->
+          findConstant(
+              project.input(), project.expressions().get(project.outputs().indexOf(value)));
+      case Expand expand
+          when getUniformAssignments(expand).get(value) instanceof Expression source ->
+          findConstant(expand.input(), source);
+      case Filter _, Window _, GroupTopN _
+          when node.inputs().getFirst().outputs().contains(value) ->
+          findConstant(node.inputs().getFirst(), value);
+      default -> null;
     };
   }
 

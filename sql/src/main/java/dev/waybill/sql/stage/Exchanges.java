@@ -39,6 +39,7 @@ final class Exchanges {
   private final CostModel costModel;
   private final PlanFuser fuser;
   private final List<WrittenOrigin> writtenOrigins = new ArrayList<>();
+  private final IdentityHashMap<PlanNode, PlanNode> aliases = new IdentityHashMap<>();
   private final int partitionCount;
   private final int singleTaskRowCount;
   private final double maxSharedRowCount;
@@ -68,8 +69,14 @@ final class Exchanges {
     var nodeIndexes = new IdentityHashMap<PlanNode, Integer>();
     root.findNodes(PlanNode.class).forEach(node -> nodeIndexes.put(node, nodeIndexes.size()));
     List<LogicalPlan.Substitution> substitutions = new ArrayList<>();
+    aliases.forEach((alias, node) -> nodeIndexes.put(alias, nodeIndexes.get(node)));
     for (WrittenOrigin written : writtenOrigins) {
       Origin origin = written.origin();
+      // The branches of a union of definition reads have no logical nodes, and are cheap to repeat.
+      if (!nodeIndexes.containsKey(origin.node())
+          || !origin.unionInputs().stream().allMatch(nodeIndexes::containsKey)) {
+        continue;
+      }
       substitutions.add(
           new LogicalPlan.Substitution(
               written.read().stageId(),
@@ -79,6 +86,16 @@ final class Exchanges {
               origin.partialCalls()));
     }
     return new LogicalPlan(root, List.copyOf(substitutions));
+  }
+
+  /** Records that {@code alias} is planned instead of {@code node} of the logical plan. */
+  void addAlias(PlanNode alias, PlanNode node) {
+    aliases.put(alias, node);
+  }
+
+  /** Returns whether partitioning {@code input} by {@code keys} gives tasks of similar size. */
+  boolean isBalanced(Fragment input, List<Column> keys) {
+    return costModel.isEvenlySpread(estimator.estimateNode(input.getRoot()), keys);
   }
 
   int getPartitionCount() {

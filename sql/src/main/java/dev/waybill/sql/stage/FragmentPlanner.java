@@ -6,6 +6,7 @@ import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.DefinitionRead;
 import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
@@ -22,6 +23,7 @@ import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.node.Window;
+import dev.waybill.plan.node.With;
 import dev.waybill.plan.node.WorkingTable;
 import dev.waybill.plan.stage.TableOutput;
 import dev.waybill.sql.cost.CostModel;
@@ -82,7 +84,8 @@ final class FragmentPlanner {
 
   /** Returns the pipeline of the stage that writes the result. */
   Pipeline planRoot(PlanNode root, @Nullable TableOutput table) {
-    Fragment fragment = planNode(root, List.of());
+    Fragment fragment =
+        planNode(new DefinitionPlanner(exchanges, this::planNode).planDefinitions(root), List.of());
     if (table != null) {
       fragment =
           new WriteDistributor(exchanges, estimator)
@@ -139,8 +142,9 @@ final class FragmentPlanner {
       case WorkingTable _ ->
           throw new IllegalArgumentException("WorkingTable outside a recursive step");
       case RangeIndex range -> planRangeIndex(range);
-      case RuntimeFilter _ ->
-          throw new IllegalArgumentException("RuntimeFilter is not a logical operator");
+      case RuntimeFilter _, With _, DefinitionRead _ ->
+          throw new IllegalArgumentException(
+              node.getClass().getSimpleName() + " is not valid inside a fragment");
     };
   }
 
@@ -189,10 +193,11 @@ final class FragmentPlanner {
     List<Column> keys = aggregate.keys();
     Fragment input =
         planNode(aggregate.input(), selectSharedKeys(aggregate.input(), keys, preferredKeys));
-    if (aggregate.step().producesState() || exchanges.isGroupedBy(input, keys)) {
+    boolean isDecomposable = Aggregates.isDecomposable(aggregate.calls());
+    if (aggregate.step().producesState() || canGroupInPlace(input, keys, isDecomposable)) {
       return input.append(aggregate);
     }
-    if (!Aggregates.isDecomposable(aggregate.calls()) || isPartiallyAggregated(aggregate, input)) {
+    if (!isDecomposable || isPartiallyAggregated(aggregate, input)) {
       return groupRows(input, keys, preferredKeys).append(aggregate);
     }
     Aggregates.SplitCalls calls = Aggregates.splitCalls(aggregate.calls(), allocator);
@@ -205,7 +210,27 @@ final class FragmentPlanner {
             .withOrigin(aggregate)
             .mapOrigins(origin -> origin.withPartialCalls(calls.lower()));
     return groupRows(states, keys, preferredKeys)
-        .append(new Aggregate(partial, Aggregate.Step.FINAL, keys, calls.upper()));
+        .append(new Aggregate(partial, Aggregates.getLastStep(aggregate), keys, calls.upper()));
+  }
+
+  /**
+   * Returns whether each group of {@code keys} is in one task, unless relying on that prevents the
+   * scheduler from splitting the frequent key of a join.
+   *
+   * @param reducesLocally whether the consumer shrinks large groups before a shuffle
+   */
+  private boolean canGroupInPlace(Fragment input, List<Column> keys, boolean reducesLocally) {
+    if (!exchanges.isGroupedBy(input, keys)) {
+      return false;
+    }
+    PlanNode root = input.getRoot();
+    List<Column> hashKeys = Lists.map(input.getDistribution().findKeyIndexes(keys), keys::get);
+    Estimate estimate = estimator.estimateNode(root);
+    return hashKeys.isEmpty()
+        || !costModel.hasOversizedGroup(estimate, hashKeys)
+        || (!reducesLocally && costModel.hasOversizedGroup(estimate, keys))
+        || ShuffleRead.findPartitionedReads(root).size() < 2
+        || SkewSplitMarker.findSplittableReads(root).isEmpty();
   }
 
   /** Returns whether an earlier plan already put a local step below {@code aggregate}. */
@@ -253,7 +278,7 @@ final class FragmentPlanner {
         planNode(
             topN == null ? window.input() : topN.input(),
             selectSharedKeys(window.input(), keys, preferredKeys));
-    if (!exchanges.isGroupedBy(input, keys)) {
+    if (!canGroupInPlace(input, keys, topN != null)) {
       input =
           groupRows(
               topN != null && reducesLocally(topN) ? input.append(topN) : input,
@@ -266,8 +291,9 @@ final class FragmentPlanner {
   private boolean reducesLocally(GroupTopN topN) {
     Estimate input = estimator.estimateNode(topN.input());
     double retainedRowCount = input.getGroupCount(topN.partitionBy()) * topN.limit();
-    return costModel.estimatePartialRowCount(input.rowCount(), retainedRowCount)
-        < input.rowCount() / (costModel.triesLocalReduction() ? 1 : 2);
+    return costModel.hasOversizedGroup(input, topN.partitionBy())
+        || costModel.estimatePartialRowCount(input.rowCount(), retainedRowCount)
+            < input.rowCount() / (costModel.triesLocalReduction() ? 1 : 2);
   }
 
   /**

@@ -38,9 +38,10 @@ final class JoinPlanner {
             !join.keys().isEmpty(),
             describeInput(join.left(), left, Joins.getLeftKeys(join)),
             describeInput(join.right(), right, Joins.getRightKeys(join)));
-    Join oriented = strategy.swapsInputs() ? Joins.swapInputs(join) : join;
-    Fragment probe = strategy.swapsInputs() ? right : left;
-    Fragment build = strategy.swapsInputs() ? left : right;
+    boolean swapsInputs = strategy.swapsInputs() && !mustProbeLeft(join);
+    Join oriented = swapsInputs ? Joins.swapInputs(join) : join;
+    Fragment probe = swapsInputs ? right : left;
+    Fragment build = swapsInputs ? left : right;
     if (isGathered(probe) && isGathered(build) && !isLargeProduct(join)) {
       return planSingleTaskJoin(oriented, probe, build);
     } else if (strategy.isBroadcast()) {
@@ -49,6 +50,15 @@ final class JoinPlanner {
     return join.keys().isEmpty()
         ? planSingleTaskJoin(oriented, probe, build)
         : planShuffleJoin(oriented, probe, build, shuffleKeyIndexes);
+  }
+
+  /** The scheduler can split a frequent key of a preserved input only if that input is probed. */
+  private boolean mustProbeLeft(Join join) {
+    return join.type() != JoinType.INNER
+        && Joins.isProbeDriven(join.type())
+        && !join.keys().isEmpty()
+        && costModel.hasOversizedGroup(
+            estimator.estimateNode(join.left()), Joins.getLeftKeys(join));
   }
 
   private CostModel.JoinInput describeInput(PlanNode node, Fragment fragment, List<Column> keys) {

@@ -8,6 +8,7 @@ import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.expression.SpecialForm.Form;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.DefinitionRead;
 import dev.waybill.plan.node.Expand;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
@@ -26,6 +27,7 @@ import dev.waybill.plan.node.Sort;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.node.Window;
+import dev.waybill.plan.node.With;
 import dev.waybill.plan.node.WorkingTable;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
@@ -153,7 +155,9 @@ final class KeyTracer {
           RangeIndex _,
           RuntimeFilter _,
           RecursiveUnion _,
-          WorkingTable _ ->
+          WorkingTable _,
+          With _,
+          DefinitionRead _ ->
           false;
     };
   }

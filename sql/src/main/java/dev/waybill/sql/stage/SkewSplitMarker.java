@@ -14,43 +14,64 @@ import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.stage.Stage;
+import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.sql.cost.CostModel;
+import dev.waybill.sql.cost.Estimate;
+import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
-import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
+import java.util.List;
 
 /** Marks the read of each stage whose skewed partitions the scheduler may divide between tasks. */
 final class SkewSplitMarker {
   private SkewSplitMarker() {}
 
-  static void markSplittableReads(StageGraph graph) {
+  static void markSplittableReads(StageGraph graph, Estimator estimator) {
     for (Stage stage : graph.listUnstartedStages()) {
-      ShuffleRead read = findSplittableRead(stage.root());
-      // A task that reads buckets runs where its bucket is cached.
-      if (read != null && Scan.findBucketSources(stage.root()).isEmpty()) {
-        PlanNode splittable = ShuffleReads.replaceMode(read, ShuffleRead.Mode.SPLITTABLE);
-        graph.replaceStage(stage.withRoot(PlanNodes.replaceNode(stage.root(), read, splittable)));
-      }
+      // Of equally skewed reads, max returns the first, which is probed.
+      findSplittableReads(stage.root()).stream()
+          .max(
+              Comparator.comparingDouble(
+                  read -> estimateLargestGroup(graph.getStage(read.stageId()), estimator)))
+          .ifPresent(read -> {
+            PlanNode splittable = ShuffleReads.replaceMode(read, ShuffleRead.Mode.SPLITTABLE);
+            graph.replaceStage(
+                stage.withRoot(PlanNodes.replaceNode(stage.root(), read, splittable)));
+          });
     }
   }
 
-  /**
-   * Returns a partitioned read above which no operator relies on seeing a whole key, or null. A
-   * union is excluded because every task would emit the whole partition of its other inputs.
-   */
-  private static @Nullable ShuffleRead findSplittableRead(PlanNode node) {
+  /** Returns the partitioned reads above which no operator relies on seeing a whole key. */
+  static List<ShuffleRead> findSplittableReads(PlanNode root) {
+    // A task that reads buckets runs where its bucket is cached.
+    return Scan.findBucketSources(root).isEmpty() ? collectReads(root) : List.of();
+  }
+
+  /** Returns the rows of the most frequent key, or 0 if they are too few for a task. */
+  private static double estimateLargestGroup(Stage source, Estimator estimator) {
+    Estimate estimate = estimator.estimateNode(source.root());
+    double rowCount =
+        source.output() instanceof StageOutput.Hash hash
+            ? estimate.rowCount()
+                * estimate.getLargestGroupFraction(hash.keys(), /* assumesSkew= */ false)
+            : 0;
+    return rowCount > CostModel.SINGLE_TASK_ROW_COUNT ? rowCount : 0;
+  }
+
+  /** A union is excluded because every task would emit the whole partition of its other inputs. */
+  private static List<ShuffleRead> collectReads(PlanNode node) {
     return switch (node) {
-      case ShuffleRead read when read.mode() == ShuffleRead.Mode.PARTITIONED -> read;
+      case ShuffleRead read when read.mode() == ShuffleRead.Mode.PARTITIONED -> List.of(read);
       case Filter _, RuntimeFilter _, Project _, Expand _, Unnest _, GroupTopN _, RangeIndex _ ->
-          findSplittableRead(node.inputs().getFirst());
+          collectReads(node.inputs().getFirst());
       case Aggregate aggregate when aggregate.step().producesState() ->
-          findSplittableRead(aggregate.input());
-      case Join join when Joins.isProbeDriven(join.type()) -> {
-        ShuffleRead probeRead = findSplittableRead(join.left());
-        yield probeRead == null && join.type() == JoinType.INNER
-            ? findSplittableRead(join.right())
-            : probeRead;
-      }
-      default -> null;
+          collectReads(aggregate.input());
+      case Join join when join.type() == JoinType.INNER ->
+          Lists.union(collectReads(join.left()), collectReads(join.right()));
+      case Join join when Joins.isProbeDriven(join.type()) -> collectReads(join.left());
+      default -> List.of();
     };
   }
 }

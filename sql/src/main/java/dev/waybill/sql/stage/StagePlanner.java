@@ -86,12 +86,29 @@ public final class StagePlanner {
     return alignedCount;
   }
 
-  private static double sumStageCosts(Candidate candidate, BucketCosts costs) {
+  private double sumStageCosts(Candidate candidate, BucketCosts costs) {
     List<Stage> stages = candidate.plan().stages();
     Map<PlanStageId, Stage> stagesById = Lists.zipToMap(Lists.map(stages, Stage::id), stages);
     return stages.stream()
-        .mapToDouble(stage -> costs.estimateStageCost(stage, stagesById, candidate.estimator()))
+        .mapToDouble(stage ->
+            preventsSkewSplit(stage, stagesById, candidate.estimator())
+                ? Double.POSITIVE_INFINITY
+                : costs.estimateStageCost(stage, stagesById, candidate.estimator()))
         .sum();
+  }
+
+  /**
+   * Returns whether the buckets of {@code stage} keep an oversized key of a shuffle in one task.
+   */
+  private boolean preventsSkewSplit(
+      Stage stage, Map<PlanStageId, Stage> stages, Estimator estimator) {
+    return !Scan.findBucketSources(stage.root()).isEmpty()
+        && ShuffleRead.findPartitionedReads(stage.root()).stream()
+            .map(read -> Objects.requireNonNull(stages.get(read.stageId())))
+            .anyMatch(source ->
+                source.output() instanceof StageOutput.Hash hash
+                    && costModel.hasOversizedGroup(
+                        estimator.estimateNode(source.root()), hash.keys()));
   }
 
   /** Returns a plan with the same started stages as {@code plan}, whose result has not started. */
@@ -211,7 +228,7 @@ public final class StagePlanner {
     }
 
     if (settings.get(QuerySettings.SKEW_SPLITTING)) {
-      SkewSplitMarker.markSplittableReads(graph);
+      SkewSplitMarker.markSplittableReads(graph, estimator);
     }
     List<Stage> stages = graph.listInDependencyOrder(resultStageId);
     StageValidator.validateStages(graph);

@@ -71,7 +71,10 @@ final class StageSubstituter {
                     aggregate.calls().get(index), partial.calls().get(index).outputs()))
             .toList();
     return new Aggregate(
-        combineBranches(lower, substitutions), Aggregate.Step.FINAL, aggregate.keys(), finalCalls);
+        combineBranches(lower, substitutions),
+        Aggregates.getLastStep(aggregate),
+        aggregate.keys(),
+        finalCalls);
   }
 
   /**

@@ -111,7 +111,7 @@ final class ColumnSampler {
       long visitedRowCount = 0;
       for (int rowCount = cursor.nextBatch(); rowCount > 0; rowCount = cursor.nextBatch()) {
         if (sampledRowCount <= rate * (double) visitedRowCount) {
-          addBatch(cursor.readColumn(0), rowCount);
+          addBatch(cursor.readColumn(0), rowCount, footerSample.findFileIndex(visitedRowCount));
         }
         visitedRowCount += rowCount;
       }
@@ -140,8 +140,8 @@ final class ColumnSampler {
             : null);
   }
 
-  private void addBatch(Vector vector, int rowCount) {
-    estimator.addValues(vector, rowCount);
+  private void addBatch(Vector vector, int rowCount, int fileIndex) {
+    estimator.addValues(vector, rowCount, fileIndex);
     if (vector instanceof StringVector strings) {
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         stringBytes += strings.isNull(rowIndex) ? 0 : strings.getLength(rowIndex);
@@ -165,19 +165,26 @@ final class ColumnSampler {
 
   private double estimateDistinctCount() {
     double estimate =
-        estimator.estimateDistinctCount(sampledRowCount / (double) request.rowCount());
+        estimator.estimateDistinctCount(
+            sampledRowCount / (double) request.rowCount(),
+            (double) request.files().stream().mapToLong(DataFile::rowCount).sum()
+                / (double) request.rowCount());
     Type type = field.type();
     if (summary.minimum == null
         || summary.maximum == null
-        || type.getPhysicalType() != PhysicalType.LONG
-        || type.isFloatingPoint()) {
+        || type.getPhysicalType() != PhysicalType.LONG) {
       return estimate;
     }
-    double domainSize =
-        (double) Values.encodeLong(type, summary.maximum)
-            - (double) Values.encodeLong(type, summary.minimum)
-            + 1;
-    return Math.min(estimate, domainSize);
+    double stepCount =
+        (convertBound(summary.maximum) - convertBound(summary.minimum))
+            / estimator.findResolution(type.isFloatingPoint());
+    // Without two sampled values, or with an infinite bound, the range limits nothing.
+    return Double.isFinite(stepCount) ? Math.min(estimate, Math.rint(stepCount) + 1) : estimate;
+  }
+
+  private double convertBound(Object bound) {
+    long word = Values.encodeLong(field.type(), bound);
+    return field.type().isFloatingPoint() ? Double.longBitsToDouble(word) : (double) word;
   }
 
   private @Nullable Object boxBound(@Nullable Object bound) {

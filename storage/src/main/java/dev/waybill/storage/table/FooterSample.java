@@ -53,6 +53,9 @@ final class FooterSample {
   private final List<ColumnSummary> columns;
   private final List<FileSplit> splits = new ArrayList<>();
 
+  /** For each file, the rows of its splits and those of the earlier files. */
+  private final List<Long> fileEndRows = new ArrayList<>();
+
   private long splitRowCount;
   private long fileBytes;
 
@@ -76,6 +79,7 @@ final class FooterSample {
               file.createSplit(request.table().uri(), splits.size(), 0, file.size()), rowCount));
       splitRowCount += rowCount;
       fileBytes += file.size();
+      fileEndRows.add(splitRowCount);
     }
     columns.forEach(column -> column.storedBytes = fileBytes);
   }
@@ -106,6 +110,7 @@ final class FooterSample {
         splitRowCount += rowGroup.getNum_rows();
       }
       fileBytes += file.size();
+      fileEndRows.add(splitRowCount);
     }
   }
 
@@ -116,6 +121,11 @@ final class FooterSample {
   /** Returns one split for each row group to sample. */
   List<FileSplit> getSplits() {
     return splits;
+  }
+
+  /** Returns the file of a row of the splits. Deleted rows make it approximate. */
+  int findFileIndex(long rowIndex) {
+    return (int) fileEndRows.stream().filter(endRow -> endRow <= rowIndex).count();
   }
 
   long getSplitRowCount() {

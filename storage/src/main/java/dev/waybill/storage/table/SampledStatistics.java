@@ -41,6 +41,10 @@ import org.slf4j.LoggerFactory;
 final class SampledStatistics implements TableStatistics {
   private static final Logger LOGGER = LoggerFactory.getLogger(SampledStatistics.class);
   private static final String SAMPLE_NAME = "sample";
+
+  /** Part of the name of a stored sample, so that the estimates of earlier builds are not used. */
+  private static final int ESTIMATOR_VERSION = 2;
+
   private static final int MAX_FILE_COUNT = 16;
   private static final double MAX_ROW_COUNT_CHANGE = 0.02;
   private static final int MAX_FIELDS_PER_REQUEST = 16;
@@ -189,7 +193,8 @@ final class SampledStatistics implements TableStatistics {
       return result;
     }
     List<DataFile> sampled = getSampleFiles();
-    Function<Field, String> nameOfField = field -> table + " " + sampled + " " + field;
+    Function<Field, String> nameOfField =
+        field -> table + " " + sampled + " " + field + " " + ESTIMATOR_VERSION;
     Iterator<Optional<byte[]>> stored =
         BackgroundThreads.mapConcurrently(
                 fields,
@@ -301,7 +306,11 @@ final class SampledStatistics implements TableStatistics {
     Batch rows = sample.rows();
     return new ColumnSample(
         new ColumnStatistics(
-            sampled.distinctCount(),
+            schema.isPartitionField(schema.findFieldIndex(field.name()))
+                    && table.formatName().equals(TableHandle.DIRECTORY_FORMAT)
+                    && !files.hasDeferredSegments()
+                ? (double) snapshot.streamPartitionTexts(field.name()).count()
+                : sampled.distinctCount(),
             sampled.nullFraction(),
             hasRange ? bounds.minimum() : sampled.minimum(),
             hasRange ? bounds.maximum() : sampled.maximum(),

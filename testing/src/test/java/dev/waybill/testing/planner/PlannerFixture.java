@@ -116,12 +116,21 @@ public final class PlannerFixture implements AutoCloseable {
 
   /** Returns the rows without optional rules, after checking that random plans return the same. */
   List<List<Object>> assertPlansAgree(String sql, int planCount) {
+    return assertPlansAgree(sql, planCount, Map.of());
+  }
+
+  /** {@code overrides} replace random settings. The first plan then has only them. */
+  List<List<Object>> assertPlansAgree(String sql, int planCount, Map<String, String> overrides) {
 
     List<List<Object>> expected = runAndDescribeFailure(sql, NO_RULES, 0);
     boolean isOrdered = sql.matches("(?s).*ORDER BY [^()]*");
     for (int planIndex = 0; planIndex < planCount; planIndex++) {
       long seed = 1000L * sql.hashCode() + planIndex;
-      Map<String, String> settings = createRandomSettings(new SplittableRandom(seed));
+      Map<String, String> settings =
+          planIndex == 0 && !overrides.isEmpty()
+              ? new TreeMap<>()
+              : createRandomSettings(new SplittableRandom(seed));
+      settings.putAll(overrides);
       assertThat(formatRows(runAndDescribeFailure(sql, settings, seed), isOrdered))
           .as("%s%nwith seed %d and %s", sql, seed, settings)
           .isEqualTo(formatRows(expected, isOrdered));
@@ -151,7 +160,12 @@ public final class PlannerFixture implements AutoCloseable {
   }
 
   void assertPlansEqualReference(String sql, int planCount) throws IOException {
-    assertRowsEqualReference(sql, assertPlansAgree(sql, planCount));
+    assertPlansEqualReference(sql, planCount, Map.of());
+  }
+
+  void assertPlansEqualReference(String sql, int planCount, Map<String, String> overrides)
+      throws IOException {
+    assertRowsEqualReference(sql, assertPlansAgree(sql, planCount, overrides));
   }
 
   /** Selects planning for the true tables, which unlike the inflated ones have file bounds. */
@@ -205,6 +219,7 @@ public final class PlannerFixture implements AutoCloseable {
     settings.put("optimizer.single_task_rows", random.nextBoolean() ? "0" : "100000");
 
     settings.put("reuse.buckets", random.nextBoolean() ? "true" : "auto");
+    settings.put("optimizer.max_group_rows", random.nextInt(3) == 0 ? "0" : "2000000");
     return settings;
   }
 

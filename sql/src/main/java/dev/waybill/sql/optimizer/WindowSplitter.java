@@ -1,0 +1,232 @@
+package dev.waybill.sql.optimizer;
+
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.WindowFunctionKind;
+import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.DefinitionRead;
+import dev.waybill.plan.node.Filter;
+import dev.waybill.plan.node.GroupTopN;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.RangeIndex;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.node.SortKey;
+import dev.waybill.plan.node.Union;
+import dev.waybill.plan.node.Window;
+import dev.waybill.plan.node.WindowCall;
+import dev.waybill.plan.node.WindowFrame;
+import dev.waybill.plan.node.WorkingTable;
+import dev.waybill.sql.cost.Estimate;
+import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.sql.rewrite.ColumnPruner;
+import dev.waybill.sql.rewrite.KeySampler;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
+import dev.waybill.sql.rewrite.Windows;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Divides the oversized partitions of windows into segments of adjacent rows, which tasks evaluate
+ * separately. Each segment receives what its calls read from the others: row counts ({@link
+ * SegmentRanks}), aggregate state ({@link SegmentStates}) or copies of rows ({@link
+ * SegmentOverlap}). The results are those of one task, wherever the boundaries lie.
+ */
+final class WindowSplitter {
+  private static final int MIN_RANGE_COUNT = 256;
+
+  /** The states of all pairs of segments are merged. */
+  private static final int MAX_RANGE_COUNT = 4096;
+
+  /** One task orders the edges of all segments of a partition. */
+  private static final int MAX_EDGE_ROW_COUNT = 1 << 22;
+
+  /** The columns beyond ORDER BY that divide its peers. */
+  private static final int MAX_EXTRA_KEY_COUNT = 2;
+
+  private static final int MAX_SAMPLED_PEER_COUNT = 16;
+
+  /** The sample is complete unless the input has this many times fewer rows than estimated. */
+  private static final double SAMPLE_RATE_MARGIN = 4;
+
+  private final OptimizerContext context;
+
+  /** For each divided window, one with the same rows whose calls can be pruned. */
+  private final IdentityHashMap<PlanNode, Window> prunableWindows = new IdentityHashMap<>();
+
+  WindowSplitter(OptimizerContext context) {
+    this.context = context;
+  }
+
+  PlanNode splitWindows(PlanNode original) {
+    PlanNode node = PlanNodes.mapInputs(original, this::splitWindows);
+    if (!(original instanceof Window window) || !shouldSplit(window)) {
+      return node;
+    }
+    Map<WindowCall, WindowReach> reaches = new LinkedHashMap<>();
+    for (WindowCall call : window.calls()) {
+      WindowReach reach = WindowReach.analyzeCall(call, window);
+      if (reach == null) {
+        return node;
+      }
+      reaches.put(call, reach);
+    }
+    Estimate estimate = context.estimator().estimateNode(window.input());
+    List<SortKey> order = chooseOrder(window, estimate);
+    if (order.isEmpty()) {
+      return node;
+    }
+    int edgeRowCount =
+        reaches.values().stream()
+            .mapToInt(reach -> Math.max(reach.preceding().rowCount(), reach.following().rowCount()))
+            .reduce(1, Math::max);
+    int rangeCount =
+        Math.clamp(
+            context.costModel().choosePartitionCount(estimate.getByteCount()),
+            MIN_RANGE_COUNT,
+            Math.min(MAX_RANGE_COUNT, MAX_EDGE_ROW_COUNT / edgeRowCount));
+    WindowSegments segments = divideRows((Window) node, order, rangeCount, estimate);
+    PlanNode result = PlanNodes.selectColumns(evaluateCalls(segments, reaches), window.outputs());
+    prunableWindows.put(result, (Window) PlanNodes.replaceInput(window, segments.rows()));
+    return result;
+  }
+
+  private boolean shouldSplit(Window window) {
+    return !(window.input() instanceof GroupTopN)
+        && !window.isDistinctMarker()
+        && !WorkingTable.isReadBy(window)
+        && context.hasOversizedGroup(window.input(), window.partitionBy());
+  }
+
+  /** Returns the keys by which a partition is divided. */
+  private static List<SortKey> chooseOrder(Window window, Estimate estimate) {
+    List<Column> extraKeys = List.of();
+    if (window.calls().stream().noneMatch(call -> WindowReach.readsPeers(call, window))) {
+      extraKeys =
+          window.calls().stream().anyMatch(PlanNodes::dependsOnPeerOrder)
+              ? window.tieBreakers()
+              : window.input().outputs().stream()
+                  .sorted(
+                      Comparator.comparingDouble(
+                          column -> -estimate.getColumn(column).distinctCount()))
+                  .toList();
+    }
+    List<Column> keys = new ArrayList<>(Lists.union(window.partitionBy(), List.of()));
+    List<SortKey> order = new ArrayList<>();
+    for (SortKey key : PlanNodes.appendTieBreakers(window.orderBy(), extraKeys)) {
+      if (!keys.contains(key.column())
+          && order.size() < window.orderBy().size() + MAX_EXTRA_KEY_COUNT) {
+        keys.add(key.column());
+        order.add(key);
+      }
+    }
+    return order;
+  }
+
+  private WindowSegments divideRows(
+      Window window, List<SortKey> order, int rangeCount, Estimate estimate) {
+    List<SortKey> groupKeys = PlanNodes.appendTieBreakers(List.of(), window.partitionBy());
+    List<SortKey> keys = Lists.union(groupKeys, order);
+    List<Column> keyColumns = PlanNodes.getSortColumns(keys);
+    PlanNode input = window.input();
+    PlanNode population = ColumnPruner.pruneColumns(restoreWindows(input), keyColumns);
+    if (!isCheapToRepeat(population)) {
+      input = context.definitions().definePlan(input, List.of());
+      population = PlanNodes.selectColumns(input, keyColumns);
+    }
+    double rowCount = estimate.rowCount();
+    // Peers have equal hashes, so a few large groups of them would fill the sample.
+    if (rowCount > MAX_SAMPLED_PEER_COUNT * estimate.getGroupCount(keyColumns)) {
+      population = new Aggregate(population, Aggregate.Step.SINGLE, keyColumns, List.of());
+      rowCount = estimate.getGroupCount(keyColumns);
+    }
+    ColumnAllocator allocator = context.allocator();
+    PlanNode sample =
+        allocator.copyPlan(
+            new KeySampler(keys, rangeCount, rowCount / SAMPLE_RATE_MARGIN, allocator)
+                .sampleKeys(population));
+    Column segment = allocator.createColumn(Type.BIGINT);
+    DefinitionRead rows =
+        context
+            .definitions()
+            .definePlan(
+                new RangeIndex(input, keys, sample, rangeCount, segment, groupKeys.size()),
+                Lists.union(window.partitionBy(), List.of(segment)));
+    return new WindowSegments(window, rows, segment, rangeCount, context);
+  }
+
+  private PlanNode restoreWindows(PlanNode node) {
+    Window window = prunableWindows.get(node);
+    return window != null
+        ? PlanNodes.selectColumns(window, node.outputs())
+        : PlanNodes.mapInputs(node, this::restoreWindows);
+  }
+
+  private static boolean isCheapToRepeat(PlanNode node) {
+    return switch (node) {
+      case Scan _, DefinitionRead _ -> true;
+      case Filter _, Project _, Union _ ->
+          node.inputs().stream().allMatch(WindowSplitter::isCheapToRepeat);
+      default -> false;
+    };
+  }
+
+  /** Evaluates one window per set of calls that can share their copied rows. */
+  private static PlanNode evaluateCalls(
+      WindowSegments segments, Map<WindowCall, WindowReach> reaches) {
+    Map<WindowReach, List<WindowCall>> callsByReach = new LinkedHashMap<>();
+    reaches.forEach((call, reach) ->
+        callsByReach.computeIfAbsent(reach.removeRowCounts(), _ -> new ArrayList<>()).add(call));
+    PlanNode rows = segments.rows();
+    // The first window numbers identical rows, so that the others pair their results in one order.
+    List<WindowCall> numbering =
+        Lists.filter(
+                        callsByReach.values(),
+                        calls -> calls.stream().anyMatch(PlanNodes::dependsOnPeerOrder))
+                    .size()
+                > 1
+            ? List.of(
+                Windows.createCall(
+                    WindowFunctionKind.ROW_NUMBER,
+                    List.of(),
+                    null,
+                    WindowFrame.DEFAULT,
+                    segments.context().allocator()))
+            : List.of();
+    for (List<WindowCall> calls : callsByReach.values()) {
+      WindowReach reach =
+          calls.stream().map(reaches::get).reduce(WindowReach::extendTo).orElseThrow();
+      rows =
+          reach.isRanking()
+              ? SegmentRanks.appendRanks(segments, rows, Lists.union(numbering, calls))
+              : evaluateFrames(segments, rows, numbering, calls, reach);
+      numbering = List.of();
+    }
+    return rows;
+  }
+
+  private static PlanNode evaluateFrames(
+      WindowSegments segments,
+      PlanNode input,
+      List<WindowCall> numbering,
+      List<WindowCall> calls,
+      WindowReach reach) {
+    boolean hasCopies = reach.preceding().rowCount() + reach.following().rowCount() > 0;
+    Column isOwn = segments.createColumn(Type.BOOLEAN);
+    SegmentStates.Result states =
+        SegmentStates.appendStates(
+            segments,
+            hasCopies ? SegmentOverlap.addCopies(segments, input, reach, isOwn) : input,
+            calls,
+            reach);
+    Window window = segments.evaluateCalls(states.rows(), Lists.union(numbering, states.calls()));
+    return PlanNodes.selectColumns(
+        hasCopies ? new Filter(window, isOwn) : window,
+        Lists.union(input.outputs(), Lists.map(window.calls(), WindowCall::output)));
+  }
+}
