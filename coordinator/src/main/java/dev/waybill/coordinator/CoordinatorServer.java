@@ -2,6 +2,7 @@ package dev.waybill.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.Principal;
@@ -21,11 +22,13 @@ import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.table.FileCatalog;
 import dev.waybill.storage.table.FileIndex;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
@@ -36,6 +39,7 @@ public final class CoordinatorServer implements AutoCloseable {
   private static final long MIN_STORE_RETRY_MILLIS = 100;
   private static final long MAX_STORE_RETRY_MILLIS = 3000;
   private static final int STORE_THREAD_COUNT = 4;
+  private static final Duration PLANNER_STOP_TIMEOUT = Duration.ofSeconds(5);
 
   /** Planning recurses over the syntax tree. Untouched stack pages are not resident. */
   static final long PLANNER_STACK_BYTES = 64 << 20;
@@ -48,9 +52,10 @@ public final class CoordinatorServer implements AutoCloseable {
               .stackSize(PLANNER_STACK_BYTES)
               .daemon()
               .factory());
-  private final ExecutorService storePool =
-      Executors.newFixedThreadPool(
-          STORE_THREAD_COUNT, Thread.ofPlatform().name("store-", 0).daemon().factory());
+  private final ThreadPoolExecutor storePool =
+      (ThreadPoolExecutor)
+          Executors.newFixedThreadPool(
+              STORE_THREAD_COUNT, Thread.ofPlatform().name("store-", 0).daemon().factory());
   private final ExecutorService lookupPool =
       Executors.newFixedThreadPool(
           STORE_THREAD_COUNT, Thread.ofPlatform().name("lookup-", 0).daemon().factory());
@@ -120,6 +125,13 @@ public final class CoordinatorServer implements AutoCloseable {
     return controlServer.getAddress();
   }
 
+  /**
+   * Returns whether a background operation on the store, such as a cleanup, is queued or running.
+   */
+  public boolean hasStoreOperations() {
+    return storePool.getCompletedTaskCount() < storePool.getTaskCount();
+  }
+
   /** Releases the lease. Unfinished queries continue under the next leader. */
   @Override
   public void close() {
@@ -128,6 +140,8 @@ public final class CoordinatorServer implements AutoCloseable {
     plannerPool.shutdownNow();
     storePool.shutdownNow();
     lookupPool.shutdownNow();
+    // A commit writes its table's metadata on a planner thread.
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(plannerPool, PLANNER_STOP_TIMEOUT);
     storePool.close();
     lookupPool.close();
     mountGuard.close();

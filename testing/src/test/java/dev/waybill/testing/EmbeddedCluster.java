@@ -11,9 +11,11 @@ import dev.waybill.common.type.ParameterValue;
 import dev.waybill.coordinator.CoordinatorConfig;
 import dev.waybill.coordinator.CoordinatorServer;
 import dev.waybill.coordinator.QueryService;
+import dev.waybill.coordinator.log.SalvagedLog;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
+import dev.waybill.coordinator.state.DurableState;
 import dev.waybill.protocol.transport.TransportSecurity;
 import dev.waybill.worker.WorkerConfig;
 import dev.waybill.worker.WorkerMemory;
@@ -158,6 +160,26 @@ public final class EmbeddedCluster implements AutoCloseable {
       throw new WaybillException(query.error().code(), query.error().message());
     }
     return query;
+  }
+
+  /**
+   * Waits until every run has ended and is archived, the files of dropped tables and finished
+   * statements are deleted, and the log has recorded that.
+   */
+  public void awaitIdle() {
+    Polling.waitUntil(
+        "the coordinator is idle",
+        () -> {
+          var log = new SalvagedLog(getService().getStore());
+          DurableState state =
+              DurableState.replayLog(log.getSnapshot(), log.getRecordsBeforeLoss());
+          // This request follows the events in which the scheduler starts cleanups.
+          return getService().listQueries().stream().allMatch(query -> query.state().isTerminal())
+              && log.getLosses().isEmpty()
+              && state.getLoggedRuns().getRuns().isEmpty()
+              && state.getDroppedTableQueryIds().isEmpty()
+              && !coordinator.hasStoreOperations();
+        });
   }
 
   public List<Path> getResultFiles(QueryInfo query) {

@@ -1,5 +1,7 @@
 package dev.waybill.testing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.waybill.cli.batch.BatchReport;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.cluster.LocalCluster;
@@ -72,7 +74,8 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** Sends SIGKILL and waits until the process has ended. */
   public static void killProcess(long processId) {
-    sendSignal("KILL", processId);
+    // Starting a shell would delay the signal by an unbounded time.
+    assertThat(ProcessHandle.of(processId).orElseThrow().destroyForcibly()).isTrue();
     Polling.waitUntil("process " + processId + " ends", () -> !isRunning(processId));
   }
 

@@ -98,7 +98,7 @@ public final class DurableState {
     return replayLog(recovery.snapshot().orElse(new byte[0]), recovery.records());
   }
 
-  static DurableState replayLog(byte[] snapshot, List<byte[]> records) {
+  public static DurableState replayLog(byte[] snapshot, List<byte[]> records) {
     var state = new DurableState(parseMessage(snapshot, StateSnapshot.parser()));
     records.forEach(record -> state.applyRecord(parseMessage(record, LogRecord.parser())));
     return state;

@@ -129,6 +129,7 @@ public final class LogRepair {
     }
     segments.getLast().forEach(this::salvageRecord);
     restoreReplacements();
+    List.copyOf(unresolvedQueries.values()).forEach(this::restoreDrop);
     new TreeMap<>(state.getCatalog().entries()).values().forEach(this::restoreVacuum);
     List.copyOf(unresolvedQueries.values()).reversed().forEach(this::restoreModification);
     endUnresolvedQueries();
@@ -299,10 +300,32 @@ public final class LogRepair {
 
   private boolean replacesDeletedTable(Submission submission) {
     TableWrite write = submission.getWrite();
-    CatalogEntry base = state.getCatalog().entries().get(write.getName());
     return (write.getKind() == TableWrite.Kind.MODIFY || write.getKind() == TableWrite.Kind.CREATE)
-        && base != null
-        && (releasedTableIds.contains(base.getQueryId()) || tables.countMissingFiles(base) > 0);
+        && isDeleted(write.getName());
+  }
+
+  private boolean isDeleted(String tableName) {
+    CatalogEntry entry = state.getCatalog().entries().get(tableName);
+    return entry != null
+        && (releasedTableIds.contains(entry.getQueryId()) || tables.countMissingFiles(entry) > 0);
+  }
+
+  /** The deletion of a table's files shows that its DROP has committed. */
+  private void restoreDrop(UnresolvedQueries.Query query) {
+    Submission submission = query.submission();
+    String name = submission.getWrite().getName();
+    if (submission.getWrite().getKind() == TableWrite.Kind.DROP && isDeleted(name)) {
+      unresolvedQueries.remove(submission.getQueryId());
+      findings.add(
+          "%s lost its commit record, and is restored, because the files of %s are deleted"
+              .formatted(describeQuery(submission), name));
+      CatalogChange drop = CatalogChange.newBuilder().setName(name).setIsDrop(true).build();
+      applySummary(
+          startSummary(submission)
+              .setCatalogChange(state.getCatalog().bindChange(drop, /* readsTarget= */ false))
+              .setResult(SavedResult.getDefaultInstance())
+              .build());
+    }
   }
 
   /** Lost writes may also follow the VACUUM, so the table's history decides which it contains. */

@@ -1,56 +1,72 @@
 package dev.waybill.testing.batch;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
-import dev.waybill.coordinator.state.LogRepair;
-import dev.waybill.storage.store.ObjectInfo;
-import dev.waybill.storage.store.ObjectStore;
-import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.ExpectedFailure;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Repairs a log that has lost the commit of a write whose source table is dropped. */
-class MovedWriteRepairTest extends RunFixture {
+/** Repairs a log that has lost the commit of a write whose source table has changed. */
+class MovedWriteRepairTest extends RepairFixture {
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE OR REPLACE TABLE inbox (v INTEGER)", "DROP TABLE inbox"})
+  void keepsALostInsertionWhoseSourceIsGone(String removal) {
+    String script = "load: INSERT INTO history FROM inbox; " + removal;
+    executeSql("CREATE TABLE inbox AS SELECT 42 AS v");
+    RunInfo run = runForDay("monday", 1, script);
+    stopAndRecordLog();
+
+    verifyRepairs(
+        selectCommits(run.statements().subList(0, 1)),
+        _ -> {
+          assertThat(readRows("FROM history ORDER BY v")).isEqualTo("[[0], [42]]");
+          assertThat(runKeepingWrites("monday", script).state()).isEqualTo(QueryState.SUCCEEDED);
+          assertThat(countHistoryRows()).isEqualTo(2L);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TABLE, DROP TABLE staging", "TEMP TABLE, SELECT 1"})
+  void restoresNoModificationThatHidesTheInputOfALostWrite(String stagingKind, String lastSql) {
+    String script =
+        "load: FROM feed; CREATE %s staging AS FROM inbox; UPDATE inbox SET v = -1 WHERE v IN (FROM closed); INSERT INTO history FROM staging; %s"
+            .formatted(stagingKind, lastSql);
+    executeSql("CREATE TABLE inbox AS SELECT 42 AS v");
+    executeSql("CREATE TABLE closed AS SELECT 42 AS v");
+    RunInfo run = runForDay("monday", 1, script);
+    executeSql("INSERT INTO closed VALUES (77)");
+    stopAndRecordLog();
+
+    verifyRepairs(
+        selectRunTails(run),
+        _ -> {
+          assertThat(runKeepingWrites("monday", script).state()).isEqualTo(QueryState.SUCCEEDED);
+          assertThat(readRows("FROM history UNION ALL FROM inbox ORDER BY v"))
+              .isEqualTo("[[-1], [0], [42]]");
+        });
+  }
+
   @Test
   void keepsMovedRowsIfAnotherLostWriteReadsTheEarlierVersion() {
     String script =
         "load: INSERT INTO copied FROM history; INSERT INTO history FROM inbox; DROP TABLE inbox";
-    cluster.runQuery("CREATE TABLE inbox AS SELECT 42 AS v", Map.of());
-    cluster.runQuery("CREATE TABLE copied (v INTEGER)", Map.of());
+    executeSql("CREATE TABLE inbox AS SELECT 42 AS v");
+    executeSql("CREATE TABLE copied (v INTEGER)");
     RunInfo run = runForDay("monday", 1, script);
-    List<String> resultFileNames =
-        run.statements().subList(0, 2).stream()
-            .map(statement -> cluster.getResultFiles(service.getQuery(statement.queryId())))
-            .map(files -> files.getFirst().getFileName().toString())
-            .toList();
-    cluster.close();
-    ObjectStore store = ObjectStores.open(directory.resolve("store").toString());
-    resultFileNames.stream()
-        .map(fileName -> findCommitKey(store, fileName))
-        .collect(Collectors.toSet())
-        .forEach(store::deleteObject);
+    stopAndRecordLog();
 
-    new LogRepair(store).applyRepair();
-    startCoordinator();
-    addWorker();
-    runKeepingWrites("monday", script);
+    verifyRepairs(
+        selectCommits(run.statements().subList(0, 2)),
+        _ -> {
+          runKeepingWrites("monday", script);
 
-    ExpectedFailure.verifyOutcome(
-        cluster.queryRows("FROM history ORDER BY v", Map.of()).toString(), "[[0], [42]]", "[[0]]");
-  }
-
-  /** Returns the key of the first log entry that contains {@code resultFileName}. */
-  private static String findCommitKey(ObjectStore store, String resultFileName) {
-    return store.listObjects("log/entries").stream()
-        .map(ObjectInfo::key)
-        .sorted()
-        .filter(key ->
-            new String(store.readObject(key).orElseThrow(), ISO_8859_1).contains(resultFileName))
-        .findFirst()
-        .orElseThrow();
+          ExpectedFailure.verifyOutcome(
+              readRows("FROM history ORDER BY v"), "[[0], [42]]", "[[0]]");
+        });
   }
 }

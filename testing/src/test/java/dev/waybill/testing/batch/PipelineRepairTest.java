@@ -4,29 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.query.QueryState;
+import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
-import dev.waybill.coordinator.state.LogRepair;
-import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.TestRuns;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Loses one entry, or three adjacent ones, of the log of two nights, and follows the advice of the
- * repair. {@code -Drepair.cases=1000} tests every position instead of a sample.
+ * Loses up to 12 adjacent records of the log of two nights, and follows the advice of the repair.
+ * The records and their order are equal in every execution. {@code -Drepair.cases=2000} tests every
+ * range instead of a fixed sample.
  */
-class PipelineRepairTest extends RunFixture {
-  private static final int CASE_COUNT = Integer.getInteger("repair.cases", 8);
+class PipelineRepairTest extends RepairFixture {
+  private static final int CASE_COUNT = Integer.getInteger("repair.cases", 6);
+  private static final int MAX_LOST_COUNT = 12;
   private static final String[] NIGHT = {
     "a: CREATE TABLE IF NOT EXISTS orders (day INTEGER, v INTEGER)",
     "b: INSERT INTO orders VALUES (:day, 1); INSERT INTO orders VALUES (:day, 2); UPDATE orders SET v = v * 10 WHERE day = :day",
@@ -35,78 +36,70 @@ class PipelineRepairTest extends RunFixture {
     "e: CREATE TABLE staging AS SELECT CAST(:day AS INTEGER) AS v; INSERT INTO days FROM staging; DROP TABLE staging"
   };
 
-  @Test
-  @Timeout(1800)
-  void neitherDropsNorRepeatsAReadableCommit() throws IOException {
-    cluster.runQuery("CREATE TABLE days (v INTEGER)", Map.of());
-    int firstIndex = listEntries().size();
-    for (int day = 1; day <= 2; day++) {
-      assertThat(runForDay("night-" + day, day, NIGHT).state()).isEqualTo(QueryState.SUCCEEDED);
-    }
-    int endIndex = listEntries().size();
+  /** {@code isArchived} tells whether the leader had the time to archive the second night. */
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false"})
+  @Timeout(3600)
+  void neitherDropsNorRepeatsAReadableCommit(boolean releasesEarly, boolean isArchived) {
+    executeSql("CREATE TABLE days (v INTEGER)");
+    List<RunInfo> nights = List.of(runForDay("night-1", 1, NIGHT), runForDay("night-2", 2, NIGHT));
+    assertThat(nights).allMatch(night -> night.state() == QueryState.SUCCEEDED);
     String expectedRows = readTables();
-    cluster.close();
-    Path original = directory;
-    List<List<Integer>> cases = new ArrayList<>();
-    for (int index = firstIndex; index < endIndex; index++) {
-      cases.addAll(List.of(List.of(index), List.of(index, index + 1, index + 2)));
+    stopAndRecordLog(releasesEarly);
+    if (!isArchived) {
+      log.removeArchivedRun(openStore(), nights.getLast().submissionId());
     }
-    Collections.shuffle(cases, new Random(1));
+    int endIndex =
+        log.findIndex(record -> record.getQuerySubmitted().getSql().startsWith("FROM orders")) - 1;
+    List<BitSet> losses = listLosses(log.findRunIndex(nights.getFirst().submissionId()), endIndex);
+    Collections.shuffle(losses, new Random(1));
 
-    for (List<Integer> lostIndexes : cases.subList(0, Math.min(CASE_COUNT, cases.size()))) {
-      directory = Files.createTempDirectory(original, "case");
-      copyDirectory(original.resolve("store"), directory.resolve("store"));
-      List<Path> entries = listEntries();
-      for (int index : lostIndexes) {
-        Files.delete(entries.get(index));
-      }
-      var repair = new LogRepair(ObjectStores.open(directory.resolve("store").toString()));
-      repair.applyRepair();
-      startCoordinator();
-      addWorker();
-      List<String> outcomes = new ArrayList<>();
-      for (int day = 1; day <= 2; day++) {
-        String runId = "night-" + day;
-        boolean keepsWrites =
-            repair.getFindings().stream().anyMatch(finding -> finding.contains("--keep-writes"));
-        outcomes.addAll(
-            TestRuns.describeOutcomes(
-                executeRun(
-                    TestRuns.createRequest(runId, Map.of("day", Integer.toString(day)), NIGHT)
-                        .withRepetition(new RunRequest.Repetition(keepsWrites, List.of())))));
-      }
+    verifyRepairs(
+        losses.subList(0, Math.min(CASE_COUNT, losses.size())),
+        findings -> {
+          boolean keepsWrites =
+              findings.stream().anyMatch(finding -> finding.contains("--keep-writes"));
+          List<String> outcomes = new ArrayList<>();
+          for (int day = 1; day <= 2; day++) {
+            outcomes.addAll(
+                TestRuns.describeOutcomes(
+                    executeRun(
+                        TestRuns.createRequest(
+                                "night-" + day, Map.of("day", Integer.toString(day)), NIGHT)
+                            .withRepetition(new RunRequest.Repetition(keepsWrites, List.of())))));
+          }
 
-      assertThat(readTables()).as("%s%n%s", repair.getFindings(), outcomes).isEqualTo(expectedRows);
-      cluster.close();
+          assertThat(readTables()).as("%s%n%s", findings, outcomes).isEqualTo(expectedRows);
+        });
+  }
+
+  /** A repair ignores seals and input snapshots, so no range starts or ends at one. */
+  private List<BitSet> listLosses(int startIndex, int endIndex) {
+    List<Integer> boundaries =
+        IntStream.range(startIndex, endIndex)
+            .filter(index -> !log.getRecords().get(index).hasStageSealed())
+            .filter(index -> !log.getRecords().get(index).hasInputSnapshot())
+            .boxed()
+            .toList();
+    List<BitSet> losses = new ArrayList<>();
+    for (int first = 0; first < boundaries.size(); first++) {
+      for (int lastIndex :
+          boundaries.subList(first, Math.min(first + MAX_LOST_COUNT, boundaries.size()))) {
+        losses.add(RecordedLog.selectRange(boundaries.get(first), lastIndex + 1));
+      }
     }
+    return losses;
   }
 
   private String readTables() {
     return Stream.of("orders", "history", "revenue", "days")
         .map(name -> {
           try {
-            return name + cluster.queryRows("FROM " + name + " ORDER BY ALL", Map.of());
+            return name + readRows("FROM " + name + " ORDER BY ALL");
           } catch (WaybillException e) {
             return name + e.getMessage();
           }
         })
         .collect(Collectors.joining(" "));
-  }
-
-  private List<Path> listEntries() throws IOException {
-    try (Stream<Path> entries = Files.list(directory.resolve("store/log/entries"))) {
-      return entries
-          .filter(entry -> !entry.getFileName().toString().startsWith("."))
-          .sorted()
-          .toList();
-    }
-  }
-
-  private static void copyDirectory(Path source, Path target) throws IOException {
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
-      }
-    }
   }
 }
