@@ -60,7 +60,7 @@ public final class RunCommand implements Callable<Integer> {
       names = "--rerun",
       paramLabel = "NAME",
       description =
-          "Runs this statement of the run id again, with its dependent queries and plain CREATEs. Repeatable")
+          "Runs every statement of this file again, then its dependent queries and plain CREATEs. Repeatable")
   List<String> rerunNames = new ArrayList<>();
 
   @Option(

@@ -13,7 +13,6 @@ import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.write.Compaction;
 import dev.waybill.coordinator.write.TableDefinitions;
 import dev.waybill.coordinator.write.WritePlanner;
-import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.sql.frontend.AnalyzedStatement;
@@ -151,43 +150,12 @@ final class StatementEffect {
               ReadDigests.computeDigest(
                   plan, Objects.requireNonNull(write.input()).query(), write.name()));
     }
-    if (target != null && write.change() instanceof TableChange.Create) {
-      CopiedRows.describeCopy(
-          Objects.requireNonNull(write.input()).query(), write.name(), writePlan);
-    }
     boolean isOverwrite =
         write.change() instanceof TableChange.Overwrite
             || write.change() instanceof TableChange.ReplacePartitions;
-    boolean isAppend = write.change() instanceof TableChange.Append;
-    if (target != null && (isAppend || isOverwrite || writePlan.hasRowCopy())) {
-      boundChange.setKeepsAllRows(isAppend || writePlan.getRowCopy() == WritePlan.RowCopy.ALL_ROWS);
-    }
-    if (target != null && !submission.getRunKey().isEmpty()) {
-      AnalyzedStatement.Write.Input input = Objects.requireNonNull(write.input());
-      AnalyzedStatement.Query query = input.query();
-      boundChange.setIsIdempotent(
-          write.change() instanceof TableChange.ChangeRows
-              ? !input.mayAccumulate()
-                  && input.mergeInserts().stream()
-                      .allMatch(inserts -> MergeIdempotence.isProven(inserts, query.tables()))
-              : (isOverwrite || writePlan.hasRowCopy())
-                  && new RewriteIdempotence(query, write.name(), readsClock).isProven());
-    }
-    writePlan.setSelectsNoRows(
-        write.change() instanceof TableChange.ChangeRows && scansNoFile(plan, write.name()));
     return plan.withCatalogChange(
             boundChange.setIsBlindOverwrite(isOverwrite && target == null).build())
         .withWrite(writePlan.build());
-  }
-
-  private static boolean scansNoFile(ExecutablePlan plan, String tableName) {
-    return plan.stages().stream()
-        .allMatch(stage -> {
-          List<Scan> scans = stage.stage().root().findNodes(Scan.class);
-          ScanLayout layout = stage.scanLayout();
-          return scans.stream().noneMatch(scan -> scan.tableName().equals(tableName))
-              || (!stage.readsBuckets() && layout != null && layout.inputBytes() == 0);
-        });
   }
 
   /**

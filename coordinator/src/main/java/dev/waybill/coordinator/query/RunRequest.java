@@ -41,7 +41,7 @@ public record RunRequest(
    * How to treat the statements that earlier submissions of the run id committed.
    *
    * @param keepsWrites whether to accept a committed modification whose text or inputs changed
-   * @param rerunNames the statements to run again, with their dependent queries and plain CREATEs
+   * @param rerunNames the files to run again, with their dependent queries and plain CREATEs
    */
   public record Repetition(boolean keepsWrites, List<String> rerunNames) {
     public static final Repetition DEFAULT = new Repetition(false, List.of());

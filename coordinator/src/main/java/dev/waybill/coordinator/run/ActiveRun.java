@@ -5,6 +5,7 @@ import dev.waybill.coordinator.record.StatementOutcome;
 import dev.waybill.coordinator.run.ActiveStatement.Phase;
 import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.state.QueryRecords;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,11 @@ final class ActiveRun {
   final CommittedWrites commits = new CommittedWrites();
   final Version1Queries version1Queries;
   final long sizeBytes;
+  final boolean isRerun;
+
+  /** The writes of named files that an earlier submission may not have ended. */
+  final List<ActiveStatement> overlappingWrites = new ArrayList<>();
+
   final CompletableFuture<Void> submissionDurable = new CompletableFuture<>();
 
   /** Completes when every outcome is durable. */
@@ -57,6 +63,10 @@ final class ActiveRun {
         statements.get(dependencyIndex).dependents.add(statement);
       }
     }
+    isRerun = statements.stream().anyMatch(ActiveStatement::isInNamedFile);
+    statements.stream()
+        .filter(statement -> statement.isInNamedFile() && statement.record.hasWrite())
+        .forEach(overlappingWrites::add);
     writersByTable =
         statements.stream()
             .filter(statement -> statement.record.hasWrite())

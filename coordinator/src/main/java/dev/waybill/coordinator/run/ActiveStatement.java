@@ -66,7 +66,13 @@ final class ActiveStatement {
   /** Whether {@link RepetitionRules} refused the statement under this leader. */
   boolean isRefused;
 
-  /** Present once a connected statement is about to repeat a write. */
+  /**
+   * The {@linkplain RerunKeys key} of the rerun that names this statement's file or one of its
+   * dependencies, once {@link #preview} has chosen it. Otherwise 0.
+   */
+  long rerunKey;
+
+  /** Present in a rerun, and once a connected statement is about to repeat a write. */
   @Nullable RepetitionPreview preview;
 
   ActiveStatement(ActiveRun run, RunRecord runRecord, int index) {
@@ -93,14 +99,30 @@ final class ActiveStatement {
     return QueryRecords.deriveKeyedId(getPrincipal(), record.getRunKey(), generation);
   }
 
-  /** Returns {@link #submission} with what identifies a write in later repetitions. */
+  /** Returns {@link #submission} with what identifies it in later repetitions. */
   Submission.Builder createSubmission(String clusterId) {
     RunRecord runRecord = run.logged.getRecord();
-    return record.hasWrite()
-        ? submission.toBuilder()
-            .setRunOwnerId(getPrincipal().deriveId(clusterId, runRecord.getRunId()))
+    Submission.Builder builder =
+        submission.toBuilder()
             .setOrderKey(LoggedRun.getOrderKey(runRecord))
-        : submission.toBuilder();
+            .setRerunKey(isInNamedFile() ? rerunKey : 0);
+    return record.hasWrite()
+        ? builder.setRunOwnerId(getPrincipal().deriveId(clusterId, runRecord.getRunId()))
+        : builder;
+  }
+
+  boolean isInNamedFile() {
+    return Scripts.isInNamedFile(record);
+  }
+
+  /** Returns whether {@code committed} was executed before this statement's rerun began. */
+  boolean precedesRerun(QuerySummary committed) {
+    return RerunKeys.getOrderKey(committed) < rerunKey;
+  }
+
+  /** Returns whether this is a committed write of a named file that has yet to execute again. */
+  boolean awaitsRerun() {
+    return isInNamedFile() && lastCommit != null && precedesRerun(lastCommit);
   }
 
   /** Returns the direct dependencies in the order of the run. */

@@ -21,7 +21,9 @@ final class CommittedWrites {
   private final Map<String, CompletableFuture<Void>> lookupsByName = new HashMap<>();
 
   /**
-   * Returns the statements after {@code statement} that have, or may have, changed {@code name}.
+   * Returns the statements after {@code statement} that have, or may have, changed {@code name}. A
+   * rerun executes its files as written, so for one of its statements they omit the writes that it
+   * will execute again.
    */
   static Stream<ActiveStatement> streamLaterWrites(ActiveStatement statement, String name) {
     return statement
@@ -30,6 +32,7 @@ final class CommittedWrites {
         .filter(writer ->
             writer.index > statement.index
                 && writer.lastCommit != null
+                && !(statement.isInNamedFile() && writer.awaitsRerun())
                 && (writer.lastCommit.hasCatalogChange()
                     || writer.lastCommit.getIsCommitUnknown()));
   }

@@ -116,20 +116,23 @@ final class DependencyGraph {
     return sortedStatements;
   }
 
-  /** Marks the statement {@code name} and its dependents to run again. */
+  /** Marks the file of the statement {@code name}, and its dependents, to run again. */
   void requestRerun(String name) {
-    Node root = findNode(name);
-    if (root == null) {
+    Node named = findNode(name);
+    if (named == null) {
       throw new WaybillException(
           ErrorCode.INVALID_RUN,
-          "--rerun names '%s', which is not a statement of this run".formatted(name));
+          "--rerun names '%s', which is not a file or statement of this run".formatted(name));
     }
-    if (root.statement.getRerun() == RunStatement.Rerun.NOT_REQUESTED) {
-      findDependents(root).stream()
+    if (!Scripts.isInNamedFile(named.statement)) {
+      List<Node> file =
+          nodes.stream().filter(node -> node.fileName.equals(named.fileName)).toList();
+      findDependents(file.getFirst()).stream()
           .filter(node -> node.statement.getRerun() == RunStatement.Rerun.NOT_REQUESTED)
           .forEach(node -> node.statement.setRerun(RunStatement.Rerun.DEPENDENT));
+      file.forEach(node -> node.statement.setRerun(RunStatement.Rerun.IN_NAMED_FILE));
     }
-    root.statement.setRerun(RunStatement.Rerun.NAMED);
+    named.statement.setRerun(RunStatement.Rerun.NAMED);
   }
 
   private @Nullable Node findNode(String name) {

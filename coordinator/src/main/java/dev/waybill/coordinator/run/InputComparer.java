@@ -10,6 +10,7 @@ import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.run.InputComparison.Difference;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.InputIdentity;
 import dev.waybill.sql.cost.ClusterShape;
@@ -30,6 +31,7 @@ final class InputComparer {
   private final InputVersions versions;
   private final SupersededInputs superseded;
   private final List<QuerySummary> committedQueries;
+  private final Map<String, Difference> maintenanceEffects = new HashMap<>();
 
   InputComparer(
       RunContext context,
@@ -47,7 +49,7 @@ final class InputComparer {
 
   /** Returns a comparison that finds no differences, for a statement without earlier inputs. */
   InputComparison skipPlanning() {
-    return new InputComparison(versions, superseded, null, null, Map.of());
+    return new InputComparison(versions, superseded, null, null, Map.of(), Map.of());
   }
 
   /** Plans an admitted statement, if possible so that its query can take the plan. */
@@ -154,25 +156,11 @@ final class InputComparer {
         change.getIsExternal() ? catalog.applyChange(write) : catalog.withEntry(name, null));
   }
 
-  /** Plans {@code writer}, which may have finished, on the current version of its table. */
-  CompletableFuture<PlanRecord> planPrecedingWriter(
-      ActiveStatement writer, InputVersions writerVersions) {
-    return CompletableFuture.completedFuture(context.state())
-        .thenApply(writerVersions::createCatalog)
-        .thenCompose(catalog -> planStatement(writer, catalog))
-        .thenApply(ExecutablePlan::record);
-  }
-
   private CompletableFuture<ExecutablePlan> planStatement(Catalog catalog) {
-    return planStatement(statement, catalog);
-  }
-
-  private CompletableFuture<ExecutablePlan> planStatement(
-      ActiveStatement planned, Catalog catalog) {
     SourceSnapshots sources = statement.run.planner.getSnapshots();
     ClusterShape shape = queries.getClusterShape();
     return sources
-        .resolveTables(planned.record.getReadNamesList())
+        .resolveTables(statement.record.getReadNamesList())
         .thenApplyAsync(
             _ ->
                 Cancellation.runCancelable(
@@ -181,7 +169,7 @@ final class InputComparer {
                         context
                             .planner()
                             .planQuery(
-                                planned.submission,
+                                statement.submission,
                                 sources.snapshotSet,
                                 catalog,
                                 shape,
@@ -222,7 +210,7 @@ final class InputComparer {
             .toList();
     if (names.isEmpty() || statement.phase == ActiveStatement.Phase.FINISHED) {
       return CompletableFuture.completedFuture(
-          new InputComparison(versions, superseded, plan, error, Map.of()));
+          new InputComparison(versions, superseded, plan, error, Map.of(), Map.of()));
     }
     SourceSnapshots sources = statement.run.planner.getSnapshots();
     Catalog catalog = versions.createCatalog(context.state());
@@ -230,7 +218,8 @@ final class InputComparer {
         .resolveTables(names)
         .thenApplyAsync(_ -> computeTableIds(names, catalog, sources), context.plannerPool())
         .whenCompleteAsync((_, _) -> {}, context.eventLoop())
-        .thenApply(tableIds -> new InputComparison(versions, superseded, plan, error, tableIds));
+        .thenApply(tableIds ->
+            new InputComparison(versions, superseded, plan, error, tableIds, maintenanceEffects));
   }
 
   /** Returns whether a write reads another version of a table that Waybill has written. */
@@ -240,11 +229,6 @@ final class InputComparer {
         && !InputIdentity.areEquivalent(
             committedQueries.getFirst().getContentIdsByInputOrDefault(name, ""),
             plan.getContentIdsByInputOrThrow(name));
-  }
-
-  private boolean isCommittedModification() {
-    CatalogChange change = committedQueries.getFirst().getCatalogChange();
-    return !change.getBaseQueryId().isEmpty() && !change.getIsBlindOverwrite();
   }
 
   private boolean lacksTableId(String name) {
@@ -285,15 +269,28 @@ final class InputComparer {
     InputIdentity earlier =
         InputIdentity.parseText(
             committedQueries.getFirst().getContentIdsByInputOrDefault(entry.getName(), ""));
+    List<String> equalRowIds = listEquivalentIds(entry, /* allowsNewColumns= */ true);
+    Optional<String> earlierId = equalRowIds.stream().filter(earlier::hasTableId).findFirst();
+    if (earlier.tableId().isEmpty()
+        && !equalRowIds.isEmpty()
+        && !WriteTarget.removesName(statement)) {
+      // Before format version 4, the id does not name the version whose files were compacted.
+      maintenanceEffects.put(entry.getName(), Difference.UNKNOWN);
+    } else if (earlierId.isPresent()
+        && WriteTarget.removesName(statement)
+        && !listEquivalentIds(entry, /* allowsNewColumns= */ false).contains(earlierId.get())) {
+      maintenanceEffects.put(entry.getName(), Difference.CLOCK);
+    }
+    return earlierId.orElse(tableId);
+  }
+
+  private List<String> listEquivalentIds(CatalogEntry entry, boolean allowsNewColumns) {
     return context
         .planner()
-        .listEquivalentSnapshotIds(
-            statement.submission, entry, /* allowsNewColumns= */ isCommittedModification())
+        .listEquivalentSnapshotIds(statement.submission, entry, allowsNewColumns)
         .stream()
         .map(snapshotId -> InputContentIds.computeVersionId(entry, snapshotId))
-        .filter(earlier::hasTableId)
-        .findFirst()
-        .orElse(tableId);
+        .toList();
   }
 
   /**

@@ -22,16 +22,22 @@ import org.jspecify.annotations.Nullable;
  * @param plan null if planning failed or was unnecessary
  * @param tableIds the {@link InputIdentity#tableId} of each earlier input that {@code plan} lacks,
  *     that a write before format version 4 read, or that maintenance may have changed
+ * @param maintenanceEffects the inputs after whose maintenance equal ids prove less than equality,
+ *     or different ids no change
  */
 record InputComparison(
     InputVersions versions,
     SupersededInputs superseded,
     @Nullable PlanRecord plan,
     @Nullable WaybillException planningError,
-    Map<String, String> tableIds) {
+    Map<String, String> tableIds,
+    Map<String, Difference> maintenanceEffects) {
   enum Difference {
     NONE,
-    /** The same statements computed the input from the same sources, with another now(). */
+    /**
+     * The same statements computed the input from the same rows, with another now() or an added
+     * column.
+     */
     CLOCK,
     CHANGED,
     UNKNOWN
@@ -58,7 +64,17 @@ record InputComparison(
             superseded.missingNames(), Sets.union(superseded.rewrittenNames(), names)),
         reducedPlan,
         planningError,
-        Maps.filterKeys(tableIds, name -> !names.contains(name)));
+        Maps.filterKeys(tableIds, name -> !names.contains(name)),
+        maintenanceEffects);
+  }
+
+  InputComparison withPlan(PlanRecord assumedPlan) {
+    return new InputComparison(
+        versions, superseded, assumedPlan, null, tableIds, maintenanceEffects);
+  }
+
+  boolean hasPendingInput() {
+    return versions.versionsByName().values().stream().anyMatch(PendingVersions::isPending);
   }
 
   /** Returns the inputs that are not known to be those of {@code committed}, sorted by name. */
@@ -114,8 +130,7 @@ record InputComparison(
 
   private Difference compareInput(
       QuerySummary committed, String name, @Nullable String earlierId, @Nullable String plannedId) {
-    boolean hasPendingInput =
-        versions.versionsByName().values().stream().anyMatch(PendingVersions::isPending);
+    boolean hasPendingInput = hasPendingInput();
     // Another version of a view may have given the plan other inputs.
     boolean isPlanExact = plan != null && superseded.missingNames().isEmpty() && !hasPendingInput;
     if (earlierId == null) {
@@ -133,9 +148,15 @@ record InputComparison(
           ? classifyChange(earlier, version.getContentId())
           : Difference.NONE;
     } else if (plannedId != null) {
-      return earlier.hasTableId(tableIds.getOrDefault(name, ""))
-          ? Difference.NONE
-          : compareFiles(committed, earlierId, plannedId);
+      if (earlier.hasTableId(tableIds.getOrDefault(name, ""))) {
+        return maintenanceEffects.get(name) == Difference.CLOCK
+            ? Difference.CLOCK
+            : Difference.NONE;
+      }
+      Difference difference = compareFiles(committed, earlierId, plannedId);
+      return difference == Difference.CHANGED
+          ? maintenanceEffects.getOrDefault(name, difference)
+          : difference;
     } else if (isPlanExact) {
       return Difference.CHANGED;
     }

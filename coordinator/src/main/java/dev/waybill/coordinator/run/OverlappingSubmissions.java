@@ -57,12 +57,15 @@ final class OverlappingSubmissions {
 
   /**
    * Returns whether {@code statement} must wait. One statement per key is RESOLVING at a time, and
-   * a write never overtakes an earlier submission's use of its table.
+   * a write never overtakes an earlier submission's use of its table. A rerun starts once the
+   * earlier submissions have ended its writes, because their commits decide its key.
    */
   boolean isBlocked(ActiveStatement statement, Catalog catalog) {
     List<ActiveStatement> statements = statementsByKey.getOrDefault(new Key(statement), List.of());
+    statement.run.overlappingWrites.removeIf(write -> findIndex(write) <= 0);
     return statements.stream().anyMatch(other -> other.phase == Phase.RESOLVING)
         || awaitsExternalDrop(statement, catalog)
+        || !statement.run.overlappingWrites.isEmpty()
         || (statement.record.hasWrite()
             && statements.stream()
                 .takeWhile(other -> !other.equals(statement))
@@ -80,8 +83,14 @@ final class OverlappingSubmissions {
         && !entry.hasTable()
         && statement.run.getWriters(entry.getName()).stream()
             .filter(writer -> writer.record.getWrite().getKind() == TableWrite.Kind.DROP)
-            .anyMatch(
-                drop -> statementsByKey.getOrDefault(new Key(drop), List.of()).indexOf(drop) > 0);
+            .anyMatch(drop -> findIndex(drop) > 0);
+  }
+
+  /**
+   * Returns the number of earlier unfinished statements with the same key, or -1 if it has ended.
+   */
+  private int findIndex(ActiveStatement statement) {
+    return statementsByKey.getOrDefault(new Key(statement), List.of()).indexOf(statement);
   }
 
   /** {@link StatementHistory} finds a RUNNING statement's query, unless it has format version 1. */

@@ -2,7 +2,6 @@ package dev.waybill.coordinator.run;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
-import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CatalogVersion;
 import dev.waybill.coordinator.record.PlanRecord;
@@ -18,7 +17,6 @@ import dev.waybill.coordinator.state.ClockKeys;
 import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.state.QueryRecords;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,7 +27,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +35,9 @@ import org.jspecify.annotations.Nullable;
  * them repeats a write. A refusal then leaves their tables unchanged.
  *
  * <p>The readers of a changed write count as changed. If a CREATE would undo a write that cannot
- * execute again, the evaluation starts over with that CREATE retained. Nothing is logged: a later
- * leader evaluates the statements that are still unfinished.
+ * execute again, the evaluation starts over with that CREATE retained. It assumes the {@linkplain
+ * RerunKeys key} of the latest rerun, and starts over with a new one if a named write has changed.
+ * Nothing is logged: a later leader evaluates the statements that are still unfinished.
  */
 final class RepetitionPreview {
   final CompletableFuture<Void> completion = new CompletableFuture<>();
@@ -61,14 +59,12 @@ final class RepetitionPreview {
 
   private final Map<String, Optional<CatalogEntry>> expectedEntries = new HashMap<>();
   private final Map<String, ActiveStatement> repeatedCreations = new HashMap<>();
-  private final Map<String, ActiveStatement> repeatedModifications = new HashMap<>();
-  private final Map<String, ActiveStatement> repeatedRemovals = new HashMap<>();
-
-  /** The statements that are executing or are expected to execute. */
-  private final Set<ActiveStatement> executingStatements = new HashSet<>();
 
   /** The names that a CREATE is expected to compute from their current tables. */
   private final Set<String> rewrittenNames = new HashSet<>();
+
+  /** Whether the evaluation has found that the named files must execute from their beginning. */
+  private boolean requiresNewRerun;
 
   private RepetitionPreview(RunContext context, QueryRunner queries, ActiveStatement member) {
     this.context = context;
@@ -86,7 +82,10 @@ final class RepetitionPreview {
     }
     var preview = new RepetitionPreview(context, queries, member);
     preview.statements.forEach(statement -> statement.preview = preview);
-    preview.startEvaluation();
+    context.addCallbacks(
+        preview.chooseRerunKey(),
+        _ -> preview.startEvaluation(),
+        preview.completion::completeExceptionally);
     return preview;
   }
 
@@ -103,15 +102,55 @@ final class RepetitionPreview {
             .isPresent();
   }
 
+  private CompletableFuture<Void> chooseRerunKey() {
+    List<CompletableFuture<Optional<QuerySummary>>> commits =
+        statements.stream()
+            .filter(ActiveStatement::isInNamedFile)
+            .map(this::findLatestCommit)
+            .toList();
+    return CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> {
+          long key =
+              RerunKeys.findLatestKey(
+                  commits.stream().flatMap(commit -> commit.resultNow().stream()).toList());
+          assignRerunKey(key);
+          requiresNewRerun =
+              key == 0
+                  || (!RerunKeys.isKeyInUse(statements) && RerunKeys.hasSkippedWrite(statements));
+        });
+  }
+
+  /** Includes a query that an earlier leader started for {@code statement}. */
+  private CompletableFuture<Optional<QuerySummary>> findLatestCommit(ActiveStatement statement) {
+    return statement
+        .run
+        .commits
+        .loadCommits(context, queries, statement)
+        .thenCompose(_ -> new StatementHistory(context.state(), queries, statement).findQueries())
+        .thenApply(history ->
+            Optional.ofNullable(history.unfinishedQuery())
+                .map(query -> QuerySummary.newBuilder().setSubmission(query.submission()).build())
+                .or(() -> history.committedQueries().stream().findFirst()));
+  }
+
+  private void assignRerunKey(long key) {
+    statements.stream()
+        .filter(statement -> statement.record.getRerun() != RunStatement.Rerun.NOT_REQUESTED)
+        .forEach(statement -> statement.rerunKey = key);
+  }
+
   private void startEvaluation() {
+    if (requiresNewRerun) {
+      requiresNewRerun = false;
+      assignRerunKey(LoggedRun.getOrderKey(statements.getFirst().run.logged.getRecord()));
+      comparisons.clear();
+      unrepeatableWrites.clear();
+    }
     refusals.clear();
-    executingStatements.clear();
     expectedVersions.clear();
     expectedEntries.clear();
     repeatedCreations.clear();
     rewrittenNames.clear();
-    repeatedModifications.clear();
-    repeatedRemovals.clear();
     evaluateStatements(0, unrepeatableWrites.size());
   }
 
@@ -125,7 +164,9 @@ final class RepetitionPreview {
   }
 
   private void evaluateStatements(int position, int initialRetainedCount) {
-    if (position < statements.size()) {
+    if (requiresNewRerun) {
+      startEvaluation();
+    } else if (position < statements.size()) {
       context.addCallbacks(
           evaluateStatement(statements.get(position)),
           _ -> evaluateStatements(position + 1, initialRetainedCount),
@@ -172,7 +213,6 @@ final class RepetitionPreview {
       }
       return false;
     } else if (statement.phase == Phase.RUNNING) {
-      executingStatements.add(statement);
       expectExecution(statement, /* isChanged= */ false, "");
       return false;
     }
@@ -194,9 +234,20 @@ final class RepetitionPreview {
                   && statement.requiresComparison(committed)
                   && committed.stream()
                       .anyMatch(query -> RunRecords.hasSameText(query.getSubmission(), statement))
-              ? comparer.compareInAdvance()
+              ? comparer
+                  .compareInAdvance()
+                  .thenCompose(inputs -> compareBesidePendingInputs(statement, inputs, committed))
               : CompletableFuture.completedFuture(comparer.skipPlanning());
         });
+  }
+
+  /** Whether a named write has changed must be known before its staging tables exist again. */
+  private CompletableFuture<InputComparison> compareBesidePendingInputs(
+      ActiveStatement statement, InputComparison inputs, List<QuerySummary> committed) {
+    return statement.isInNamedFile() && inputs.planningError() != null && inputs.hasPendingInput()
+        ? planAfterPendingWriters(statement, inputs, committed)
+            .thenApply(plan -> plan.map(inputs::withPlan).orElse(inputs))
+        : CompletableFuture.completedFuture(inputs);
   }
 
   /** A query whose inputs are readable is never refused, so its results do not matter. */
@@ -228,9 +279,16 @@ final class RepetitionPreview {
     Catalog catalog = context.state().getCatalog();
     var target = new WriteTarget(statement, catalog, this::findExpectedEntry);
     ActiveStatement creation = repeatedCreations.get(target.getName());
-    switch (new RepetitionRules(
-            statement, inputs, target, catalog, unrepeatableWrites.get(statement))
-        .decideRepetition(committed)) {
+    var rules =
+        new RepetitionRules(statement, inputs, target, catalog, unrepeatableWrites.get(statement));
+    if (!committed.isEmpty()
+        && rules.requiresNewRerun(committed.getFirst())
+        && statement.rerunKey != LoggedRun.getOrderKey(statement.run.logged.getRecord())
+        && !RerunKeys.isKeyInUse(statements)) {
+      requiresNewRerun = true;
+      return CompletableFuture.completedFuture(null);
+    }
+    switch (rules.decideRepetition(committed)) {
       case RepetitionRules.Refuse(var error) -> {
         refusals.put(statement, error);
         if (creation != null && !committed.isEmpty() && !inputs.isReadable()) {
@@ -243,54 +301,26 @@ final class RepetitionPreview {
             WrittenVersions.createReusedOutcome(statement, reuse.summary(), catalog, previous)
                 .build();
         expectedVersions.put(statement, WrittenVersions.selectVersion(outcome, previous));
-        if (isNamed(statement) && !statement.record.getWrite().getKeepsRows()) {
-          boolean isRowChange =
-              statement.record.getWrite().getChangesSelectedRows()
-                  || WriteTarget.mayOmitRows(reuse.summary());
-          // Unlike a row change in place, a CREATE does not repeat after an overwrite.
-          boolean isRewrite = !reuse.summary().getCatalogChange().getIsInPlace();
-          boolean isAppend = WriteTarget.isAppend(statement, reuse.summary());
-          Optional.ofNullable(
-                  (isRowChange ? repeatedModifications : repeatedRemovals).get(target.getName()))
-              .or(() ->
-                  Optional.ofNullable(repeatedRemovals.get(target.getName()))
-                      .filter(_ -> isRewrite))
-              .filter(_ -> isRowChange || isAppend)
-              .ifPresent(write -> refuseBesideUnchanged(write, statement));
-        }
       }
       case RepetitionRules.Execute(var repetition, var isChanged) -> {
-        executingStatements.add(statement);
         boolean hasCurrentTable = !expectedEntries.containsKey(target.getName());
         boolean followsRewrite = rewrittenNames.contains(target.getName());
         if (repetition == null) {
           expectExecution(statement, !target.isRemovedByStatement(), "");
         } else {
-          long clockKey =
-              inputs.hasOtherClock(committed.getFirst())
-                  ? LoggedRun.getOrderKey(statement.run.logged.getRecord())
-                  : repetition.getClockKey();
+          // A second execution of a modification gives its table another content id.
           expectWrite(
               statement,
-              isChanged,
-              ClockKeys.advanceKey(Catalog.findWrittenContentId(committed.getFirst()), clockKey));
-          List<ActiveStatement> removals = new ArrayList<>();
+              isChanged
+                  || !(repetition.getIsTableRecreated() || WriteTarget.removesName(statement)),
+              ClockKeys.advanceKey(
+                  Catalog.findWrittenContentId(committed.getFirst()), repetition.getClockKey()));
           if (statement.record.getWrite().getKind() == TableWrite.Kind.CREATE) {
             repeatedCreations.putIfAbsent(target.getName(), statement);
-          } else if (!repetition.getIsTableRecreated() && isNamed(statement)) {
-            recordNamedModification(statement, target, committed.getFirst());
-            removals.addAll(listSkippedRemovals(statement, target, committed.getFirst()));
           }
-          if (hasCurrentTable || !removals.isEmpty()) {
+          if (hasCurrentTable) {
             return planWrite(statement, inputs, committed)
-                .thenCompose(planned -> planOverwrite(statement, planned, committed))
-                .thenCompose(plan ->
-                    (removals.isEmpty()
-                            ? CompletableFuture.completedFuture(true)
-                            : isIdempotent(statement, inputs, committed, plan))
-                        .thenCompose(isIdempotent ->
-                            verifySkippedRemovals(statement, isIdempotent ? List.of() : removals))
-                        .thenApply(_ -> plan.filter(_ -> hasCurrentTable)))
+                .thenCompose(planned -> refuseUnplannable(statement, planned, committed))
                 .thenCompose(
                     plan -> verifyCommit(statement, repetition, plan.orElse(null), followsRewrite));
           }
@@ -298,140 +328,6 @@ final class RepetitionPreview {
       }
     }
     return CompletableFuture.completedFuture(null);
-  }
-
-  private void recordNamedModification(
-      ActiveStatement statement, WriteTarget target, QuerySummary committed) {
-    // After an overwrite, a named DELETE, UPDATE or MERGE repeats although it is unchanged.
-    if (!committed.getCatalogChange().getIsBlindOverwrite()
-        && !statement.record.getWrite().getKeepsRows()) {
-      repeatedModifications.putIfAbsent(target.getName(), statement);
-    }
-    if (WriteTarget.removesRows(statement, committed)) {
-      repeatedRemovals.putIfAbsent(target.getName(), statement);
-    }
-  }
-
-  /** Returns the removals that do not repeat, although {@code statement} may rely on them. */
-  private List<ActiveStatement> listSkippedRemovals(
-      ActiveStatement statement, WriteTarget target, QuerySummary committed) {
-    TableWrite write = statement.record.getWrite();
-    if (write.getKeepsRows()
-        || write.getKind() == TableWrite.Kind.DROP
-        || (!write.getChangesSelectedRows() && wasIdempotent(statement, committed))) {
-      return List.of();
-    }
-    return target
-        .streamPrecedingRemovals(committed)
-        .filter(removal -> isNamed(removal) || Scripts.isSameFile(removal.record, statement.record))
-        .filter(
-            removal -> !executingStatements.contains(removal) && !repeatsAfterOverwrite(removal))
-        .toList();
-  }
-
-  /** The rules repeat an unchanged row change only once a preceding overwrite has committed. */
-  private boolean repeatsAfterOverwrite(ActiveStatement removal) {
-    TableWrite write = removal.record.getWrite();
-    return isNamed(removal)
-        && write.getChangesSelectedRows()
-        && removal.run.getWriters(write.getName()).stream()
-            .filter(writer -> writer.index < removal.index && executingStatements.contains(writer))
-            .flatMap(writer -> Stream.ofNullable(writer.lastCommit))
-            .anyMatch(commit -> commit.getCatalogChange().getIsBlindOverwrite());
-  }
-
-  private static boolean replacesOwnRows(CatalogChange change) {
-    return change.getIsBlindOverwrite() || change.getIsIdempotent();
-  }
-
-  private static boolean wasIdempotent(ActiveStatement statement, QuerySummary committed) {
-    return RunRecords.hasSameText(committed.getSubmission(), statement)
-        && replacesOwnRows(committed.getCatalogChange());
-  }
-
-  /** The committed proof of a MERGE is the last resort, because it may have inserted NULL keys. */
-  private CompletableFuture<Boolean> isIdempotent(
-      ActiveStatement statement,
-      InputComparison inputs,
-      List<QuerySummary> committed,
-      Optional<PlanRecord> plan) {
-    if (plan.isPresent()) {
-      return CompletableFuture.completedFuture(replacesOwnRows(plan.get().getCatalogChange()));
-    } else if (!wasIdempotent(statement, committed.getFirst())) {
-      return CompletableFuture.completedFuture(false);
-    }
-    return planAfterPendingWriters(statement, inputs, committed)
-        .thenApply(
-            assumed -> assumed.isEmpty() || replacesOwnRows(assumed.get().getCatalogChange()));
-  }
-
-  /** Refuses {@code statement} unless each of {@code removals} is known to remove no row. */
-  private CompletableFuture<Void> verifySkippedRemovals(
-      ActiveStatement statement, List<ActiveStatement> removals) {
-    if (removals.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return selectsNoRows(statement, removals.getFirst())
-        .thenCompose(isEmpty -> {
-          if (isEmpty) {
-            return verifySkippedRemovals(statement, removals.subList(1, removals.size()));
-          }
-          refuseBesideUnchanged(statement, removals.getFirst());
-          return CompletableFuture.completedFuture(null);
-        });
-  }
-
-  /** Completes with true only if the committed {@code removal} would now select no row. */
-  private CompletableFuture<Boolean> selectsNoRows(
-      ActiveStatement statement, ActiveStatement removal) {
-    InputVersions versions = InputVersions.of(removal, this::findExpectedVersion);
-    Submission earlier = Objects.requireNonNull(removal.lastCommit).getSubmission();
-    // A later statement may have moved the added rows out of the removal's condition.
-    var target = new WriteTarget(statement, context.state().getCatalog());
-    if (!removal.record.getWrite().getChangesSelectedRows()
-        || !target.listLaterRowChanges().isEmpty()
-        || !RunRecords.hasSameText(earlier, removal)
-        || versions.versionsByName().values().stream()
-            .anyMatch(version -> PendingVersions.isPending(version) || version.getIsSuperseded())) {
-      return CompletableFuture.completedFuture(false);
-    }
-    var comparer = new InputComparer(context, queries, statement, versions, List.of());
-    // With another now(), its condition is not the one that preceded the earlier write.
-    return planIfPossible(statement, () -> comparer.planPrecedingWriter(removal, versions))
-        .thenApply(plan ->
-            plan.map(PlanRecord::getWrite)
-                .filter(write -> write.getSelectsNoRows() && !write.getReadsClock())
-                .isPresent());
-  }
-
-  /**
-   * A user who names both statements, or their file, expects both to run, as when they replace one
-   * day.
-   */
-  private void refuseBesideUnchanged(ActiveStatement write, ActiveStatement unchanged) {
-    boolean precedesInFile =
-        unchanged.index < write.index && Scripts.isSameFile(unchanged.record, write.record);
-    boolean isCreation =
-        unchanged.record.getWrite().getKind() == TableWrite.Kind.CREATE
-            && unchanged.record.getSourceName().isEmpty();
-    String message =
-        isCreation
-            ? "%3$s may add its rows to %2$s a second time, because the preceding %1$s does not replace that table again. Add --rerun %1$s, or use another run id"
-            : precedesInFile
-                ? "%3$s may add its rows to %2$s a second time, because the preceding %1$s does not repeat while it is unchanged or --rerun omits it. Use another run id to run both"
-                : "--rerun also names %1$s, which writes %2$s too, but would not repeat, because its text and inputs are unchanged. Use another run id to run both, or omit --rerun %1$s to repeat only %3$s";
-    refusals.putIfAbsent(
-        write,
-        new WaybillException(
-            ErrorCode.WRITE_ALREADY_COMMITTED,
-            message.formatted(
-                unchanged.record.getName(),
-                write.record.getWrite().getName(),
-                write.record.getName())));
-  }
-
-  private static boolean isNamed(ActiveStatement statement) {
-    return statement.record.getRerun() == RunStatement.Rerun.NAMED;
   }
 
   /** Plans a write whose decision needed no plan, because it was edited or has no inputs. */
@@ -449,16 +345,27 @@ final class RepetitionPreview {
         .applyToEither(statement.started.thenApply(_ -> inputs), planned -> planned);
   }
 
-  /** An overwrite that cannot be planned yet may read a column that a preceding write will add. */
-  private CompletableFuture<Optional<PlanRecord>> planOverwrite(
+  /**
+   * Returns the plan of a repeated write, which may read a column that a preceding write will add.
+   * An error that no preceding write can remove refuses it, so that a rerun does not end halfway.
+   */
+  private CompletableFuture<Optional<PlanRecord>> refuseUnplannable(
       ActiveStatement statement, InputComparison inputs, List<QuerySummary> committed) {
-    if (inputs.planningError() == null
-        || !committed.getFirst().getCatalogChange().getIsBlindOverwrite()) {
+    WaybillException error = inputs.planningError();
+    if (error == null) {
       return CompletableFuture.completedFuture(Optional.ofNullable(inputs.plan()));
     }
-    return planAfterPendingWriters(statement, inputs, committed);
+    return planAfterPendingWriters(statement, inputs, committed)
+        .thenApply(plan -> {
+          if (plan.isEmpty() && statement.awaitsRerun() && !inputs.hasPendingInput()) {
+            refusals.put(statement, error);
+            expectedVersions.remove(statement);
+          }
+          return plan;
+        });
   }
 
+  /** Completes with nothing if planning fails, or {@code statement} finishes meanwhile. */
   private CompletableFuture<Optional<PlanRecord>> planAfterPendingWriters(
       ActiveStatement statement, InputComparison inputs, List<QuerySummary> committed) {
     List<ActiveStatement> writers =
@@ -468,17 +375,10 @@ final class RepetitionPreview {
                 findExpectedVersion(writer).filter(PendingVersions::isPending).isPresent())
             .toList();
     var comparer = new InputComparer(context, queries, statement, inputs.versions(), committed);
-    // The statement reports a remaining error when it executes.
-    return planIfPossible(statement, () -> comparer.planAfterWriters(writers));
-  }
-
-  /** Completes with nothing if {@code planning} fails, or {@code statement} finishes meanwhile. */
-  private CompletableFuture<Optional<PlanRecord>> planIfPossible(
-      ActiveStatement statement, Supplier<CompletableFuture<PlanRecord>> planning) {
     return statement
         .run
         .planner
-        .planWithPermit(statement, planning)
+        .planWithPermit(statement, () -> comparer.planAfterWriters(writers))
         .handleAsync((plan, _) -> Optional.ofNullable(plan), context.eventLoop())
         .applyToEither(statement.started.thenApply(_ -> Optional.empty()), plan -> plan);
   }

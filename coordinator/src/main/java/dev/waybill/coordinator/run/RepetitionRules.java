@@ -17,13 +17,12 @@ import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.state.QueryRecords;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a statement with a run key executes, reuses an earlier query or is refused, by
- * the rules of "Repeated runs" in docs/guarantees.md. It has no effects, so that {@link
+ * the rules of "Repeated runs" in docs/batches.md. It has no effects, so that {@link
  * RepetitionPreview} can evaluate it for a whole submission before any write repeats.
  */
 final class RepetitionRules {
@@ -76,9 +75,18 @@ final class RepetitionRules {
         : decideWrite(committedQueries.getFirst());
   }
 
+  /** Returns whether the statement is a named write that has changed since its rerun. */
+  boolean requiresNewRerun(QuerySummary committed) {
+    return statement.isInNamedFile()
+        && !statement.precedesRerun(committed)
+        && committed.hasCatalogChange()
+        && (isChanged(committed) || target.followsRepeatedWrite(committed));
+  }
+
   private Decision decideQuery(List<QuerySummary> results) {
-    if (isNamedForRerun()
-        || (inputs.isReadable() && (isDependentOfRerun() || inputs.planningError() != null))) {
+    boolean precedesRerun = !results.isEmpty() && statement.precedesRerun(results.getFirst());
+    if ((precedesRerun && statement.isInNamedFile())
+        || (inputs.isReadable() && (precedesRerun || inputs.planningError() != null))) {
       return executeIfReadable(null, /* isChanged= */ false);
     }
     return Stream.concat(
@@ -119,6 +127,8 @@ final class RepetitionRules {
           "This run already committed a write of the file, whose list of writes has since changed. Restore the list, or use another run id");
     } else if (committed.getIsCommitUnknown()) {
       return decideUnknownCommit(committed);
+    } else if (statement.awaitsRerun() && !(record.getKeepsExisting() && target.exists())) {
+      return rerunWrite(committed);
     } else if (!committed.hasCatalogChange()) {
       return decideSkippedWrite(committed);
     }
@@ -127,25 +137,22 @@ final class RepetitionRules {
         || !change.getSourceName().equals(record.getSourceName())
         || change.getIsDrop() != isDrop()) {
       return isModification || !canRepeat(committed)
-          ? repeatIfNamed(committed)
+          ? retainWrite(committed)
           : repeatWrite(committed);
     } else if (!record.getSourceName().isEmpty()) {
-      return isNamedForRerun() && target.hasRecreatedSource(committed)
-          ? repeatWrite(committed)
-          : retainWrite(committed);
+      return retainWrite(committed);
     } else if (target.isUndone(committed)) {
       return decideUndoneWrite(committed);
     } else if (target.isCreatedOutsideRun(committed)
         && !record.getIsWrittenOnce()
         && !(isDrop() && keepsWrites())) {
-      boolean isOverridden = keepsWrites() || (isNamedForRerun() && isChanged(committed));
-      return isModification && isOverridden
-          ? repeatIfNamed(committed)
+      return isModification && keepsWrites()
+          ? retainWrite(committed)
           : new Refuse(Catalog.createForeignTableError(target.getName()));
     } else if (isDrop()) {
       return new Reuse(committed, List.of());
     } else if (isModification) {
-      return canOverwriteAgain(committed) ? repeatWrite(committed) : repeatIfNamed(committed);
+      return canOverwriteAgain(committed) ? repeatWrite(committed) : retainWrite(committed);
     }
     return decideCreation(committed);
   }
@@ -155,12 +162,12 @@ final class RepetitionRules {
     boolean isInEffect =
         !committed.getIsCommitUnknown()
             && committed.getSubmission().getScriptDigest().equals(record.getScriptDigest())
-            && target.listPrecedingRunKeysSince(committed).isEmpty()
+            && target.streamPrecedingWritersSince(committed).findAny().isEmpty()
             && (!committed.hasCatalogChange()
                 || isDrop()
                 || target.containsWrite(committed)
                 || target.isRemovedLater());
-    if (keepsWrites() || (isInEffect && isUpToDate(committed))) {
+    if (!statement.awaitsRerun() && (keepsWrites() || (isInEffect && isUpToDate(committed)))) {
       return new Reuse(
           committed.toBuilder().clearFailure().clearStages().build(),
           hasSameText(committed) ? listOutdatedInputs(committed) : List.of());
@@ -173,7 +180,7 @@ final class RepetitionRules {
 
   private Decision decideUnknownCommit(QuerySummary attempted) {
     Submission attempt = attempted.getSubmission();
-    if (isNamedForRerun()) {
+    if (record.getRerun() == RunStatement.Rerun.NAMED || statement.awaitsRerun()) {
       return decideFirstWrite(attempt.hasRepeatedWrite() ? attempt.getRepeatedWrite() : null);
     } else if (target.isUndone(attempted)
         || isDroppedStagingTable(attempted)
@@ -240,7 +247,7 @@ final class RepetitionRules {
   /** A submission without this statement may have repeated the CREATE and later writes. */
   private Decision decideUndoneWrite(QuerySummary committed) {
     Optional<ActiveStatement> laterWrite = target.findOvertakingWrite(committed);
-    if (laterWrite.isEmpty() || isNamedForRerun()) {
+    if (laterWrite.isEmpty()) {
       return repeatWrite(committed);
     }
     return keepsWrites()
@@ -254,9 +261,6 @@ final class RepetitionRules {
   private Decision decideCreation(QuerySummary committed) {
     boolean isInEffect = target.containsWrite(committed);
     if (isInEffect && !target.isWrittenOnlyByRun()) {
-      if (isNamedForRerun()) {
-        return repeatWrite(committed);
-      }
       // IF NOT EXISTS would now skip the statement, whatever its inputs are.
       return committed.getCatalogChange().getIsConditional() && hasSameText(committed)
           ? new Reuse(committed, List.of())
@@ -264,13 +268,14 @@ final class RepetitionRules {
     }
     boolean isGone = !target.exists() && !(record.getIsWrittenOnce() && target.isRemovedLater());
     if (record.getIsWrittenOnce() && !(isGone && canRepeat(committed))) {
-      return repeatIfNamed(committed);
+      return retainWrite(committed);
     }
     boolean isOutdated =
-        isGone || isDependentOfRerun() || isChanged(committed) || inputs.hasOtherClock(committed);
-    return isNamedForRerun() || (isOutdated && canRepeat(committed))
-        ? repeatWrite(committed)
-        : retainWrite(committed);
+        isGone
+            || (!statement.isInNamedFile() && statement.precedesRerun(committed))
+            || isChanged(committed)
+            || inputs.hasOtherClock(committed);
+    return isOutdated && canRepeat(committed) ? repeatWrite(committed) : retainWrite(committed);
   }
 
   /** The commit of a repeated overwrite verifies that no later write changed its partitions. */
@@ -278,35 +283,26 @@ final class RepetitionRules {
     return committed.getCatalogChange().getIsBlindOverwrite()
         && !keepsWrites()
         && hasSameText(committed)
-        && (isChanged(committed) || canOverwriteForClock(committed))
+        && isChanged(committed)
         && !record.getIsWrittenOnce()
         && canRepeat(committed)
-        && target.listLaterRowChanges().isEmpty();
+        && !target.hasLaterRowChange();
   }
 
-  /** Another time alone must neither undo a modification nor change its input files. */
-  private boolean canOverwriteForClock(QuerySummary committed) {
-    return committed.getCatalogChange().getIsBlindOverwrite()
-        && inputs.hasOtherClock(committed)
-        && target.isLatestWriteOfRun(committed)
-        && !target.isInputOfLaterModification();
-  }
-
-  private Decision repeatIfNamed(QuerySummary committed) {
+  /** Executes a write of a named file as written, or refuses it. */
+  private Decision rerunWrite(QuerySummary committed) {
     Submission earlier = committed.getSubmission();
     boolean hasText = !earlier.getSql().isEmpty() || !earlier.getStatementDigest().isEmpty();
-    if (isNamedForRerun()
-        && hasVersion1(committed)
+    if (hasVersion1(committed)
         && !target.isRemovedByStatement()
         && (!hasText || hasSameText(committed))) {
-      return new Refuse(
-          ErrorCode.WRITE_ALREADY_COMMITTED,
-          "This run wrote %s in log format 1, which has no record of its inputs, so a rerun could apply the same rows twice. Use another run id, or --keep-writes without --rerun %s"
-              .formatted(target.getName(), record.getName()));
+      return refuseRepetition("log format 1 has no record of its inputs");
+    } else if (target.lacksOwnSource()) {
+      return refuseRepetition("the run has not created %s again".formatted(record.getSourceName()));
+    } else if (!record.getSourceName().isEmpty() && target.exists()) {
+      return refuseRepetition("that name is in use");
     }
-    return isNamedForRerun() && (isChanged(committed) || target.isOverwrittenSince(committed))
-        ? repeatWrite(committed)
-        : retainWrite(committed);
+    return repeatWrite(committed);
   }
 
   /** The only path on which a committed write executes again. */
@@ -319,14 +315,16 @@ final class RepetitionRules {
               "Another run has since modified %s, and repeating %s would discard its writes. Use another run id to replace the table"
                   .formatted(target.getName(), record.getName()));
     }
-    Optional<String> obstacle = findObstacle(committed);
-    if (obstacle.isPresent()) {
-      return new Refuse(
-          ErrorCode.WRITE_ALREADY_COMMITTED,
-          "This run already wrote %s, and cannot do so again, because %s. Use another run id, or --keep-writes without --rerun %s"
-              .formatted(target.getName(), obstacle.get(), record.getName()));
-    }
-    return executeIfReadable(describeRepetition(committed), isChanged(committed));
+    return findObstacle(committed)
+        .map(this::refuseRepetition)
+        .orElseGet(() -> executeIfReadable(describeRepetition(committed), isChanged(committed)));
+  }
+
+  private Decision refuseRepetition(String cause) {
+    return new Refuse(
+        ErrorCode.WRITE_ALREADY_COMMITTED,
+        "This run already wrote %s, and cannot do so again, because %s. Use another run id, or --keep-writes without --rerun %s"
+            .formatted(target.getName(), cause, Scripts.getFileName(record)));
   }
 
   private RepeatedWrite describeRepetition(QuerySummary committed) {
@@ -336,7 +334,8 @@ final class RepetitionRules {
             .setSnapshotId(committed.getCatalogChange().getState().getSnapshotId())
             .setWriteSeriesId(committed.getCatalogChange().getState().getWriteSeriesId())
             .setIsTableRecreated(isUndone)
-            .setDiscardsOwnWrites(isNamedForRerun())
+            .setPrecedesRemoval(target.streamLaterRemovals().findAny().isPresent())
+            .setDiscardsOwnWrites(statement.awaitsRerun())
             .putAllContentIdsByInput(inputs.deriveDefiningInputIds(committed));
     RepeatedWrite previous = committed.getSubmission().getRepeatedWrite();
     if (!isUndone
@@ -347,15 +346,20 @@ final class RepetitionRules {
           previous.hasFirstSnapshotId() ? previous.getFirstSnapshotId() : previous.getSnapshotId());
       repetition.setWriteSeriesId(previous.getWriteSeriesId());
     }
-    if (committed.getCatalogChange().getIsBlindOverwrite() && !isUndone && !isNamedForRerun()) {
-      repetition.addAllPrecedingRunKeys(target.listPrecedingRunKeysSince(committed));
+    if (committed.getCatalogChange().getIsBlindOverwrite()
+        && !isUndone
+        && !statement.awaitsRerun()) {
+      target
+          .streamPrecedingWritersSince(committed)
+          .forEach(writer -> repetition.addPrecedingRunKeys(writer.record.getRunKey()));
     }
     PlanRecord plan = inputs.plan();
     boolean advancesClock =
-        (isNamedForRerun() || isDependentOfRerun())
-            && target.isRemovedByStatement()
-            && plan != null
-            && plan.getWrite().getReadsClock();
+        target.isRemovedByStatement()
+            && (inputs.hasOtherClock(committed)
+                || (statement.precedesRerun(committed)
+                    && plan != null
+                    && plan.getWrite().getReadsClock()));
     repetition.setClockKey(
         advancesClock
             ? LoggedRun.getOrderKey(statement.run.logged.getRecord())
@@ -387,7 +391,9 @@ final class RepetitionRules {
 
   /** Decides for a write that must not run again. */
   private Decision retainWrite(QuerySummary committed) {
-    if (keepsWrites() || (hasSameText(committed) && listOutdatedInputs(committed).isEmpty())) {
+    boolean isInterrupted = !record.getKeepsExisting() && target.followsInterruptedRerun(committed);
+    if (keepsWrites()
+        || (hasSameText(committed) && listOutdatedInputs(committed).isEmpty() && !isInterrupted)) {
       return new Reuse(committed, listReportedInputs(committed));
     }
     WaybillException error = inputs.planningError();
@@ -395,6 +401,8 @@ final class RepetitionRules {
     String difference;
     if (!hasSameText(committed)) {
       difference = "with another text or other parameters";
+    } else if (isInterrupted) {
+      difference = "and a rerun of its file has since ended before this statement";
     } else if (isChanged(committed)) {
       difference = "and these inputs have since changed: " + names;
     } else if (error == null) {
@@ -411,30 +419,10 @@ final class RepetitionRules {
                 committed.getCatalogChange().getName(),
                 QueryRecords.getQueryId(committed),
                 difference,
-                describeRemedy(committed)));
-  }
-
-  private String describeRemedy(QuerySummary committed) {
-    if (!isChanged(committed) || !canRepeat(committed) || discardsForeignWrites(committed)) {
-      return "another run id"
-          + findObstacle(committed).map(". It cannot run again, because "::concat).orElse("");
-    }
-    List<ActiveStatement> rowChanges =
-        committed.getCatalogChange().getIsBlindOverwrite()
-            ? target.listLaterRowChanges()
-            : List.of();
-    return "--rerun %s to run the statement again%s"
-        .formatted(
-            record.getName(),
-            rowChanges.isEmpty()
-                ? ""
-                : rowChanges.stream()
-                    .map(later -> later.record.getName())
-                    .collect(
-                        Collectors.joining(
-                            ", ",
-                            ". These later modifications apply to its new rows only if --rerun names them too: ",
-                            "")));
+                discardsForeignWrites(committed)
+                        || (statement.isInNamedFile() && !isChanged(committed))
+                    ? "another run id"
+                    : "--rerun %s to run its file again".formatted(Scripts.getFileName(record))));
   }
 
   private boolean canRepeat(QuerySummary committed) {
@@ -469,14 +457,6 @@ final class RepetitionRules {
 
   private boolean keepsWrites() {
     return statement.run.logged.getRecord().getKeepsWrites();
-  }
-
-  private boolean isNamedForRerun() {
-    return record.getRerun() == RunStatement.Rerun.NAMED;
-  }
-
-  private boolean isDependentOfRerun() {
-    return record.getRerun() == RunStatement.Rerun.DEPENDENT;
   }
 
   private boolean hasSameText(QuerySummary committed) {
@@ -517,9 +497,7 @@ final class RepetitionRules {
     return Streams.concat(
             listOutdatedInputs(committed).stream(),
             inputs.compareInputs(committed).keySet().stream(),
-            Stream.of(target.getName())
-                .filter(_ ->
-                    target.isOverwrittenSince(committed) || target.missesRepeatedRows(committed)))
+            Stream.of(target.getName()).filter(_ -> target.followsRepeatedWrite(committed)))
         .distinct()
         .sorted()
         .toList();

@@ -8,6 +8,7 @@ import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.ParameterValue;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.record.RunStatement;
+import dev.waybill.coordinator.record.RunStatementOrBuilder;
 import dev.waybill.sql.frontend.SessionStatements;
 import dev.waybill.sql.frontend.SqlFrontend;
 import dev.waybill.sql.frontend.parser.SparkRewrites;
@@ -69,7 +70,13 @@ final class Scripts {
     return getFileName(left).equals(getFileName(right));
   }
 
-  private static String getFileName(RunStatement statement) {
+  /** Returns whether {@code --rerun} names the file of {@code statement}. */
+  static boolean isInNamedFile(RunStatementOrBuilder statement) {
+    return statement.getRerun() == RunStatement.Rerun.NAMED
+        || statement.getRerun() == RunStatement.Rerun.IN_NAMED_FILE;
+  }
+
+  static String getFileName(RunStatement statement) {
     return statement.getName().replaceFirst("#\\d+$", "");
   }
 

@@ -44,15 +44,19 @@ final class StatementResolver {
       startQuery(getUnkeyedQueryId(), statement.submission.toBuilder());
     } else {
       addCallbacks(
-          statement
-              .run
-              .commits
-              .loadCommits(context, queries, statement)
+          chooseRerunKeys()
+              .thenCompose(_ -> statement.run.commits.loadCommits(context, queries, statement))
               .thenCompose(
                   _ -> new StatementHistory(context.state(), queries, statement).findQueries()),
           this::planInputs,
           this::handleLookupFailure);
     }
+  }
+
+  private CompletableFuture<Void> chooseRerunKeys() {
+    return statement.run.isRerun
+        ? RepetitionPreview.getOrStart(context, queries, statement).completion
+        : CompletableFuture.completedFuture(null);
   }
 
   private void handleLookupFailure(WaybillException error) {

@@ -1,5 +1,7 @@
 package dev.waybill.coordinator.run;
 
+import static dev.waybill.coordinator.run.RerunKeys.getOrderKey;
+
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
@@ -7,17 +9,13 @@ import dev.waybill.common.id.RunId;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.QuerySummary;
-import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryRecords;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,6 +75,12 @@ final class WriteTarget {
         table, statement.record.getRunKey(), statement.getPrincipal());
   }
 
+  /** Returns whether the statement is a RENAME whose source this run has not created. */
+  boolean lacksOwnSource() {
+    return !statement.record.getSourceName().isEmpty()
+        && (source == null || !isCreatedByRun(source));
+  }
+
   /** Returns whether the entry is, or was computed from, the table of {@code write}. */
   boolean containsWrite(QuerySummary write) {
     return entry != null && Catalog.listVersions(entry).contains(Catalog.getCreatorId(write));
@@ -90,11 +94,7 @@ final class WriteTarget {
     if (containsWrite(creation)) {
       return false;
     }
-    return statement
-        .run
-        .streamChanges(getName())
-        .filter(later ->
-            later.index > statement.index && removesName(later) && !later.record.getKeepsExisting())
+    return streamLaterRemovals()
         .min(Comparator.comparingInt(later -> later.index))
         .map(removal ->
             removal.record.getSourceName().equals(getName())
@@ -102,6 +102,17 @@ final class WriteTarget {
         .orElse(
             entry == null
                 || entry.getCreationTimeMillis() < creation.getSubmission().getTimeMillis());
+  }
+
+  /** Returns the later statements that drop, rename or replace this name, committed or not. */
+  Stream<ActiveStatement> streamLaterRemovals() {
+    return statement
+        .run
+        .streamChanges(getName())
+        .filter(later ->
+            later.index > statement.index
+                && removesName(later)
+                && !later.record.getKeepsExisting());
   }
 
   boolean isCreatedOutsideRun(QuerySummary write) {
@@ -120,6 +131,9 @@ final class WriteTarget {
           && isCreatedAfter(table, creator.get().lastCommit, write);
     }
     CatalogChange change = write.getCatalogChange();
+    if (write.getSubmission().getRepeatedWrite().getPrecedesRemoval()) {
+      return false;
+    }
     return change.getIsDrop()
         ? listRunKeys(table).contains(change.getDroppedRunKey())
         : isLaterExecution(table, change.getBaseQueryId());
@@ -140,6 +154,17 @@ final class WriteTarget {
         || containsWrite(write)
         || isUndone(write)) {
       return false;
+    } else if (statement.awaitsRerun()
+        && statement
+            .run
+            .streamChanges(getName())
+            .anyMatch(other -> other != statement && removesName(other) && other.awaitsRerun())) {
+      boolean isNameInUse =
+          statement.record.getWrite().getKind() == TableWrite.Kind.CREATE
+              && entry != null
+              && !entry.getOriginRunKey().equals(statement.record.getRunKey())
+              && !write.getCatalogChange().getReplacesExisting();
+      return isRemovedByStatement() ? isNameInUse : isRemovedLater();
     } else if (!isRemovedByStatement()) {
       return isRemovedLater() || (entry != null && isCreatedByRun(entry));
     } else if (entry == null) {
@@ -172,75 +197,39 @@ final class WriteTarget {
    */
   Optional<ActiveStatement> findOvertakingWrite(QuerySummary write) {
     return streamLaterWrites()
-        .filter(later -> {
-          QuerySummary laterWrite = Objects.requireNonNull(later.lastCommit);
-          return containsWrite(laterWrite)
-              && !statement.record.getWrite().getKeepsRows()
-              && !later.record.getWrite().getKeepsRows()
-              && !(isAppend(statement, write) && isAppend(later, laterWrite));
-        })
+        .filter(later ->
+            containsWrite(Objects.requireNonNull(later.lastCommit)) && !commutesWith(write, later))
         .findFirst();
   }
 
-  /** Returns the later committed modifications that read this table. */
-  List<ActiveStatement> listLaterRowChanges() {
-    return streamLaterWrites().filter(WriteTarget::readsOwnTable).toList();
+  /** Returns whether a later committed modification has read this table. */
+  boolean hasLaterRowChange() {
+    return streamLaterWrites().anyMatch(WriteTarget::readsOwnTable);
   }
 
   /**
-   * Returns whether {@code write} read its table, and a preceding overwrite has executed again
-   * since.
+   * Returns whether a preceding modification has executed again since {@code write}, and their
+   * order matters.
    */
-  boolean isOverwrittenSince(QuerySummary write) {
-    return readsOwnTable(statement)
-        && write.getCatalogChange().getIsInPlace()
-        && statement.run.getWriters(getName()).stream()
-            .takeWhile(writer -> writer.index < statement.index)
-            .flatMap(writer -> Stream.ofNullable(writer.lastCommit))
-            .map(QuerySummary::getCatalogChange)
-            .anyMatch(change ->
-                change.getIsBlindOverwrite()
-                    && change.getBaseQueryId().equals(write.getCatalogChange().getBaseQueryId())
-                    && change.getState().getSequenceNumber()
-                        > write.getCatalogChange().getState().getSequenceNumber());
+  boolean followsRepeatedWrite(QuerySummary write) {
+    return streamPrecedingWritersSince(write)
+        .filter(writer -> !removesName(writer) && !removesName(statement))
+        .anyMatch(writer -> {
+          QuerySummary repeated = Objects.requireNonNull(writer.lastCommit);
+          return repeated.getSubmission().hasRepeatedWrite()
+              && !commutesWith(write, writer)
+              && !(write.getCatalogChange().getIsBlindOverwrite()
+                  && repeated.getCatalogChange().getIsBlindOverwrite());
+        });
   }
 
-  /**
-   * Returns whether {@code write} may remove rows, and a preceding modification has executed again
-   * since.
-   */
-  boolean missesRepeatedRows(QuerySummary write) {
-    return (statement.record.getWrite().getChangesSelectedRows() || mayOmitRows(write))
-        && statement.run.getWriters(getName()).stream()
-            .takeWhile(writer -> writer.index < statement.index)
-            .filter(writer -> !removesName(writer) && !writer.record.getWrite().getKeepsRows())
-            .flatMap(writer -> Stream.ofNullable(writer.lastCommit))
-            .anyMatch(commit ->
-                commit.getSubmission().hasRepeatedWrite()
-                    && getOrderKey(commit) > getOrderKey(write));
-  }
-
-  /** Returns whether no other statement of the run has changed the rows since {@code write}. */
-  boolean isLatestWriteOfRun(QuerySummary write) {
-    return listPrecedingRunKeysSince(write).isEmpty()
-        && streamLaterWrites().allMatch(later -> later.record.getWrite().getKeepsRows());
-  }
-
-  /** Returns whether a later modification reads this table, also through created tables. */
-  boolean isInputOfLaterModification() {
-    Set<String> derivedNames = new HashSet<>(Set.of(getName()));
-    List<ActiveStatement> statements = statement.run.statements;
-    for (ActiveStatement later : statements.subList(statement.index + 1, statements.size())) {
-      if (later.record.hasWrite()
-          && !later.record.getWrite().getKeepsRows()
-          && !Collections.disjoint(derivedNames, later.record.getReadNamesList())) {
-        if (!removesName(later)) {
-          return true;
-        }
-        derivedNames.add(later.record.getWrite().getName());
-      }
-    }
-    return false;
+  /** Returns whether a rerun of the file has written this table, and ended before the statement. */
+  boolean followsInterruptedRerun(QuerySummary write) {
+    return streamPrecedingWritersSince(write)
+        .filter(writer -> Scripts.isSameFile(writer.record, statement.record))
+        .anyMatch(writer ->
+            Objects.requireNonNull(writer.lastCommit).getSubmission().getRerunKey()
+                > getOrderKey(write));
   }
 
   boolean isQueryOfStatement(String queryId) {
@@ -248,60 +237,19 @@ final class WriteTarget {
         .anyMatch(generation -> statement.deriveQueryId(generation).value().equals(queryId));
   }
 
-  /** Returns the run keys of the preceding writers that have committed since {@code write}. */
-  List<String> listPrecedingRunKeysSince(QuerySummary write) {
+  /** Returns the preceding writers that have committed since {@code write}. */
+  Stream<ActiveStatement> streamPrecedingWritersSince(QuerySummary write) {
     return statement.run.getWriters(getName()).stream()
         .takeWhile(writer -> writer.index < statement.index)
         .filter(writer ->
-            writer.lastCommit != null && getOrderKey(writer.lastCommit) > getOrderKey(write))
-        .map(writer -> writer.record.getRunKey())
-        .toList();
+            writer.lastCommit != null && getOrderKey(writer.lastCommit) > getOrderKey(write));
   }
 
-  /**
-   * Returns the preceding overwrites and row changes that have not executed again since {@code
-   * write}.
-   */
-  Stream<ActiveStatement> streamPrecedingRemovals(QuerySummary write) {
-    return statement.run.getWriters(getName()).stream()
-        .takeWhile(writer -> writer.index < statement.index)
-        .filter(writer ->
-            writer.lastCommit != null
-                && getOrderKey(writer.lastCommit) <= getOrderKey(write)
-                && (removesRows(writer, writer.lastCommit)
-                    || mayOmitRows(writer.lastCommit)
-                    || (writer.lastCommit.hasCatalogChange()
-                        && (isStagedRewrite(writer) || replacesTable(writer, writer.lastCommit)))));
-  }
-
-  /** Returns whether {@code writer} is a CREATE OR REPLACE, or creates the table after its DROP. */
-  private boolean replacesTable(ActiveStatement writer, QuerySummary write) {
-    return writer.record.getWrite().getKind() == TableWrite.Kind.CREATE
-        && (write.getCatalogChange().getReplacesExisting()
-            || statement.run.getWriters(getName()).stream()
-                .takeWhile(earlier -> earlier.index < writer.index)
-                .anyMatch(earlier -> earlier.record.getWrite().getKind() == TableWrite.Kind.DROP));
-  }
-
-  /**
-   * Returns whether {@code writer} replaces this table by one that the run has computed from it.
-   */
-  private boolean isStagedRewrite(ActiveStatement writer) {
-    if (writer.record.getWrite().getKind() != TableWrite.Kind.CREATE) {
-      return false;
-    }
-    Set<String> inputNames = new HashSet<>(listInputNames(writer));
-    for (ActiveStatement earlier : statement.run.statements.subList(0, writer.index).reversed()) {
-      if (inputNames.contains(earlier.record.getWrite().getName())) {
-        inputNames.addAll(listInputNames(earlier));
-      }
-    }
-    return inputNames.contains(getName());
-  }
-
-  private static List<String> listInputNames(ActiveStatement writer) {
-    String sourceName = writer.record.getSourceName();
-    return sourceName.isEmpty() ? writer.record.getReadNamesList() : List.of(sourceName);
+  private boolean commutesWith(QuerySummary write, ActiveStatement other) {
+    return statement.record.getWrite().getKeepsRows()
+        || other.record.getWrite().getKeepsRows()
+        || (isAppend(statement, write)
+            && isAppend(other, Objects.requireNonNull(other.lastCommit)));
   }
 
   private Stream<ActiveStatement> streamLaterWrites() {
@@ -370,12 +318,7 @@ final class WriteTarget {
             || catalog.findEntryCreatedBy(new QueryId(table.getQueryId())).isEmpty();
   }
 
-  private static long getOrderKey(QuerySummary write) {
-    Submission submission = write.getSubmission();
-    return submission.getOrderKey() > 0 ? submission.getOrderKey() : submission.getTimeMillis();
-  }
-
-  private static boolean removesName(ActiveStatement writer) {
+  static boolean removesName(ActiveStatement writer) {
     TableWrite.Kind kind = writer.record.getWrite().getKind();
     return writer.record.hasWrite()
         && (kind == TableWrite.Kind.CREATE || kind == TableWrite.Kind.DROP);
@@ -387,23 +330,7 @@ final class WriteTarget {
         || writer.record.getReadNamesList().contains(write.getName());
   }
 
-  static boolean removesRows(ActiveStatement writer, QuerySummary write) {
-    return writer.record.getWrite().getChangesSelectedRows()
-        || write.getCatalogChange().getIsBlindOverwrite();
-  }
-
-  /** Before format version 4, a CREATE that read its table did not record which rows it kept. */
-  static boolean mayOmitRows(QuerySummary write) {
-    CatalogChange change = write.getCatalogChange();
-    return change.hasKeepsAllRows()
-        ? !change.getKeepsAllRows()
-        : !change.getIsInPlace()
-            && !change.getIsDrop()
-            && !change.getBaseQueryId().isEmpty()
-            && change.getSourceName().isEmpty();
-  }
-
-  static boolean isAppend(ActiveStatement writer, QuerySummary write) {
+  private static boolean isAppend(ActiveStatement writer, QuerySummary write) {
     CatalogChange change = write.getCatalogChange();
     return change.getIsInPlace() && !change.getIsBlindOverwrite() && !readsOwnTable(writer);
   }

@@ -53,6 +53,7 @@ final class WrittenVersions {
     }
     return outcome.setWrittenVersion(
         summary.getCatalogChange().getName().equals(write.getName())
+                && !(previous.getIsObserved() && precedesRerunOfTable(statement, summary))
             ? findReusedVersion(summary, catalog, previous)
             : catalog.observeVersion(write.getName()));
   }
@@ -77,6 +78,18 @@ final class WrittenVersions {
     boolean staysDropped =
         outcome.getIsSkipped() && !current.getIsObserved() && previous.getIsDropped();
     return isPassedOn || staysDropped ? previous : current;
+  }
+
+  /** The statements of a rerun read the current version of the tables that it writes afterwards. */
+  private static boolean precedesRerunOfTable(ActiveStatement statement, QuerySummary write) {
+    long orderKey = RerunKeys.getOrderKey(write);
+    return statement.run.getWriters(statement.record.getWrite().getName()).stream()
+        .filter(later -> later.index > statement.index && !later.record.getWrite().getKeepsRows())
+        .anyMatch(later ->
+            later.lastCommit != null
+                && !later.record.getKeepsExisting()
+                && (later.awaitsRerun()
+                    || later.lastCommit.getSubmission().getRerunKey() > orderKey));
   }
 
   /** The entry of an external table may precede a CREATE of unknown outcome, and proves nothing. */

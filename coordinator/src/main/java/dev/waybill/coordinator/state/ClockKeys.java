@@ -1,8 +1,9 @@
 package dev.waybill.coordinator.state;
 
 /**
- * A content id has the suffix {@code @KEY} if its rows derive from the rerun of a CREATE that uses
- * {@code now()}. KEY is the order key of the latest such submission.
+ * A content id has the suffix {@code @KEY} if its table derives from a repeated CREATE that read
+ * the same rows, but with another {@code now()} or an added column. KEY is the order key of the
+ * latest such submission.
  */
 public final class ClockKeys {
   private ClockKeys() {}

@@ -125,6 +125,9 @@ public final class QueryRecords {
       if (original.hasWrite()) {
         submission.setWrite(original.getWrite());
       }
+      if (original.hasRerunKey()) {
+        submission.setRerunKey(original.getRerunKey());
+      }
       if (original.hasRepeatedWrite()) {
         submission.setRepeatedWrite(original.getRepeatedWrite());
       }

@@ -7,7 +7,6 @@ import dev.waybill.storage.table.TableVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,17 +39,12 @@ final class ChangeStager {
   private final TaskFiles files;
   private final CommitRequest request;
 
-  /** Further entries for the summary of the new snapshot. */
-  private final Map<String, String> summary;
-
   /** The paths of the files that are deleted once the commit is durable. */
   private final Set<String> obsoletePaths = ConcurrentHashMap.newKeySet();
 
   private long affectedRowCount;
 
-  ChangeStager(
-      StagedTable staged, TaskFiles files, CommitRequest request, Map<String, String> summary) {
-    this.summary = summary;
+  ChangeStager(StagedTable staged, TaskFiles files, CommitRequest request) {
     this.staged = staged;
     this.files = files;
     this.request = request;
@@ -221,7 +215,6 @@ final class ChangeStager {
     CommitIds.markSnapshot(update, request.submission(), affectedRowCount);
     LaterWrites.recordOwner(update, request.submission());
     HistoryGaps.recordCluster(update, request);
-    summary.forEach(update::set);
     update.commit();
   }
 

@@ -32,7 +32,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.iceberg.Snapshot;
@@ -242,7 +241,7 @@ public final class IcebergCommitter implements TableCommitter {
       TaskFiles files) {
     CatalogChange catalogChange = request.plan().getCatalogChange();
     String resultUri = tables.getRootUri(request.submission().getQueryId());
-    var stager = new ChangeStager(staged, files, request, describeRewrite(request));
+    var stager = new ChangeStager(staged, files, request);
     if (!stager.tryStageChange(change)) {
       return Conflict.INVALID_FILES;
     }
@@ -274,23 +273,6 @@ public final class IcebergCommitter implements TableCommitter {
     }
     return new Pending(
         attempt.setQueryId(request.submission().getQueryId()).setOutcome(outcome).build());
-  }
-
-  /** Returns no summary entries unless {@code request} is a CREATE that reads its table. */
-  private Map<String, String> describeRewrite(CommitRequest request) {
-    WritePlan write = request.plan().getWrite();
-    if (!write.hasRowCopy()) {
-      return Map.of();
-    }
-    return WriteHistory.describeRewrite(
-        write,
-        Optional.ofNullable(request.entry())
-            .filter(entry -> entry.hasTable() && entry.hasState())
-            .flatMap(entry -> tables.loadTable(entry.getName(), entry))
-            .map(table ->
-                LaterWrites.listSnapshotsAfter(
-                    new StagedTable(table, "").getTable(), TableVersion.NO_SNAPSHOT_ID))
-            .orElse(List.of()));
   }
 
   /** Returns the outcome of a statement that a delayed request or a copy of the store committed. */

@@ -14,7 +14,7 @@ import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RepeatedWrite;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableState;
-import dev.waybill.coordinator.record.WritePlan;
+import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.stage.TableChange;
@@ -163,13 +163,21 @@ final class LaterWrites {
     boolean hasEarlierWrite = reachesSnapshot(table, laterSnapshots, earlierId);
     if (table.currentSnapshot() == null
         || laterSnapshots.stream()
-            .anyMatch(snapshot -> !isCompaction(snapshot) && !isOwn(snapshot, submission))) {
-      throw hasEarlierWrite
+            .anyMatch(snapshot ->
+                !MaintenanceSnapshots.keepsRows(snapshot) && !isOwn(snapshot, submission))) {
+      throw hasEarlierWrite || submission.getWrite().getKind() == TableWrite.Kind.MODIFY
           ? createError(submission, "another writer has since changed the table", false)
           : Catalog.createForeignTableError(submission.getWrite().getName());
-    } else if (!hasEarlierWrite && !reachesCreation(laterSnapshots)) {
+    } else if (!hasEarlierWrite
+        && !(reachesCreation(laterSnapshots) && mayStartHistory(submission))) {
       throw createMissingHistoryError(submission);
     }
+  }
+
+  /** A built-in table's history also starts at a CREATE that copied other writers' rows. */
+  private static boolean mayStartHistory(Submission submission) {
+    return submission.getWrite().getKind() != TableWrite.Kind.MODIFY
+        || submission.getRepeatedWrite().getIsTableRecreated();
   }
 
   /**
@@ -228,49 +236,18 @@ final class LaterWrites {
   }
 
   /**
-   * Throws if a repeated CREATE that reads its table may not copy the rows that another writer has
-   * written since, or may insert those that it has deleted.
+   * Throws if a repeated CREATE that reads its table would replace another writer's later change.
    */
   static void verifyRewrite(
       TableLoader tables, Submission submission, PlanRecord plan, @Nullable CatalogEntry entry) {
-    WritePlan write = plan.getWrite();
-    if (!submission.hasRepeatedWrite()
-        || !write.hasRowCopy()
-        || hasNoForeignWrites(submission, entry)
-        || (entry != null && isOwnLegacyTable(entry, submission))) {
-      return;
-    }
-    Optional<TargetTable> current = tables.loadTable(plan.getCatalogChange().getName(), entry);
-    if (current.isEmpty()) {
-      return;
-    }
-    Table table = new StagedTable(current.get(), "").getTable();
-    RepeatedWrite repetition = submission.getRepeatedWrite();
-    long firstSnapshotId = getFirstSnapshotId(repetition);
-    List<Snapshot> history = listSnapshotsAfter(table, TableVersion.NO_SNAPSHOT_ID);
-    boolean copiesAllRows = write.getRowCopy() == WritePlan.RowCopy.ALL_ROWS;
-    // Earlier releases kept no history of a built-in table, and permitted such an append.
-    boolean acceptsUnknownWrites =
-        copiesAllRows
-            && !plan.getCatalogChange().getIsExternal()
-            && repetition.getWriteSeriesId().isEmpty();
-    for (WriteHistory.Write later : WriteHistory.listWrites(history)) {
-      if (later.snapshotId() == firstSnapshotId) {
-        return;
-      } else if (later.isOwnedBy(submission) || later.isDisjointFrom(write)) {
-        continue;
-      } else if (later.effect() == WriteHistory.Effect.UNKNOWN && !acceptsUnknownWrites) {
-        throw createMissingHistoryError(submission);
-      } else if (!copiesAllRows) {
-        throw createError(
-            submission, "it may not copy the rows that another writer has since changed", false);
-      } else if (later.effect() == WriteHistory.Effect.REMOVAL) {
-        throw createError(
-            submission, "it may insert rows that another writer has since deleted", false);
-      }
-    }
-    if (!acceptsUnknownWrites && !(repetition.getIsTableRecreated() && reachesCreation(history))) {
-      throw createMissingHistoryError(submission);
+    if (submission.hasRepeatedWrite()
+        && submission.getWrite().getKind() == TableWrite.Kind.MODIFY
+        && !hasNoForeignWrites(submission, entry)
+        && !(entry != null && isOwnLegacyTable(entry, submission))) {
+      tables
+          .loadTable(plan.getCatalogChange().getName(), entry)
+          .ifPresent(
+              table -> verifyTableRemoval(new StagedTable(table, "").getTable(), submission));
     }
   }
 

@@ -40,7 +40,7 @@ public final class MaintenanceSnapshots {
   }
 
   /** Other engines may omit the counts from the summary of an append. */
-  private static boolean keepsRows(Snapshot snapshot) {
+  static boolean keepsRows(Snapshot snapshot) {
     return DataOperations.REPLACE.equals(snapshot.operation())
         || (DataOperations.APPEND.equals(snapshot.operation())
             && LaterWrites.getSummary(snapshot).containsKey(SnapshotSummary.TOTAL_DATA_FILES_PROP)

@@ -4,7 +4,6 @@ import dev.waybill.common.type.Field;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.plan.stage.TableRows;
-import dev.waybill.sql.frontend.binder.MergeInserts;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.List;
 import java.util.Map;
@@ -32,13 +31,8 @@ public sealed interface AnalyzedStatement {
    */
   record Write(String name, TableChange change, @Nullable Input input)
       implements AnalyzedStatement {
-    /**
-     * The query that feeds the table writer, and the layout of its rows.
-     *
-     * @param mayAccumulate whether an assigned value may be computed from an assigned column
-     */
-    public record Input(
-        Query query, TableRows rows, List<MergeInserts> mergeInserts, boolean mayAccumulate) {}
+    /** The query that feeds the table writer, and the layout of its rows. */
+    public record Input(Query query, TableRows rows) {}
   }
 
   /** {@code EXPLAIN} of a modification. */

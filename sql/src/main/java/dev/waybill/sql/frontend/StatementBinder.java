@@ -146,11 +146,7 @@ final class StatementBinder {
         write.change(),
         input == null
             ? null
-            : new AnalyzedStatement.Write.Input(
-                createQuery(input.query()),
-                input.rows(),
-                input.mergeInserts(),
-                input.mayAccumulate()));
+            : new AnalyzedStatement.Write.Input(createQuery(input.query()), input.rows()));
   }
 
   private static Query createQuery(RootQueryBinder.BoundQuery query) {

@@ -230,8 +230,11 @@ class RepeatedRunTest extends RunFixture {
 
   @Test
   void rerunsAModificationOncePerInputSnapshotAndKeepsLaterWrites() {
-    String[] pipeline = {APPEND, "report: SELECT count(*) FROM history"};
-    runForDay("monday", 1, pipeline);
+    String[] pipeline = {
+      "append: INSERT INTO history SELECT v FROM feed WHERE day = :day",
+      "report: SELECT count(*) FROM history"
+    };
+    rerunStatements("monday", List.of("append"), pipeline);
     writeValue("feed/day=2/a", 2);
     runForDay("tuesday", 2, pipeline);
 
@@ -241,7 +244,7 @@ class RepeatedRunTest extends RunFixture {
     assertThat(describeOutcomes(rerunStatements("monday", List.of("Append.sql"), pipeline)))
         .containsExactly("append executed", "report executed");
     assertThat(describeOutcomes(rerunStatements("monday", List.of("append"), pipeline)))
-        .containsExactly("append reused", "report executed");
+        .containsExactly("append reused", "report reused");
     assertThat(readValue(runForDay("monday", 1, pipeline), "report")).isEqualTo(5L);
   }
 

@@ -1,5 +1,6 @@
 package dev.waybill.testing.store;
 
+import static dev.waybill.testing.TestFiles.copyDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,11 +25,9 @@ import dev.waybill.coordinator.state.QueryArchive;
 import dev.waybill.server.SavedResults;
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
-import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.writer.ParquetConcatenator;
 import dev.waybill.storage.writer.ParquetPartStream;
 import dev.waybill.testing.EmbeddedCluster;
-import dev.waybill.testing.Polling;
 import dev.waybill.testing.ResultFiles;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
@@ -36,15 +35,14 @@ import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -247,71 +245,6 @@ class StoreCompatibilityTest {
   }
 
   /**
-   * The store has the plans of an UPDATE in Iceberg format 3, a CREATE TABLE AS, and an INSERT into
-   * a table with the rules of Spark's Parquet tables.
-   */
-  @Test
-  void finishesTheWritesOfVersion3Once(@TempDir Path directory, @TempDir Path dataDirectory)
-      throws IOException {
-    copyDirectory(
-        Path.of("src/test/resources/stores/version-3-unfinished"), directory.resolve("store"));
-    try (var cluster = new EmbeddedCluster(directory, dataDirectory, 1, 1, 512L << 20)) {
-      for (String queryId :
-          List.of(
-              "23dda0f9d4604ec955a2d74b", "2a3b327032e16fd6a45afd52", "b27c2515173d8061b7f046b7")) {
-        assertThat(
-                cluster
-                    .getService()
-                    .awaitQuery(new QueryId(queryId), Duration.ofMinutes(2))
-                    .state())
-            .isEqualTo(QueryState.SUCCEEDED);
-      }
-
-      assertThat(cluster.queryRows("FROM counters UNION ALL FROM rates ORDER BY v", Map.of()))
-          .hasToString("[[0], [5], [11]]");
-      assertThat(cluster.queryRows("FROM parcels ORDER BY id", Map.of()))
-          .hasToString("[[1, Oslo], [2, ]]");
-    }
-  }
-
-  /** In version 3, the result of a CREATE TABLE AS consists of the table's first files. */
-  @ParameterizedTest
-  @CsvSource({
-    "FROM parcels, true",
-    "OPTIMIZE parcels; VACUUM parcels RETAIN 0 DAYS, false",
-    "CREATE OR REPLACE TABLE parcels AS FROM parcels, false"
-  })
-  void keepsTheResultOfACreateOfVersion3UntilItsDeletion(
-      String statements,
-      boolean isUsedByTable,
-      @TempDir Path directory,
-      @TempDir Path dataDirectory)
-      throws IOException {
-    copyDirectory(Path.of("src/test/resources/stores/version-3"), directory.resolve("store"));
-    var creationId = new QueryId("f624e7382fb4bf0a318824b2");
-    Path firstManifests =
-        directory.resolve("store/results/" + creationId + "/metadata/2d299181f74cef2dff59facd");
-    try (var cluster = new EmbeddedCluster(directory, dataDirectory, 1, 1, 512L << 20)) {
-      List<Path> files = cluster.getResultFiles(cluster.getService().getQuery(creationId));
-      Stream.of(statements.split(";", -1)).forEach(sql -> cluster.runQuery(sql, Map.of()));
-      Polling.waitUntil(
-          "the cleanup has deleted the first snapshot",
-          () ->
-              isUsedByTable
-                  || ObjectStores.open(firstManifests.toString()).listChildren("").size() <= 1);
-      assertThat(ResultFiles.readRows(files)).hasSize(4);
-
-      cluster.getService().deleteQuery(creationId);
-
-      Polling.waitUntil(
-          "only the table's files remain",
-          () -> files.stream().allMatch(file -> Files.exists(file) == isUsedByTable));
-      assertThat(cluster.queryRows("SELECT id FROM parcels ORDER BY id", Map.of()))
-          .hasToString("[[0], [2], [3], [10]]");
-    }
-  }
-
-  /**
    * The store has a zero-padded column, a struct with a TIME, a VOID column and an insert by
    * night-1.
    */
@@ -341,24 +274,29 @@ class StoreCompatibilityTest {
   }
 
   /**
-   * The store has an archived tombstone and the run night-1, whose MERGE may repeat without its
-   * DELETE only because its commit has {@code is_idempotent}.
+   * The store has an archived tombstone and the run night-1. Its commits do not show whether the
+   * same command made them, so its rerun requires a change.
    */
   @Test
-  void rerunsAnIdempotentWriteOfVersion5(@TempDir Path directory, @TempDir Path dataDirectory)
+  void rerunsAFileOfVersion5OnlyAfterAChange(@TempDir Path directory, @TempDir Path dataDirectory)
       throws IOException {
     copyDirectory(Path.of("src/test/resources/stores/version-5"), directory.resolve("store"));
-    RunRequest request =
-        TestRuns.createRequest(
-                "night-1",
-                "load: DELETE FROM parcels WHERE v > 0; MERGE INTO parcels USING feed USING (v) WHEN NOT MATCHED THEN INSERT *")
-            .withRepetition(new RunRequest.Repetition(false, List.of("load")));
+    Supplier<RunRequest> requests =
+        () ->
+            TestRuns.createRequest(
+                    "night-1",
+                    "load: DELETE FROM parcels WHERE v > 0; MERGE INTO parcels USING feed USING (v) WHEN NOT MATCHED THEN INSERT *")
+                .withRepetition(new RunRequest.Repetition(false, List.of("load")));
 
     try (var cluster = new EmbeddedCluster(directory, dataDirectory, 1, 1, 512L << 20)) {
+      assertThat(
+              TestRuns.describeOutcomes(TestRuns.executeRun(cluster.getService(), requests.get())))
+          .containsExactly("load#1 reused", "load reused");
       cluster.runQuery("INSERT INTO feed VALUES (2)", Map.of());
 
-      assertThat(TestRuns.describeOutcomes(TestRuns.executeRun(cluster.getService(), request)))
-          .containsExactly("load#1 reused", "load executed");
+      assertThat(
+              TestRuns.describeOutcomes(TestRuns.executeRun(cluster.getService(), requests.get())))
+          .containsExactly("load#1 executed", "load executed");
       assertThat(cluster.queryRows("FROM parcels ORDER BY v", Map.of()))
           .hasToString("[[0], [1], [2]]");
     }
@@ -399,13 +337,5 @@ class StoreCompatibilityTest {
       concatenator.finishFile();
     }
     return ResultFiles.readRows(List.of(download));
-  }
-
-  static void copyDirectory(Path source, Path target) throws IOException {
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
-      }
-    }
   }
 }

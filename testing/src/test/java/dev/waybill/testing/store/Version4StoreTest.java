@@ -41,7 +41,7 @@ class Version4StoreTest {
 
   @BeforeEach
   void copyFixture() throws IOException {
-    StoreCompatibilityTest.copyDirectory(
+    dev.waybill.testing.TestFiles.copyDirectory(
         Path.of("src/test/resources/stores/version-4-unfinished"), directory.resolve("store"));
   }
 
@@ -57,7 +57,6 @@ class Version4StoreTest {
 
     assertThat(fieldNames)
         .contains(
-            "CatalogChange.keeps_all_rows",
             "CommitAttempt.tombstone_namespace",
             "LogRecord.access_request_id",
             "QuerySummary.inherited_run_millis",
@@ -72,11 +71,7 @@ class Version4StoreTest {
             "TableState.write_series_id",
             "Token.request_id",
             "UserRecord.generation",
-            "WritePlan.has_distinct_output",
-            "WritePlan.key_column_id",
-            "WritePlan.key_value_id",
-            "WritePlan.reads_clock",
-            "WritePlan.row_copy");
+            "WritePlan.reads_clock");
   }
 
   @Test

@@ -137,9 +137,9 @@ class EarlierRunIdTest extends WriteFixture {
     convertSummariesToVersion3();
     runSql("OPTIMIZE s");
 
-    runNight(1, List.of("a"), append);
-
-    ExpectedFailure.verifyOutcome(runSql("SELECT count(*) FROM t"), "[[2]]", "[[4]]");
+    assertThat(describeOutcomes(runNight(1, List.of("a"), append)))
+        .containsExactly("a WRITE_ALREADY_COMMITTED");
+    assertThat(runSql("SELECT count(*) FROM t")).isEqualTo("[[2]]");
   }
 
   private void copyVersion1Store() {
@@ -166,7 +166,7 @@ class EarlierRunIdTest extends WriteFixture {
   private void convertSummariesToVersion3() {
     stopCluster();
     editSummariesAndStart(summary -> {
-      summary.getSubmissionBuilder().clearRunOwnerId().clearOrderKey();
+      summary.getSubmissionBuilder().clearRunOwnerId().clearOrderKey().clearRerunKey();
       Map.copyOf(summary.getContentIdsByInputMap())
           .forEach((name, id) ->
               summary.putContentIdsByInput(name, InputIdentity.parseText(id).selectionId()));

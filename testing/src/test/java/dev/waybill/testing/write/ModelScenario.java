@@ -5,6 +5,7 @@ import static dev.waybill.testing.write.ModelRunGenerator.TABLES;
 import static dev.waybill.testing.write.ModelRunGenerator.chooseElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.id.RunId;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The history of one seed: submissions of a run id between late data, edits and other writers. */
@@ -215,6 +217,7 @@ final class ModelScenario {
           .isTrue();
       checkRefusals(outcomes);
     }
+    checkNamedFiles(outcomes, options);
     outcomes.forEach((index, outcome) -> {
       if (outcome.error() == null) {
         recordSuccess(index, outcome, indexes, options);
@@ -231,13 +234,29 @@ final class ModelScenario {
     return isSuccess;
   }
 
+  private void checkNamedFiles(Map<Integer, StatementInfo> outcomes, Repetition options) {
+    List<List<Integer>> namedFiles =
+        outcomes.keySet().stream()
+            .collect(Collectors.groupingBy(index -> statements.get(index).fileIndex()))
+            .values()
+            .stream()
+            .filter(
+                file -> file.stream().map(this::getName).anyMatch(options.rerunNames()::contains))
+            .toList();
+    model.startSubmission(namedFiles.stream().flatMap(List::stream).collect(Collectors.toSet()));
+    for (List<Integer> file : namedFiles) {
+      if (file.stream().allMatch(index -> outcomes.get(index).error() == null)) {
+        model.checkNamedFile(file, Maps.filterValues(outcomes, StatementInfo::isReused).keySet());
+      }
+    }
+  }
+
   private void recordSuccess(
       int index, StatementInfo outcome, List<Integer> indexes, Repetition options) {
     if (outcome.isReused()) {
       model.checkReuse(index, indexes, options.keepsWrites());
     } else {
-      boolean isNamed = options.rerunNames().contains(outcome.name());
-      model.recordExecution(index, indexes, isNamed, options.keepsWrites());
+      model.recordExecution(index, indexes, options.keepsWrites());
       deletableQueries.put(index, outcome.queryId());
     }
     if (statements.get(index).kind() == Kind.QUERY) {

@@ -49,7 +49,7 @@ abstract class RepeatedWriteContract extends WriteFixture {
     runSql("CREATE TABLE @s AS SELECT 1 AS v", "INSERT INTO @s VALUES (2)");
     runSql("CREATE TABLE @t (v INTEGER)");
     String append = "a: INSERT INTO @t SELECT v FROM @s";
-    runNight(1, append);
+    runNight(1, List.of("a"), append);
 
     for (String maintenance : List.of("OPTIMIZE @s", "ALTER TABLE @s ADD COLUMN w INTEGER")) {
       runSql(maintenance);
@@ -173,7 +173,7 @@ abstract class RepeatedWriteContract extends WriteFixture {
         "DELETE FROM @t WHERE v IN (SELECT v FROM feed)",
         "INSERT OVERWRITE @t SELECT v FROM feed"
       })
-  void keepsForeignRowsThatARepeatedRewriteCopies(String write) {
+  void keepsForeignRowsBeforeTheRerunOfARewrite(String write) {
     runSql("CREATE TABLE @t AS SELECT 100 AS v");
     String[] night = {
       "a: CREATE OR REPLACE TABLE @t AS FROM @t UNION ALL SELECT v FROM feed; " + write
@@ -188,9 +188,7 @@ abstract class RepeatedWriteContract extends WriteFixture {
     writeFeed(1, 3);
 
     assertThat(describeOutcomes(runNight(1, names, night)))
-        .containsExactly(
-            write.startsWith("DELETE") ? "a#1 executed" : "a#1 DEPENDENCY_FAILED",
-            "a WRITE_ALREADY_COMMITTED");
+        .containsExactly("a#1 WRITE_ALREADY_COMMITTED", "a DEPENDENCY_FAILED");
     assertThat(runSql("SELECT DISTINCT v FROM @t WHERE v IN (3, 77) ORDER BY v"))
         .isEqualTo("[[3], [77]]");
   }
@@ -205,13 +203,13 @@ abstract class RepeatedWriteContract extends WriteFixture {
           FROM @t WHERE v NOT IN (SELECT v FROM feed) UNION ALL | SELECT 1 | executed
           FROM @t WHERE v > 9 UNION ALL | UPDATE @t SET n = 7 | WRITE_ALREADY_COMMITTED
           FROM @t WHERE v > 9 UNION ALL | CREATE OR REPLACE TABLE @t AS FROM @t UNION ALL SELECT 9, 7 | WRITE_ALREADY_COMMITTED
-          FROM @t WHERE n <> 0 UNION ALL | CREATE OR REPLACE TABLE @t AS FROM @t WHERE n <> 7 UNION ALL SELECT 10, 7 | executed
+          FROM @t WHERE n <> 0 UNION ALL | CREATE OR REPLACE TABLE @t AS FROM @t WHERE n <> 7 UNION ALL SELECT 10, 7 | WRITE_ALREADY_COMMITTED
           FROM @t UNION | UPDATE @t SET n = 7 | WRITE_ALREADY_COMMITTED
           FROM @t UNION | INSERT INTO @t VALUES (1, 7), (1, 7) | WRITE_ALREADY_COMMITTED
-          FROM @t UNION | CREATE OR REPLACE TABLE @t AS FROM @t UNION SELECT 1, 7 | executed
-          FROM @t UNION ALL | INSERT INTO @t VALUES (1, 7) | executed
+          FROM @t UNION | CREATE OR REPLACE TABLE @t AS FROM @t UNION SELECT 1, 7 | WRITE_ALREADY_COMMITTED
+          FROM @t UNION ALL | INSERT INTO @t VALUES (1, 7) | WRITE_ALREADY_COMMITTED
           """)
-  void repeatsARewriteOnlyIfItCopiesForeignRows(
+  void repeatsARewriteOnlyWithoutAForeignWrite(
       String copy, String foreignSql, String expectedOutcome) {
     runSql("CREATE TABLE @t (v INTEGER, n INTEGER)");
     String rewrite = "a: CREATE OR REPLACE TABLE @t AS " + copy + " SELECT v, 0 FROM feed";
@@ -229,13 +227,15 @@ abstract class RepeatedWriteContract extends WriteFixture {
   @Test
   void repeatsAnOverwriteAfterTheRerunOfAPrecedingAppend() {
     runSql("CREATE TABLE @t (v INTEGER)");
-    String script = "a: INSERT INTO @t SELECT -v FROM feed; INSERT OVERWRITE @t SELECT v FROM feed";
+    String[] script = {
+      "a: INSERT INTO @t SELECT -v FROM feed", "b: INSERT OVERWRITE @t SELECT v FROM feed"
+    };
     writeFeed(1, 1);
     runNight(1, script);
     writeFeed(1, 2);
 
-    assertThat(describeOutcomes(runNight(1, List.of("a#1"), script)))
-        .containsExactly("a#1 executed", "a executed");
+    assertThat(describeOutcomes(runNight(1, List.of("a"), script)))
+        .containsExactly("a executed", "b executed");
     assertThat(runSql("FROM @t ORDER BY v")).isEqualTo("[[1], [2]]");
   }
 
@@ -305,7 +305,7 @@ abstract class RepeatedWriteContract extends WriteFixture {
   void comparesAnInputWhoseWriterIsNotSubmitted() {
     String stage = "stage: CREATE TABLE @s AS SELECT 1 AS v, 1 AS day";
     String append = "append: INSERT INTO @t FROM @s";
-    runNight(1, CREATE, stage, append);
+    runNight(1, List.of("append"), CREATE, stage, append);
     runNight(1, List.of("stage"), stage);
 
     assertThat(describeOutcomes(runNight(1, List.of("append"), append)))

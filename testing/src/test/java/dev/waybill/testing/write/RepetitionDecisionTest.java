@@ -7,7 +7,6 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementInfo;
-import dev.waybill.testing.ExpectedFailure;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,7 +60,7 @@ class RepetitionDecisionTest extends WriteFixture {
     Files.createSymbolicLink(link, mount);
     runSql("CREATE TABLE t (v INTEGER)");
     String append = "append: INSERT INTO t SELECT v FROM feed";
-    runNight(1, append);
+    runNight(1, List.of("append"), append);
     Path unmounted = Files.move(mount, directory.resolve("unmounted"));
 
     RunInfo retry =
@@ -122,20 +121,6 @@ class RepetitionDecisionTest extends WriteFixture {
     assertThat(describeOutcomes(runNight(1, List.of("a"), edited)))
         .endsWith("a WRITE_ALREADY_COMMITTED");
     assertThat(runSql("FROM staging")).isEqualTo("[[1]]");
-  }
-
-  @Test
-  void refusesAnUnnamedOverwriteBeforeARewriteRemovesItsHistory() {
-    runSql("CREATE TABLE t AS SELECT 100 AS v");
-    String script =
-        "a: CREATE OR REPLACE TABLE t AS FROM t UNION ALL SELECT v FROM feed; INSERT OVERWRITE t SELECT v FROM feed";
-    writeFeed(1, 1);
-    runNight(1, script);
-    writeFeed(1, 2);
-
-    assertThat(describeOutcomes(runNight(1, List.of("a#1"), script)))
-        .containsExactly("a#1 DEPENDENCY_FAILED", "a WRITE_ALREADY_COMMITTED");
-    assertThat(runSql("FROM t")).isEqualTo("[[1]]");
   }
 
   @ParameterizedTest
@@ -200,30 +185,6 @@ class RepetitionDecisionTest extends WriteFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "a: DELETE FROM t WHERE p = 1; INSERT INTO t FROM feed",
-        "a: TRUNCATE t; INSERT INTO t FROM feed",
-        "a: INSERT OVERWRITE t FROM feed; INSERT INTO t VALUES (9, 1)",
-        "a: INSERT INTO t FROM feed; CREATE OR REPLACE TABLE t AS SELECT DISTINCT * FROM t",
-        "a: INSERT INTO t FROM feed; INSERT OVERWRITE t SELECT DISTINCT * FROM t",
-        "a: INSERT OVERWRITE t FROM feed; CREATE OR REPLACE TABLE t AS FROM t WHERE v < 2",
-        "a: DELETE FROM t WHERE p IN (SELECT day FROM feed WHERE v > 0); INSERT INTO t VALUES (9, 1)",
-        MERGE + "; DELETE FROM t WHERE v = 1"
-      })
-  void refusesARerunThatWouldSkipANamedWrite(String script) {
-    runSql(PARTITIONED);
-    writeFeed(1, 1);
-    runNight(1, script);
-    String expectedRows = runSql("FROM t");
-    writeFeed(1, 2);
-
-    assertThat(describeOutcomes(runNight(1, List.of("a#1", "a"), script)))
-        .anyMatch(outcome -> outcome.endsWith("WRITE_ALREADY_COMMITTED"));
-    assertThat(runSql("FROM t")).isEqualTo(expectedRows);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
         "DELETE FROM t WHERE v = 1",
         "DELETE FROM t WHERE v = 1; OPTIMIZE t; VACUUM t RETAIN 0 HOURS",
         "CREATE TABLE s AS FROM t WHERE v <> 1; CREATE OR REPLACE TABLE t AS FROM s"
@@ -246,14 +207,14 @@ class RepetitionDecisionTest extends WriteFixture {
       delimiter = '|',
       textBlock =
           """
-          FROM t UNION ALL SELECT 7, 1                 | WRITE_ALREADY_COMMITTED | [[1], [7]]
-          FROM t WHERE day <> 1 UNION ALL SELECT 7, 1  | WRITE_ALREADY_COMMITTED | [[7]]
-          FROM t WHERE day <> 2 UNION ALL SELECT 7, 1  | WRITE_ALREADY_COMMITTED | [[1], [7]]
-          FROM t WHERE v <> 7 UNION ALL SELECT 7, 1    | WRITE_ALREADY_COMMITTED | [[1], [7]]
-          FROM t WHERE day <> 2 UNION ALL SELECT 7, 2  | executed                | [[1], [2], [7]]
+          FROM t UNION ALL SELECT 7, 1                 | [[1], [7]]
+          FROM t WHERE day <> 1 UNION ALL SELECT 7, 1  | [[7]]
+          FROM t WHERE day <> 2 UNION ALL SELECT 7, 1  | [[1], [7]]
+          FROM t WHERE v <> 7 UNION ALL SELECT 7, 1    | [[1], [7]]
+          FROM t WHERE day <> 2 UNION ALL SELECT 7, 2  | [[1], [7]]
           """)
   void keepsTheRowsOfAForeignRewriteWhenAFilteringRewriteRepeats(
-      String foreignQuery, String expectedOutcome, String expectedRows) {
+      String foreignQuery, String expectedRows) {
     runSql("CREATE TABLE t (v INTEGER, day BIGINT)");
     writeFeed(1, 1);
     runNight(1, DAY_REPLACEMENT);
@@ -262,7 +223,7 @@ class RepetitionDecisionTest extends WriteFixture {
     writeFeed(1, 2);
 
     assertThat(describeOutcomes(runNight(1, List.of("a"), DAY_REPLACEMENT)))
-        .containsExactly("a " + expectedOutcome);
+        .containsExactly("a WRITE_ALREADY_COMMITTED");
     assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo(expectedRows);
   }
 
@@ -271,16 +232,12 @@ class RepetitionDecisionTest extends WriteFixture {
       delimiter = '|',
       textBlock =
           """
-          SELECT DISTINCT * FROM t UNION ALL VALUES (9), (9)            | WRITE_ALREADY_COMMITTED | [[1], [9], [9]]
-          FROM t UNION VALUES (9) UNION ALL VALUES (9)                  | WRITE_ALREADY_COMMITTED | [[1], [9], [9]]
-          SELECT v FROM (SELECT v, 0 FROM t UNION VALUES (9, 1), (9, 2)) | WRITE_ALREADY_COMMITTED | [[1], [9], [9]]
-          FROM t UNION VALUES (9)                                       | executed                | [[1], [2], [9]]
-          FROM t UNION VALUES (9) UNION VALUES (9::BIGINT) ORDER BY v   | executed                | [[1], [2], [9]]
-          FROM (FROM t UNION VALUES (9)) ORDER BY -v                    | executed                | [[1], [2], [9]]
-          SELECT DISTINCT * FROM (FROM t UNION ALL VALUES (9), (9))     | executed                | [[1], [2], [9]]
+          SELECT DISTINCT * FROM t UNION ALL VALUES (9), (9)            | [[1], [9], [9]]
+          FROM t UNION VALUES (9) UNION ALL VALUES (9)                  | [[1], [9], [9]]
+          SELECT v FROM (SELECT v, 0 FROM t UNION VALUES (9, 1), (9, 2)) | [[1], [9], [9]]
           """)
   void keepsTheDuplicatesOfAnotherWriterWhenAUnionRepeats(
-      String foreignQuery, String expectedOutcome, String expectedRows) {
+      String foreignQuery, String expectedRows) {
     runSql("CREATE TABLE t (v INTEGER)");
     String rewrite = "a: CREATE OR REPLACE TABLE t AS FROM t UNION SELECT v FROM feed";
     writeFeed(1, 1);
@@ -289,136 +246,26 @@ class RepetitionDecisionTest extends WriteFixture {
     writeFeed(1, 2);
 
     assertThat(describeOutcomes(runNight(1, List.of("a"), rewrite)))
-        .containsExactly("a " + expectedOutcome);
+        .containsExactly("a WRITE_ALREADY_COMMITTED");
     assertThat(runSql("FROM t ORDER BY v")).isEqualTo(expectedRows);
-  }
-
-  @Test
-  void repeatsARewriteOfOneDayThatSelectsAmongItsRows() {
-    runSql("CREATE TABLE t (v INTEGER, day BIGINT)");
-    String rewrite =
-        """
-        a: CREATE OR REPLACE TABLE t AS FROM t WHERE day <> :day UNION ALL
-        (SELECT DISTINCT ON (v) * FROM feed WHERE day = :day AND v IN (SELECT v FROM feed)
-        QUALIFY row_number() OVER (PARTITION BY v) = 1 ORDER BY v LIMIT 10)
-        """;
-    for (int day = 1; day <= 2; day++) {
-      writeFeed(day, day);
-      runNight(day, rewrite);
-    }
-    writeFeed(1, 3);
-
-    runNight(1, List.of("a"), rewrite);
-
-    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2], [3]]");
-  }
-
-  @Test
-  void rerunsAnUpsertAfterAnUnrelatedDeletionOfItsFile() {
-    runSql(PARTITIONED);
-    String script =
-        "a: DELETE FROM t WHERE p < 0; DELETE FROM t WHERE v IN (SELECT v FROM feed); INSERT INTO t FROM feed";
-    writeFeed(1, 1);
-    runNight(1, script);
-    writeFeed(1, 2);
-
-    runNight(1, List.of("a#2", "a"), script);
-
-    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2]]");
-  }
-
-  @Test
-  void rerunsAnUpsertAfterADeletionThatBoundsDoNotExclude() {
-    runSql(PARTITIONED);
-
-    rerunWithLateRow(
-        "a: DELETE FROM t WHERE v % 10 = 0; INSERT INTO t FROM feed ANTI JOIN t USING (v)");
-
-    ExpectedFailure.verifyOutcome(runSql("SELECT v FROM t ORDER BY v"), "[[1], [2]]", "[[1]]");
-  }
-
-  @Test
-  void refusesTheRerunOfAMergeThatDoesNotMatchItsInsertedRows() {
-    runSql(PARTITIONED);
-
-    rerunWithLateRow(
-        "a: DELETE FROM t WHERE p = 1; MERGE INTO t USING feed ON t.v = feed.v AND p < 1 WHEN NOT MATCHED THEN INSERT VALUES (feed.v, day)");
-
-    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1]]");
-  }
-
-  @Test
-  void rerunsAnAppendWithTheCreationThatItsRefusalNames() {
-    String script = "a: DROP TABLE IF EXISTS t; " + PARTITIONED + "; INSERT INTO t FROM feed";
-    assertThat(rerunWithLateRow(script)).endsWith("a WRITE_ALREADY_COMMITTED");
-
-    runNight(1, List.of("a#2", "a"), script);
-
-    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2]]");
-  }
-
-  @Test
-  void requiresTheRemovalBetweenARepeatedOverwriteAndAnAppend() {
-    runSql(PARTITIONED);
-    String script =
-        "a: INSERT OVERWRITE t PARTITION (p = 0) SELECT -v FROM feed; DELETE FROM t WHERE p = 1; INSERT INTO t FROM feed";
-    writeFeed(1, 1);
-    runNight(1, script);
-    writeFeed(1, 2);
-
-    runNight(1, List.of("a#1", "a"), script);
-    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[-1], [1]]");
-    runNight(1, List.of("a#1", "a#2", "a"), script);
-    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[-2], [-1], [1], [2]]");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        MERGE + "; DELETE FROM t WHERE v = 1",
-        "a: INSERT OVERWRITE t FROM feed; CREATE OR REPLACE TABLE t AS FROM t WHERE v <> 1"
+        MERGE + "|b: DELETE FROM t WHERE v = 1",
+        "a: INSERT OVERWRITE t FROM feed|b: CREATE OR REPLACE TABLE t AS FROM t WHERE v <> 1",
+        "a: DELETE FROM t WHERE p = 1|b: INSERT INTO t VALUES (1, 1)"
       })
-  void reportsTheTableOfARemovalAfterARepeatedModification(String script) {
+  void reportsTheTableOfAnUnnamedWriteAfterARepeatedModification(String files) {
     runSql(PARTITIONED);
     writeFeed(1, 1);
+    String[] script = files.replace("b: ", "b: -- depends_on: a\n").split("\\|", -1);
     runNight(1, script);
     writeFeed(1, 2);
 
-    assertThat(runNight(1, List.of("a#1"), script).statements().getLast().changedInputs())
+    assertThat(runNight(1, List.of("a"), script).statements().getLast().changedInputs())
         .containsExactly("t");
-  }
-
-  @Test
-  void refusesAnAppendWhoseRowsALaterUpdateHidesFromItsRemoval() {
-    runSql(PARTITIONED);
-    String script = "a: DELETE FROM t WHERE p = 1; INSERT INTO t FROM feed; UPDATE t SET p = 2";
-    writeFeed(1, 1);
-    runNight(1, script);
-    writeFeed(1, 2);
-
-    runNight(1, List.of("a#2"), script);
-
-    assertThat(runSql("FROM t")).isEqualTo("[[1, 2]]");
-  }
-
-  @Test
-  void insertsAComputedNullKeyOnceWhenAMergeRepeatsWithoutItsRemoval() {
-    runSql("CREATE TABLE t (v INTEGER, p INTEGER)");
-
-    rerunWithLateRow(
-        "a: DELETE FROM t WHERE p = 1; MERGE INTO t USING feed s ON nullif(t.v, 1) = nullif(s.v, 1) WHEN NOT MATCHED THEN INSERT VALUES (s.v, day)");
-
-    ExpectedFailure.verifyOutcome(runSql("SELECT count(*) FROM t WHERE v = 1"), "[[1]]", "[[2]]");
-  }
-
-  @Test
-  void replacesAStagedTotalWhenAMergeThatOnlyInsertsRepeatsWithoutItsRemoval() {
-    runSql(PARTITIONED);
-
-    rerunWithLateRow(
-        "a: DELETE FROM t WHERE p = 1; CREATE TABLE s AS SELECT sum(v) AS v, 1 AS p FROM feed; MERGE INTO t USING s USING (p) WHEN NOT MATCHED THEN INSERT *");
-
-    ExpectedFailure.verifyOutcome(runSql("SELECT t.v = s.v FROM t, s"), "[[true]]", "[[false]]");
   }
 
   @Test
@@ -435,30 +282,6 @@ class RepetitionDecisionTest extends WriteFixture {
     assertThat(runSql("FROM t")).isEqualTo("[[3]]");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "CREATE TEMPORARY TABLE staged AS",
-        "CREATE OR REPLACE TABLE staged AS",
-        "INSERT OVERWRITE staged"
-      })
-  void appendsOnceAfterTheCompactionOfAStagedInput(String staging) {
-    runSql(
-        "CREATE TABLE s AS SELECT 1 AS v",
-        "INSERT INTO s VALUES (2)",
-        "CREATE TABLE t (v INTEGER)",
-        "CREATE TABLE staged (v INTEGER)");
-    String script = "a: " + staging + " FROM s; INSERT INTO t FROM staged";
-    runNight(1, script);
-    runSql("OPTIMIZE s");
-
-    assertThat(describeOutcomes(runNight(1, List.of("a"), script))).endsWith("a reused");
-    assertThat(runNight(1, script)).endsWith("a reused");
-    runSql("INSERT INTO s VALUES (3)", "OPTIMIZE s");
-    assertThat(runNight(1, script)).endsWith("a WRITE_ALREADY_COMMITTED");
-    assertThat(runSql("SELECT count(*) FROM t")).isEqualTo("[[2]]");
-  }
-
   @Test
   void repeatsACreationWhoseCompactedInputHasANewColumn() {
     runSql("CREATE TABLE s AS SELECT 1 AS v", "INSERT INTO s VALUES (2)");
@@ -469,30 +292,6 @@ class RepetitionDecisionTest extends WriteFixture {
     runNight(1, creation);
 
     assertThat(runSql("FROM t ORDER BY v")).isEqualTo("[[1, null], [2, null]]");
-  }
-
-  @Test
-  void appendsOnceAfterAStagedInputGainsAColumn() {
-    runSql("CREATE TABLE s AS SELECT 1 AS v", "CREATE TABLE t (v INTEGER)");
-    String script =
-        "a: CREATE TEMPORARY TABLE staged AS FROM s; INSERT INTO t SELECT v FROM staged";
-    runNight(1, script);
-    runSql("ALTER TABLE s ADD COLUMN w INTEGER");
-
-    runNight(1, List.of("a"), script);
-
-    ExpectedFailure.verifyOutcome(runSql("SELECT count(*) FROM t"), "[[1]]", "[[2]]");
-  }
-
-  @Test
-  void refusesARewriteThatAnEditHasTurnedIntoAnAppend() {
-    runSql(PARTITIONED);
-    String script = "a: TRUNCATE t; CREATE OR REPLACE TABLE t AS FROM t UNION FROM feed";
-    writeFeed(1, 1);
-    runNight(1, script);
-
-    assertThat(describeOutcomes(runNight(1, List.of("a"), script.replace("UNION", "UNION ALL"))))
-        .containsExactly("a#1 reused", "a WRITE_ALREADY_COMMITTED");
   }
 
   @Test
@@ -526,183 +325,6 @@ class RepetitionDecisionTest extends WriteFixture {
     runNight(1, List.of("a"), rewrite);
 
     assertThat(runSql("FROM t WHERE x > 2")).isEqualTo("[[7.25, 8.0]]");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "a: DELETE FROM t WHERE p = 1; INSERT INTO t FROM feed",
-        "a: TRUNCATE t; INSERT INTO t FROM feed",
-        "a: CREATE OR REPLACE TABLE t AS FROM t WHERE p <> 1; INSERT INTO t FROM feed",
-        "a: TRUNCATE t; INSERT INTO t FROM feed WHERE v NOT IN (SELECT v FROM t WHERE p < 1)",
-        "a: TRUNCATE t; CREATE OR REPLACE TABLE t AS FROM t UNION ALL FROM feed",
-        "a: DELETE FROM t WHERE p = 1; INSERT OVERWRITE t FROM t UNION ALL FROM feed",
-        "a: DELETE FROM t WHERE p = 1; CREATE OR REPLACE TABLE t AS SELECT DISTINCT * FROM t UNION ALL FROM feed",
-        "a: DELETE FROM t WHERE p = 1; CREATE OR REPLACE TABLE t AS FROM t WHERE p > -30 UNION ALL FROM feed",
-        "a: DELETE FROM t WHERE p = :day; CREATE OR REPLACE TABLE t AS FROM t WHERE p >= :day - 30 UNION ALL FROM feed WHERE day = :day"
-      })
-  void refusesTheRerunOfAnAppendWithoutThePrecedingRemovalOfItsFile(String script) {
-    runSql(PARTITIONED);
-    writeFeed(1, 1);
-    runNight(1, script);
-    writeFeed(1, 2);
-
-    assertThat(describeOutcomes(runNight(1, List.of("a"), script)))
-        .containsExactly("a#1 reused", "a WRITE_ALREADY_COMMITTED");
-    assertThat(runSql("FROM t")).isEqualTo("[[1, 1]]");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "CREATE OR REPLACE TABLE t AS FROM kept",
-        "DROP TABLE t; ALTER TABLE kept RENAME TO t"
-      })
-  void refusesTheRerunOfAnAppendWithoutARemovalThroughAStagingTable(String replacement) {
-    runSql(PARTITIONED);
-    String script =
-        "a: CREATE OR REPLACE TABLE kept AS FROM t WHERE p <> 1; %s; INSERT INTO t FROM feed"
-            .formatted(replacement);
-
-    assertThat(rerunWithLateRow(script)).endsWith("a WRITE_ALREADY_COMMITTED");
-    assertThat(runSql("FROM t")).isEqualTo("[[1, 1]]");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "1::INTEGER",
-        "'2027-01-08'",
-        "DATE '2027-01-08'",
-        "TIMESTAMP '2027-01-08 00:00:00'",
-        "TIMESTAMPTZ '2027-01-08 00:00:00+00'"
-      })
-  void comparesARetentionBoundWithTheMinimumOfTheAppendedRows(String day) {
-    runSql("CREATE TABLE s AS SELECT %s AS day".formatted(day), "CREATE TABLE t AS FROM s");
-    String script =
-        "a: TRUNCATE t; CREATE OR REPLACE TABLE t AS FROM t WHERE day >= %s UNION ALL FROM s"
-            .formatted(day);
-    runNight(1, script);
-    runSql("INSERT INTO s FROM s");
-
-    assertThat(describeOutcomes(runNight(1, List.of("a"), script)))
-        .containsExactly("a#1 reused", "a WRITE_ALREADY_COMMITTED");
-  }
-
-  @Test
-  void rerunsAnAppendWithItsRemovalThroughAStagingTable() {
-    runSql(PARTITIONED);
-    String script =
-        "a: CREATE OR REPLACE TABLE kept AS FROM t WHERE p <> 1; CREATE OR REPLACE TABLE t AS FROM kept; INSERT INTO t FROM feed";
-    writeFeed(1, 1);
-    runNight(1, script);
-    writeFeed(1, 2);
-
-    runNight(1, List.of("a#2", "a"), script);
-
-    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2]]");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "CREATE OR REPLACE TABLE t AS FROM t WHERE p <> 1 UNION ALL FROM feed",
-        "CREATE OR REPLACE TABLE t AS FROM t WHERE p > -30 AND p <> 1 UNION ALL FROM feed",
-        "CREATE OR REPLACE TABLE t AS FROM t WHERE p > 1 UNION ALL FROM feed",
-        "CREATE OR REPLACE TABLE t AS FROM t WHERE v NOT IN (SELECT v FROM feed) UNION ALL FROM feed",
-        "CREATE OR REPLACE TABLE t AS FROM t UNION FROM feed",
-        "INSERT OVERWRITE t FROM t UNION FROM feed",
-        "INSERT OVERWRITE t FROM t WHERE p <> 1 UNION ALL FROM feed"
-      })
-  void rerunsAnIdempotentRewriteAfterAnUnchangedDeletionOfItsFile(String rewrite) {
-    runSql(PARTITIONED);
-
-    assertThat(rerunWithLateRow("a: DELETE FROM t WHERE p < -30; " + rewrite))
-        .containsExactly("a#1 reused", "a executed");
-    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2]]");
-  }
-
-  @Test
-  void refusesTheRerunOfARewriteWhoseConditionKeepsItsAppendedRows() {
-    runSql(PARTITIONED);
-
-    rerunWithLateRow(
-        "a: DELETE FROM t WHERE p = 1; CREATE OR REPLACE TABLE t AS FROM t WHERE v % 10 <> 0 UNION ALL FROM feed");
-
-    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1]]");
-  }
-
-  @Test
-  void repeatsTheReaderOfARerunCreationThatUsesTheClock() {
-    runSql("CREATE TABLE t (v TIMESTAMP)");
-    String[] night = {
-      "a: CREATE OR REPLACE TABLE s AS SELECT now()::TIMESTAMP AS v",
-      "b: CREATE OR REPLACE TABLE copied AS FROM s; INSERT OVERWRITE t FROM copied"
-    };
-    runNight(1, night);
-
-    for (int count = 0; count < 2; count++) {
-      assertThat(describeOutcomes(runNight(1, List.of("a", "b"), night))).endsWith("b executed");
-    }
-    runNight(1, List.of("a"), night[0]);
-    assertThat(runNight(1, night)).containsExactly("a reused", "b#1 executed", "b executed");
-    assertThat(runSql("FROM t")).isEqualTo(runSql("FROM s"));
-    assertThat(runNight(1, night)).allMatch(outcome -> outcome.endsWith("reused"));
-  }
-
-  @Test
-  void appendsOnceWhenARerunThatUsesTheClockIsRetried() {
-    runSql("CREATE TABLE t (v INTEGER, loaded TIMESTAMP)");
-    String script =
-        "a: CREATE TABLE s AS SELECT v, now()::TIMESTAMP AS loaded FROM feed; INSERT INTO t FROM s; DROP TABLE s";
-    List<String> names = List.of("a#1", "a#2");
-    writeFeed(1, 1);
-    runNight(1, script);
-    assertThat(runNight(1, script)).contains("a#2 reused");
-
-    assertThat(runNight(1, names, script).statements().get(1).changedInputs()).containsExactly("s");
-    assertThat(runNight(1, script)).contains("a#2 reused");
-    assertThat(runSql("SELECT count(*) FROM t")).isEqualTo("[[1]]");
-  }
-
-  @Test
-  void repeatsNoAppendBehindAnOverwriteWhoseInputUsesTheClock() {
-    runSql("CREATE TABLE t (v TIMESTAMP)", "CREATE TABLE history (v TIMESTAMP)");
-    String script =
-        """
-        a: CREATE TABLE s AS SELECT now()::TIMESTAMP AS v; INSERT OVERWRITE t FROM s;
-        CREATE TABLE copied AS FROM t; INSERT INTO history FROM copied
-        """;
-    runNight(1, script);
-
-    assertThat(describeOutcomes(runNight(1, List.of("a#1", "a"), script))).endsWith("a reused");
-    assertThat(runSql("SELECT count(*) FROM history")).isEqualTo("[[1]]");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          day IS DISTINCT FROM :day | day = :day  | executed                | [[1], [2], [3]]
-          NOT day = :day            | day = :day  | executed                | [[1], [2], [3]]
-          day <> :day               | day <= :day | WRITE_ALREADY_COMMITTED | [[1], [1], [2]]
-          """)
-  void repeatsARewriteFromAStagingTableOnlyIfEachNightStagedItsOwnDay(
-      String copyCondition, String stagingCondition, String expectedOutcome, String expectedRows) {
-    runSql("CREATE TABLE t (v INTEGER, day BIGINT)");
-    String script =
-        "a: CREATE TEMP TABLE s AS FROM feed WHERE %s; CREATE OR REPLACE TABLE t AS FROM t WHERE %s UNION ALL FROM s"
-            .formatted(stagingCondition, copyCondition);
-    for (int day = 1; day <= 2; day++) {
-      writeFeed(day, day);
-      runNight(day, script);
-    }
-    writeFeed(1, 3);
-
-    assertThat(describeOutcomes(runNight(1, List.of("a"), script)))
-        .endsWith("a " + expectedOutcome);
-    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo(expectedRows);
   }
 
   @Test
@@ -754,19 +376,6 @@ class RepetitionDecisionTest extends WriteFixture {
     writeFeed(1, 1);
 
     assertThat(readLastResult(List.of(), script)).isEqualTo("[[11]]");
-  }
-
-  @Test
-  void refusesTheRerunOfACreationBeforeARename() {
-    String script =
-        "a: CREATE TABLE s AS FROM feed WHERE day = 1; DROP TABLE IF EXISTS t; ALTER TABLE s RENAME TO t";
-    writeFeed(1, 1);
-    runNight(1, script);
-    writeFeed(1, 2);
-
-    assertThat(describeOutcomes(runNight(1, List.of("a#1"), script)))
-        .startsWith("a#1 WRITE_ALREADY_COMMITTED");
-    assertError("FROM s", ErrorCode.TABLE_NOT_FOUND, "s");
   }
 
   @Test
@@ -881,7 +490,7 @@ class RepetitionDecisionTest extends WriteFixture {
         "a: DELETE FROM t WHERE v IN (SELECT v FROM feed WHERE day = 1); INSERT INTO t SELECT v FROM feed WHERE day = 1";
     writeFeed(1, 1);
     writeFeed(1, 50);
-    runNight(1, script);
+    runNight(1, List.of("a#1"), script);
     writeFeed(2, 7);
 
     assertThat(describeOutcomes(runNight(1, List.of("a#1"), script)))
@@ -975,14 +584,6 @@ class RepetitionDecisionTest extends WriteFixture {
 
     assertThat(runNight(1, night)).doesNotContain("swap reused");
     assertThat(readLastResult(List.of(), night)).isEqualTo("[[3]]");
-  }
-
-  /** Runs {@code script}, whose file is named a, and returns the outcomes of its rerun. */
-  private List<String> rerunWithLateRow(String script) {
-    writeFeed(1, 1);
-    runNight(1, script);
-    writeFeed(1, 2);
-    return describeOutcomes(runNight(1, List.of("a"), script));
   }
 
   private String readLastResult(List<String> options, String... statements) {

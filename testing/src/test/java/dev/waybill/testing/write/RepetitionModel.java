@@ -54,6 +54,12 @@ final class RepetitionModel {
   /** The sequence number of the foreign write that added each row. */
   private final Map<Row, Integer> foreignRowSequences = new HashMap<>();
 
+  /** The statements whose last execution was in a file that --rerun named. */
+  private final Set<Integer> rerunIndexes = new HashSet<>();
+
+  /** The statements of the files that the current submission names. */
+  private Set<Integer> namedIndexes = Set.of();
+
   private int sequence;
   private boolean hasForcedWrite;
 
@@ -84,7 +90,7 @@ final class RepetitionModel {
     return commits.containsKey(index);
   }
 
-  /** Returns whether --rerun has applied a modification to a table with it or a later write. */
+  /** Returns whether --rerun has executed a statement on a table with its own or a later write. */
   boolean hasForcedWrite() {
     return hasForcedWrite;
   }
@@ -115,18 +121,69 @@ final class RepetitionModel {
     }
   }
 
-  /** Checks and applies an execution of statement {@code index}. */
-  void recordExecution(
-      int index, List<Integer> submittedIndexes, boolean isNamed, boolean keepsWrites) {
+  void startSubmission(Set<Integer> newNamedIndexes) {
+    namedIndexes = newNamedIndexes;
+  }
+
+  /**
+   * Checks that a named file whose statements all succeeded skips none of its writes: it executes
+   * each, or it retries an earlier rerun. A retry may complete that, but skips no write after a
+   * repeated modification.
+   */
+  void checkNamedFile(List<Integer> fileIndexes, Set<Integer> reusedIndexes) {
+    List<Integer> writeIndexes =
+        fileIndexes.stream()
+            .filter(index ->
+                !Set.of(Kind.QUERY, Kind.CREATE_IF_ABSENT).contains(statements.get(index).kind()))
+            .toList();
+    if (namedIndexes.stream().noneMatch(rerunIndexes::contains)) {
+      assertThat(writeIndexes).as("the writes of a first rerun").noneMatch(reusedIndexes::contains);
+    }
+    assertThat(
+            writeIndexes.stream()
+                .dropWhile(index -> reusedIndexes.contains(index) || !isAppliedTwice(index)))
+        .as("the writes after a repeated modification of a named file")
+        .noneMatch(reusedIndexes::contains);
+  }
+
+  /** Returns whether an execution would modify a table that has the statement's earlier write. */
+  private boolean isAppliedTwice(int index) {
     ModelStatement statement = statements.get(index);
-    Optional<Version> input = findInput(index, submittedIndexes);
+    Version target = tables.getOrDefault(statement.target(), EMPTY);
+    return !statement.kind().changesCatalog()
+        && !statement.kind().isOverwrite()
+        && target.writeIndexes.contains(index)
+        && target.creation.statementIndex == NO_CREATOR;
+  }
+
+  /** Checks and applies an execution of statement {@code index}. */
+  void recordExecution(int index, List<Integer> submittedIndexes, boolean keepsWrites) {
+    ModelStatement statement = statements.get(index);
+    boolean isNamed = namedIndexes.contains(index);
+    Optional<Version> input = findRerunInput(index).or(() -> findInput(index, submittedIndexes));
     assertThat(input)
         .as("statement %d executed, but its input is gone or has a later write of the run", index)
         .isPresent();
     if (hasCommit(index) && statement.kind() != Kind.QUERY && !isSkipped(index)) {
       checkRepeatedWrite(index, input.orElseThrow(), isNamed, keepsWrites);
     }
+    hasForcedWrite |= isNamed && hasCommit(index) && findRerunInput(index).isPresent();
     applyStatement(index, input.orElseThrow());
+    var _ = isNamed ? rerunIndexes.add(index) : rerunIndexes.remove(index);
+  }
+
+  /** A named file reads the current version of a table that a named file writes again later. */
+  private Optional<Version> findRerunInput(int index) {
+    String source = statements.get(index).source();
+    return Optional.ofNullable(tables.get(source))
+        .filter(_ ->
+            namedIndexes.contains(index)
+                && namedIndexes.stream()
+                    .anyMatch(later ->
+                        later > index
+                            && hasCommit(later)
+                            && statements.get(later).kind() != Kind.OPTIMIZE
+                            && statements.get(later).writesTable(source)));
   }
 
   /** Checks that statement {@code index} may be reused. */
@@ -143,7 +200,8 @@ final class RepetitionModel {
     Creation creation = commit.output.creation;
     assertThat(
             creation.statementIndex != NO_CREATOR
-                && commits.get(creation.statementIndex).sequence != creation.sequence)
+                && creation.statementIndex < index
+                && commits.get(creation.statementIndex).sequence > commit.sequence)
         .as("statement %d was reused, but the creation of its table has executed again", index)
         .isFalse();
     boolean hasChangedRows =
@@ -152,7 +210,9 @@ final class RepetitionModel {
                 .filter(input -> input.creation.equals(commit.input.creation))
                 .filter(input -> !Set.copyOf(input.rows).equals(Set.copyOf(commit.input.rows)))
                 .isPresent();
-    assertThat(!keepsWrites && (hasChangedRows || !commit.statement.equals(statements.get(index))))
+    boolean acceptsChange = keepsWrites && !namedIndexes.contains(index);
+    assertThat(
+            !acceptsChange && (hasChangedRows || !commit.statement.equals(statements.get(index))))
         .as("statement %d was reused without --keep-writes, but has changed", index)
         .isFalse();
   }
@@ -161,7 +221,7 @@ final class RepetitionModel {
     ModelStatement statement = statements.get(index);
     Commit commit = commits.get(index);
     Version target = tables.getOrDefault(statement.target(), EMPTY);
-    assertThat(commit.isSkipped && statement.kind().isDrop())
+    assertThat(!isNamed && commit.isSkipped && statement.kind().isDrop())
         .as("statement %d is a skipped DROP that executed", index)
         .isFalse();
     assertThat(statement.findReplacedPartitions(input.rows, isPartitioned))
@@ -176,29 +236,16 @@ final class RepetitionModel {
     if (target.writeIndexes.contains(index) && !statement.kind().isPlainCreation()) {
       boolean isEdited = !commit.statement.equals(statement);
       boolean isAutomatic = statement.kind().isOverwrite() && !isEdited && !keepsWrites;
-      boolean isChanged =
-          isEdited || !input.lineage.equals(commit.input.lineage) || hasOverwrittenTarget(index);
-      assertThat(isChanged && (isNamed || isAutomatic))
-          .as("modification %d repeated with isChanged=%s, isNamed=%s", index, isChanged, isNamed)
+      assertThat(isNamed || (isAutomatic && !input.lineage.equals(commit.input.lineage)))
+          .as(
+              "modification %d repeated, although it is neither named nor a changed overwrite",
+              index)
           .isTrue();
     }
     hasForcedWrite |=
         isNamed
             && !statement.kind().isPlainCreation()
             && target.writeIndexes.stream().anyMatch(other -> other >= index);
-  }
-
-  /** Returns whether a preceding overwrite has repeated since this DELETE, UPDATE or MERGE. */
-  private boolean hasOverwrittenTarget(int index) {
-    Commit commit = commits.get(index);
-    return commit.statement.kind().isRowChange()
-        && IntStream.range(0, index)
-            .filter(this::hasCommit)
-            .mapToObj(commits::get)
-            .anyMatch(other ->
-                other.statement.kind().isOverwrite()
-                    && other.statement.writesTable(commit.statement.target())
-                    && other.sequence > commit.sequence);
   }
 
   /**
@@ -220,10 +267,22 @@ final class RepetitionModel {
             .filter(other -> hasCommit(other) && !commits.get(other).isSkipped)
             .filter(other -> statements.get(other).writesTable(source))
             .toList();
-    return writerIndexes.stream()
-        .filter(other -> other < index)
-        .map(commits::get)
-        .max(Comparator.comparingInt(Commit::sequence))
+    Optional<Commit> preceding =
+        writerIndexes.stream()
+            .filter(other -> other < index)
+            .map(commits::get)
+            .max(Comparator.comparingInt(Commit::sequence));
+    // The rerun has read the version that was current then.
+    if (preceding.isPresent()
+        && hasCommit(index)
+        && commits.get(index).input != preceding.get().output
+        && rerunIndexes.contains(index)
+        && commits.get(index).sequence > preceding.get().sequence
+        && writerIndexes.stream()
+            .anyMatch(later -> later > index && rerunIndexes.contains(later))) {
+      return Optional.of(commits.get(index).input);
+    }
+    return preceding
         .map(Commit::output)
         .or(() -> writerIndexes.isEmpty() ? current : Optional.empty())
         .filter(version ->

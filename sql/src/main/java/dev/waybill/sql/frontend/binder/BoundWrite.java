@@ -2,7 +2,6 @@ package dev.waybill.sql.frontend.binder;
 
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.plan.stage.TableRows;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +11,5 @@ import org.jspecify.annotations.Nullable;
  */
 public record BoundWrite(String tableName, TableChange change, @Nullable Input input) {
   /** The query that feeds the table writer, and the layout of its rows. */
-  public record Input(
-      RootQueryBinder.BoundQuery query,
-      TableRows rows,
-      List<MergeInserts> mergeInserts,
-      boolean mayAccumulate) {
-    Input withRowChanges(RowChangeBinder changes) {
-      return new Input(query, rows, changes.getInserts(), changes.mayAccumulate());
-    }
-  }
+  public record Input(RootQueryBinder.BoundQuery query, TableRows rows) {}
 }

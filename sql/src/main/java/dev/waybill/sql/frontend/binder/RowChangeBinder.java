@@ -12,7 +12,6 @@ import dev.waybill.function.dialect.FieldMatching;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.expression.SpecialForm;
 import dev.waybill.plan.node.Expand;
@@ -36,17 +35,13 @@ import dev.waybill.sql.frontend.parser.SqlParser.ModificationContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TargetTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.UpdateContext;
 import dev.waybill.sql.frontend.parser.Syntax;
-import dev.waybill.sql.rewrite.ColumnDependencies;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -77,12 +72,8 @@ final class RowChangeBinder {
   private final Column rowPosition;
   private final RowLineageBinder lineage;
   private final List<Action> actions = new ArrayList<>();
-  // Deferred, because an INSERT clause may be bound before the UPDATE clause.
-  private final List<Supplier<MergeInserts>> inserts = new ArrayList<>();
-  private Map<Expression, Expression> updatesByTargetColumn = Map.of();
   private PlanNode plan;
   private boolean hasSource = true;
-  private boolean mayAccumulate;
 
   RowChangeBinder(
       QueryBinder queries,
@@ -151,23 +142,10 @@ final class RowChangeBinder {
               NamedColumn.of(Scan.ROW_POSITION_COLUMN, rowPosition)),
           List.of());
     }
-    List<Expression> values = computeValues(guards);
-    if (statement instanceof UpdateContext) {
-      mayAccumulate = !areIdempotentAssignments(values, plan);
-    }
     return expandRows(
-        values,
+        computeValues(guards),
         combineGuards(guards, action -> action.valueBinder() != null),
         combineGuards(guards, Action::deletesRow));
-  }
-
-  List<MergeInserts> getInserts() {
-    return Lists.map(inserts, Supplier::get);
-  }
-
-  /** Returns whether a second execution may change the values that the first assigns. */
-  boolean mayAccumulate() {
-    return mayAccumulate;
   }
 
   boolean addsRows() {
@@ -217,10 +195,6 @@ final class RowChangeBinder {
         merge.ON() != null
             ? join.bindOn(type, merge.expression())
             : join.bindUsing(type, Syntax.getColumnNames(merge.columnNames())).plan();
-    PlanNode joinedRows = plan;
-    List<MergeClauseContext> matchedClauses =
-        merge.mergeClause().stream().filter(clause -> clause.NOT() == null).toList();
-    boolean deletesMatches = matchedClauses.stream().anyMatch(clause -> clause.DELETE() != null);
     Expression lacksTarget =
         keepsSource ? resolveCall(CoreFunction.IS_NULL, rowPosition) : Literal.FALSE;
     Expression lacksSource =
@@ -239,41 +213,8 @@ final class RowChangeBinder {
               clause.UPDATE() != null || clause.DELETE() != null,
               clause.UPDATE() == null && clause.INSERT() == null
                   ? null
-                  : binder -> {
-                    List<Expression> values = bindClauseValues(clause, source, binder);
-                    if (clause.INSERT() != null) {
-                      inserts.add(() ->
-                          new MergeInserts(
-                              joinedRows,
-                              Lists.zipToMap(target.getValues(), values),
-                              updatesByTargetColumn,
-                              deletesMatches));
-                    } else {
-                      if (matchedClauses.indexOf(clause) == 0 && clause.expression() == null) {
-                        updatesByTargetColumn = Lists.zipToMap(target.getValues(), values);
-                      }
-                      // joinedRows lacks the clause's subqueries, so they count as reading the
-                      // target.
-                      mayAccumulate |= !areIdempotentAssignments(values, joinedRows);
-                    }
-                    return values;
-                  }));
+                  : binder -> bindClauseValues(clause, source, binder)));
     }
-  }
-
-  /** {@code values} has the new value of each column of the target. */
-  private boolean areIdempotentAssignments(List<Expression> values, PlanNode rows) {
-    Scan scan = lineage.getScan();
-    List<Expression> oldValues = target.getValues();
-    Map<String, Expression> assignments = new HashMap<>();
-    for (int index = 0; index < values.size(); index++) {
-      if (!values.get(index).equals(oldValues.get(index))) {
-        for (Column column : Expressions.findColumns(oldValues.get(index))) {
-          assignments.put(scan.getColumnName(column), values.get(index));
-        }
-      }
-    }
-    return ColumnDependencies.areIdempotentAssignments(rows, scan.tableName(), assignments);
   }
 
   private List<Expression> bindClauseValues(

@@ -144,12 +144,11 @@ public final class WriteBinder {
             name,
             changes.describeChange(),
             createInput(
-                    rows,
-                    changes.addsRows()
-                        ? table
-                        : new TableDefinition(List.of(), List.of(), List.of(), false),
-                    true)
-                .withRowChanges(changes));
+                rows,
+                changes.addsRows()
+                    ? table
+                    : new TableDefinition(List.of(), List.of(), List.of(), false),
+                true));
       }
     };
   }
@@ -198,9 +197,7 @@ public final class WriteBinder {
         root.createQuery(
             new Relation(
                 plan, columns, isSorted ? Lists.union(ordering, rows.ordering()) : List.of())),
-        new TableRows(keyIndexes, hasConstantKeys, isSorted, hasDeletes),
-        List.of(),
-        /* mayAccumulate= */ false);
+        new TableRows(keyIndexes, hasConstantKeys, isSorted, hasDeletes));
   }
 
   private static Duration bindRetention(VacuumContext syntax) {

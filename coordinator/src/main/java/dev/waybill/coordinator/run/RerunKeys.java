@@ -1,0 +1,80 @@
+package dev.waybill.coordinator.run;
+
+import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.Submission;
+import dev.waybill.coordinator.record.TableWrite;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A rerun is one execution of the named files that dependencies connect. Its key is the order key
+ * of the submission that began it, and each of its commits records that key. A named statement
+ * executes exactly if its last commit precedes the key. So a retry that keeps the key completes an
+ * interrupted rerun and repeats nothing, and a new key executes every statement.
+ */
+final class RerunKeys {
+  private RerunKeys() {}
+
+  /**
+   * Returns the key of the latest rerun among {@code commits}, which are the last ones of the named
+   * statements, or 0 if there was none.
+   */
+  static long findLatestKey(List<QuerySummary> commits) {
+    long key =
+        commits.stream().mapToLong(commit -> commit.getSubmission().getRerunKey()).max().orElse(0);
+    return key == 0 && commits.stream().anyMatch(RerunKeys::mayBelongToRerun)
+        ? commits.stream().mapToLong(RerunKeys::getOrderKey).min().orElseThrow()
+        : key;
+  }
+
+  /**
+   * Returns whether one of the named {@code statements}, which are in the order of the run, awaits
+   * its rerun although a named write that depends on it does not.
+   */
+  static boolean hasSkippedWrite(List<ActiveStatement> statements) {
+    Set<ActiveStatement> pending = new HashSet<>();
+    for (ActiveStatement statement : statements) {
+      boolean followsPending = statement.streamDependencies().anyMatch(pending::contains);
+      if (followsPending
+          && statement.isInNamedFile()
+          && statement.lastCommit != null
+          && !statement.awaitsRerun()) {
+        return true;
+      } else if (followsPending
+          || (statement.awaitsRerun() && !statement.record.getKeepsExisting())) {
+        pending.add(statement);
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a named write has executed or reused a commit, so that the key is final. */
+  static boolean isKeyInUse(List<ActiveStatement> statements) {
+    return statements.stream()
+        .filter(statement -> statement.isInNamedFile() && statement.record.hasWrite())
+        .filter(statement -> !statement.record.getKeepsExisting())
+        .anyMatch(statement ->
+            statement.outcome == null
+                ? statement.phase == ActiveStatement.Phase.RUNNING
+                : !statement.outcome.hasFailure());
+  }
+
+  static long getOrderKey(QuerySummary commit) {
+    Submission submission = commit.getSubmission();
+    return submission.getOrderKey() > 0 ? submission.getOrderKey() : submission.getTimeMillis();
+  }
+
+  /**
+   * The rerun of a write of unknown outcome continues its file. A modification before format
+   * version 6 does not show whether the same command committed it.
+   */
+  private static boolean mayBelongToRerun(QuerySummary commit) {
+    TableWrite.Kind kind = commit.getSubmission().getWrite().getKind();
+    boolean isModification =
+        kind == TableWrite.Kind.MODIFY
+            || kind == TableWrite.Kind.MODIFY_IN_PLACE
+            || !commit.getCatalogChange().getBaseQueryId().isEmpty();
+    return commit.getIsCommitUnknown() || (isModification && !commit.getSubmission().hasRerunKey());
+  }
+}

@@ -1,0 +1,286 @@
+package dev.waybill.testing.write;
+
+import static dev.waybill.testing.TestRuns.describeOutcomes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.RunRequest;
+import dev.waybill.testing.TestRuns;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A rerun executes a named file as written, and its retry repeats nothing. */
+class RerunTest extends WriteFixture {
+  private static final String TABLE = "CREATE TABLE t (v BIGINT, p INTEGER) PARTITIONED BY (p)";
+  private static final String DELETION = "DELETE FROM $t WHERE p = 1; ";
+  private static final String TOTALS = "(SELECT sum(v) AS v, 1 AS p FROM feed)";
+  private static final String REPLACEMENT =
+      "a: DELETE FROM t WHERE p = :day; INSERT INTO t FROM feed WHERE day = :day";
+
+  @Test
+  void executesARemovalAndTheAppendsThatRelyOnIt() {
+    verifyReruns(
+        DELETION + "INSERT INTO $t FROM feed",
+        "TRUNCATE $t; INSERT INTO $t FROM feed",
+        "INSERT OVERWRITE $t FROM feed; INSERT INTO $t VALUES (9, 1)",
+        "INSERT INTO $t FROM feed; CREATE OR REPLACE TABLE $t AS SELECT DISTINCT * FROM $t",
+        "INSERT INTO $t FROM feed; INSERT OVERWRITE $t SELECT DISTINCT * FROM $t",
+        DELETION + "INSERT INTO $t FROM feed; UPDATE $t SET p = 2",
+        DELETION + "CREATE OR REPLACE TABLE $t AS FROM $t WHERE v % 10 <> 0 UNION ALL FROM feed",
+        "CREATE OR REPLACE TABLE $t AS FROM $t WHERE p <> 1; INSERT INTO $t FROM feed",
+        "INSERT INTO $t VALUES (7, 1); UPDATE $t SET v = 0; UPDATE $t SET v = v + (SELECT max(v) FROM feed)",
+        "DELETE FROM $t WHERE v = epoch_us(now()); INSERT INTO $t FROM feed");
+  }
+
+  @Test
+  void executesARemovalAndTheMergeThatReliesOnIt() {
+    String insertion = " WHEN NOT MATCHED THEN INSERT *";
+    verifyReruns(
+        DELETION
+            + "MERGE INTO $t t USING (SELECT v, day AS p FROM feed) s ON nullif(t.v, 1) = nullif(s.v, 1)"
+            + insertion,
+        DELETION
+            + "MERGE INTO $t USING (SELECT v, day AS p FROM feed) s USING (v) WHEN MATCHED THEN DELETE"
+            + insertion,
+        DELETION
+            + "MERGE INTO $t t USING "
+            + TOTALS
+            + " s ON t.p = s.p WHEN MATCHED THEN UPDATE SET v = t.v + s.v"
+            + insertion,
+        DELETION
+            + "CREATE OR REPLACE TABLE $t_new AS FROM "
+            + TOTALS
+            + "; MERGE INTO $t USING $t_new USING (p)"
+            + insertion);
+  }
+
+  @Test
+  void executesTheStatementsThatCreateDropAndRenameTables() {
+    String kept = "CREATE OR REPLACE TABLE $t_new AS FROM $t WHERE p <> 1; ";
+    String load = "TABLE $t (v BIGINT, p INTEGER); INSERT INTO $t FROM feed";
+    verifyReruns(
+        "DROP TABLE IF EXISTS $t; CREATE " + load,
+        "DROP TABLE $t; CREATE TABLE IF NOT EXISTS $t (v BIGINT, p INTEGER); INSERT INTO $t FROM feed",
+        "CREATE OR REPLACE " + load,
+        kept + "CREATE OR REPLACE TABLE $t AS FROM $t_new; INSERT INTO $t FROM feed",
+        kept + "DROP TABLE $t; ALTER TABLE $t_new RENAME TO $t; INSERT INTO $t FROM feed",
+        "INSERT INTO $t FROM feed; CREATE TABLE $t_new AS SELECT DISTINCT * FROM $t; DROP TABLE $t; ALTER TABLE $t_new RENAME TO $t",
+        "CREATE TABLE $t_new AS FROM feed ANTI JOIN $t USING (v); INSERT INTO $t FROM $t_new; DROP TABLE $t_new",
+        "INSERT INTO $t FROM feed; CREATE OR REPLACE TABLE $t_new AS SELECT sum(v), 2 FROM $t; INSERT INTO $t FROM $t_new");
+  }
+
+  @Test
+  void readsTheCurrentRowsOfATableThatAnEarlierStatementCreated() {
+    String[] night = {
+      "a: CREATE TABLE IF NOT EXISTS t (v BIGINT, p INTEGER) PARTITIONED BY (p)",
+      "b: CREATE TEMP TABLE s AS FROM (FROM feed WHERE day = :day) ANTI JOIN t USING (v); INSERT INTO t FROM s"
+    };
+    for (int day = 1; day <= 2; day++) {
+      writeFeed(day, day);
+      runNight(day, night);
+    }
+    writeFeed(1, 3);
+
+    assertThat(rerunFiles("b", night)).containsExactly("a reused", "b#1 executed", "b executed");
+    assertThat(rerunFiles("b", night)).allMatch(outcome -> outcome.endsWith("reused"));
+    assertThat(runNight(1, night)).allMatch(outcome -> outcome.endsWith("reused"));
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2], [3]]");
+  }
+
+  @Test
+  void replacesADayBesideLaterNightsButKeepsTheRowsOfAnotherWriter() {
+    String script =
+        REPLACEMENT.replace("a: ", "a: " + TABLE.replace("TABLE", "TABLE IF NOT EXISTS") + "; ");
+    for (int day = 1; day <= 2; day++) {
+      writeFeed(day, day);
+      runNight(day, script);
+    }
+    writeFeed(1, 3);
+
+    assertThat(rerunFiles("a", script)).containsExactly("a#1 reused", "a#2 executed", "a executed");
+    runSql("INSERT INTO t VALUES (100, 1)");
+    writeFeed(1, 4);
+    assertThat(rerunFiles("a", script))
+        .endsWith("a#2 WRITE_ALREADY_COMMITTED", "a DEPENDENCY_FAILED");
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2], [3], [100]]");
+  }
+
+  @Test
+  void executesAllNamedFilesOfATableIfOneHasChanged() {
+    runSql(TABLE);
+    String[] night = {"a: DELETE FROM t WHERE p = 1", "b: INSERT INTO t FROM feed"};
+    writeFeed(1, 1);
+    runNight(1, night);
+    rerunFiles("b", night);
+
+    for (int value = 2; value <= 3; value++) {
+      assertThat(rerunFiles("a b", night)).containsExactly("a executed", "b executed");
+      assertThat(rerunFiles("a b", night)).containsExactly("a reused", "b reused");
+      assertThat(runSql("SELECT count(*) FROM t")).isEqualTo("[[" + (value - 1) + "]]");
+      writeFeed(1, value);
+    }
+  }
+
+  @Test
+  void completesAnInterruptedRerunWithoutRepeatingItsCommits() {
+    runSql(TABLE, "CREATE TABLE divisors AS SELECT 1 AS d");
+    String script =
+        "a: INSERT INTO t FROM feed; SELECT CAST(d::VARCHAR || repeat('x', d - 1) AS INTEGER) FROM divisors; UPDATE t SET v = v * 10";
+    writeFeed(1, 1);
+    runNight(1, script);
+    runSql("UPDATE divisors SET d = 2");
+    assertThat(rerunFiles("a", script)).startsWith("a#1 executed").endsWith("a DEPENDENCY_FAILED");
+    runSql("UPDATE divisors SET d = 1");
+
+    assertThat(runNight(1, script)).endsWith("a WRITE_ALREADY_COMMITTED");
+    assertThat(rerunFiles("a", script)).startsWith("a#1 reused").endsWith("a executed");
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[10], [100]]");
+  }
+
+  @Test
+  void executesOnceInConcurrentSubmissions() {
+    runSql(TABLE);
+    String script = "a: INSERT INTO t FROM feed; UPDATE t SET v = v * 10";
+    writeFeed(1, 1);
+    runNight(1, script);
+
+    List<RunInfo> runs =
+        IntStream.range(0, 4)
+            .mapToObj(_ ->
+                TestRuns.createRequest("night-1", script)
+                    .withRepetition(new RunRequest.Repetition(false, List.of("a"))))
+            .map(cluster.getService()::submitRun)
+            .toList();
+
+    assertThat(runs)
+        .flatMap(run -> describeOutcomes(TestRuns.awaitRun(cluster.getService(), run)))
+        .filteredOn(outcome -> !outcome.endsWith("reused"))
+        .containsExactly("a#1 executed", "a executed");
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[10], [100]]");
+  }
+
+  @Test
+  void changesNothingIfAStatementCannotExecuteAgain() {
+    runSql(TABLE, "CREATE TABLE inbox AS SELECT 1 AS v, 1 AS p");
+    String script = "a: DELETE FROM t WHERE p = 1; INSERT INTO t FROM inbox; DROP TABLE inbox";
+    runNight(1, script);
+
+    assertThat(rerunFiles("a", script)).startsWith("a#1 DEPENDENCY_FAILED", "a#2 TABLE_NOT_FOUND");
+    assertThat(runSql("FROM t")).isEqualTo("[[1, 1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"feed JOIN s USING (day)", "feed WHERE day IN (FROM s)"})
+  void comparesTheInputsBesideADroppedStagingTable(String source) {
+    runSql(TABLE);
+    String script =
+        "a: CREATE TABLE s AS SELECT 1 AS day; TRUNCATE t; INSERT INTO t SELECT v, 1 FROM %s; DROP TABLE s"
+            .formatted(source);
+    writeFeed(1, 1);
+    rerunFiles("a", script);
+
+    assertThat(rerunFiles("a", script)).contains("a#2 reused", "a#3 reused");
+    writeFeed(1, 2);
+    assertThat(rerunFiles("a", script)).allMatch(outcome -> outcome.endsWith("executed"));
+    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TEMPORARY TABLE staged AS FROM s",
+        "CREATE OR REPLACE TABLE staged AS SELECT v FROM s",
+        "CREATE TEMPORARY TABLE copied AS FROM s; CREATE OR REPLACE TABLE staged AS FROM copied",
+        "INSERT OVERWRITE staged SELECT v FROM s"
+      })
+  void appendsOnceAfterTheMaintenanceOfAStagedInput(String staging) {
+    runSql(
+        "CREATE TABLE s AS SELECT 1 AS v",
+        "INSERT INTO s VALUES (2)",
+        "CREATE TABLE t (v INTEGER)",
+        "CREATE TABLE staged (v INTEGER)");
+    String script = "a: " + staging + "; INSERT INTO t SELECT v FROM staged";
+    rerunFiles("a", script);
+
+    for (String maintenance :
+        List.of(
+            "OPTIMIZE s",
+            "OPTIMIZE s",
+            "ALTER TABLE s ADD COLUMN w INTEGER",
+            "OPTIMIZE s",
+            "ALTER TABLE s ADD COLUMN x INTEGER")) {
+      runSql(maintenance);
+      assertThat(rerunFiles("a", script)).as(maintenance).endsWith("a reused");
+      assertThat(runNight(1, script)).as(maintenance).endsWith("a reused");
+    }
+    runSql("INSERT INTO s (v) VALUES (3)", "OPTIMIZE s");
+    assertThat(runNight(1, script)).endsWith("a WRITE_ALREADY_COMMITTED");
+    assertThat(runSql("SELECT count(*) FROM t")).isEqualTo("[[2]]");
+  }
+
+  @Test
+  void repeatsTheQueriesAndCreationsThatReadAnotherTimeButNoModification() {
+    runSql("CREATE TABLE t (v TIMESTAMP)");
+    String[] night = {
+      "a: CREATE OR REPLACE TABLE s AS SELECT now()::TIMESTAMP AS v",
+      "b: CREATE OR REPLACE TABLE copied AS FROM s; INSERT INTO t FROM copied"
+    };
+    runNight(1, night);
+
+    assertThat(rerunFiles("a", night[0])).containsExactly("a executed");
+    RunInfo repetition = runNight(1, List.of(), night);
+
+    assertThat(describeOutcomes(repetition))
+        .containsExactly("a reused", "b#1 executed", "b reused");
+    assertThat(repetition.statements().getLast().changedInputs()).containsExactly("copied");
+    assertThat(runSql("FROM copied")).isEqualTo(runSql("FROM s"));
+    assertThat(rerunFiles("a", night)).allMatch(outcome -> outcome.endsWith("reused"));
+  }
+
+  /** {@code names} are separated by spaces. */
+  private List<String> rerunFiles(String names, String... files) {
+    return describeOutcomes(runNight(1, List.of(names.split(" ", -1)), files));
+  }
+
+  /**
+   * Runs each of {@code scripts} on its own table, and reruns it twice after each of two late rows.
+   * The oracle executes the script once per late row, without a run id.
+   */
+  private void verifyReruns(String... scripts) {
+    List<String> names = IntStream.range(0, scripts.length).mapToObj(index -> "t" + index).toList();
+    String[] files = new String[scripts.length];
+    String[] oracleFiles = new String[scripts.length];
+    for (int index = 0; index < scripts.length; index++) {
+      String name = names.get(index);
+      runSql(
+          TABLE.replace(" t ", " " + name + " "), TABLE.replace(" t ", " expected_" + name + " "));
+      files[index] = ("$t: " + scripts[index]).replace("$t", name);
+      oracleFiles[index] = ("$t: " + scripts[index]).replace("$t", "expected_" + name);
+    }
+    for (int value = 1; value <= 3; value++) {
+      writeFeed(1, value);
+      List<String> options = value == 1 ? List.of() : names;
+      RunInfo oracle =
+          TestRuns.executeRun(
+              cluster.getService(), addExtraTables(TestRuns.createRequest(null, oracleFiles)));
+      assertThat(describeOutcomes(oracle)).allMatch(outcome -> outcome.endsWith("executed"));
+
+      assertThat(describeOutcomes(runNight(1, options, files)))
+          .allMatch(outcome -> outcome.endsWith("executed"));
+      assertThat(runNight(1, options, files).statements())
+          .allMatch(statement -> statement.error() == null);
+
+      assertSoftly(softly ->
+          IntStream.range(0, files.length)
+              .forEach(index ->
+                  softly
+                      .assertThat(runSql("FROM t%d ORDER BY ALL".formatted(index)))
+                      .as(files[index])
+                      .isEqualTo(runSql("FROM expected_t%d ORDER BY ALL".formatted(index)))));
+    }
+  }
+}
