@@ -1,0 +1,24 @@
+# The repair tests lose records, not entries
+
+The tests deleted log entries. Group commit decides by timing which records share one, and ticks decide when a table's release and a run's
+archiving are logged, so each execution tested other cases. Some failures were bugs that no second execution reproduced.
+
+`RecordedLog` now waits for an idle coordinator, reads the records, moves each background record to its cause, and writes a new log whose
+entries end exactly at the loss. Four concurrent recordings of the pipeline had the same 109 records. Each former test of one random extent now
+repairs three: the commit alone, with its plan, and with its submission. One recording serves all three.
+
+| Enumeration of the two nights | Cases | Wrong tables |
+|---|---|---|
+| Up to 12 adjacent records, releases after their run, both runs archived | 850 | 0 |
+| The same with immediate releases, and the second run unarchived | 954 | 0 |
+
+So the one reported failure of `neitherDropsNorRepeatsAReadableCommit`, on a commit that was discarded, is not reproduced. The enumeration
+found another defect: 51 repetitions took over 9 s, typically 45 s. The log had lost the `DROP` of a staging table whose files were
+deleted, so the repair kept a table without metadata, and each statement that compared it retried ten times. The repair now restores such a `DROP`.
+
+`StoreCompatibilityTest` failed while JUnit deleted its directory. The probable cause, from reading: `CoordinatorServer.close` interrupted the planner
+threads without waiting, and a commit writes its table's metadata on one of them.
+
+`PipelineFailoverTest` needed the run to be unfinished when it killed the leader, and relied on a slow query. An earlier submission of the run id now
+blocks one of its writes until the test cancels it. `ProcessCrashTest` has no such gate, because the kill must fall inside a running join and nothing outside
+a worker can hold one. It sends the signal from its own process instead of starting a shell.

@@ -1,0 +1,46 @@
+# A rerun executes its file as written
+
+## Problem
+
+`--rerun` named statements, and repeated one only if it had changed. In `DELETE FROM t WHERE day = :day; INSERT ...` the
+`DELETE` never changes, so it was skipped, and 1,000 lines tried to prove from the plans that the `INSERT`, `MERGE` or
+rewrite after it was harmless anyway. Every round of tests found another wrong proof: NULL keys, increments, staged totals, `nullif`
+in `ON`. The commonest script of all, the replacement of a day, was refused.
+
+## Design
+
+A rerun has a key: the order key of the submission that began it. Each commit of a named file records it, and a named
+statement executes exactly if its last commit precedes the key. The only decision is which key a submission uses:
+
+| The last commits of the named statements | Key |
+|---|---|
+| None has a key | New: the first `--rerun` executes, also without a change |
+| A write that the latest rerun committed has changed, or depends on one that it skipped | New |
+| Otherwise | The latest. That is a retry, which completes the rerun or does nothing |
+
+The decision is not logged. Once a named write has started, a later leader finds its key in the log and keeps it.
+
+## Options and wrong guesses
+
+- **Execute the file if any statement has changed, without a key.** It fails after an interruption in both directions. If the
+  changed statement has committed, the retry skips the rest. If it has not, the retry repeats `UPDATE t SET n = n + 1` before it.
+- **Leave a first `--rerun` without a change inactive,** as before. It protects a plain append from a user's mistake, but
+  contradicts "as written", and `--rerun a --rerun b` with a constant `DELETE` in `a` needs a rule of its own. It remains only for commits before
+  log format 6, which do not show whether the same command made them, and for a write of unknown outcome.
+- **Decide per file.** Then a second late file runs `b: INSERT` without `a: DELETE`. The unit is now all connected named files.
+- **Evaluate concurrent submissions independently.** The second would choose a later key before the first had committed, and execute
+  everything again. It now waits until earlier submissions have ended the named writes.
+- **Keep the pinned versions.** `CREATE TEMP TABLE s AS FROM feed ANTI JOIN t; INSERT INTO t FROM s` then read `t` as its
+  `CREATE TABLE IF NOT EXISTS` had left it, empty, and would have duplicated every row. A reused write now passes on the current version if a rerun
+  writes the table after it.
+- The model found two errors of the first version in 150 seeds. After the rerun of `TRUNCATE t; CREATE d; DROP t; RENAME d TO t`, the
+  `TRUNCATE` counted as undone by the new `d`. And `CREATE TABLE b; CREATE OR REPLACE TABLE b` failed only after a connected write had repeated.
+
+`ADD COLUMN` on the source of a staging table is the same kind of difference as another `now()`: the `CREATE` and the queries repeat, and
+the rows of the modifications' inputs are unchanged. It now uses the clock key of the content id.
+
+## Cost
+
+The analysis of which rows a `CREATE OR REPLACE TABLE t AS FROM t ...` copies was a proof of the same kind, with seven bugs of its own, so it is
+deleted too. Such a statement now repeats only if no other writer has changed the table since. A night that replaces its day this way
+needs another run id after later nights, or `DELETE` with `INSERT`. An overwrite no longer repeats for another `now()` alone.
