@@ -18,6 +18,7 @@ import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryPage;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.RunProfile;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementCheck;
 import dev.waybill.coordinator.query.TableInfo;
@@ -108,6 +109,11 @@ record AuthorizedQueryService(QueryService delegate) implements QueryService {
     RunInfo run = delegate.awaitRun(submissionId, finishedCount, timeout);
     checkOwner(run.principal(), "ACCESS_RUN", submissionId.value());
     return run;
+  }
+
+  @Override
+  public RunProfile getRunProfile(SubmissionId submissionId) {
+    return delegate.getRunProfile(getRunOverview(submissionId).submissionId());
   }
 
   @Override

@@ -11,10 +11,12 @@ import dev.waybill.coordinator.cluster.ClusterEvent;
 import dev.waybill.coordinator.cluster.ClusterStatus;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.SqlPlanner;
+import dev.waybill.coordinator.profile.RunProfiles;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryPage;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.RunProfile;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementCheck;
 import dev.waybill.coordinator.query.TableInfo;
@@ -191,6 +193,13 @@ final class LocalQueryService implements QueryService {
   @Override
   public String getStatementText(SubmissionId submissionId, int statementIndex) {
     return callRuns(requests -> requests.getStatementText(submissionId, statementIndex));
+  }
+
+  @Override
+  public RunProfile getRunProfile(SubmissionId submissionId) {
+    return RunProfiles.createProfile(
+        awaitRun(submissionId, OptionalInt.empty(), Duration.ZERO),
+        leader.awaitCall(scheduler -> scheduler.getProfiler().loadMeasurements(submissionId)));
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryPage;
 import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.RunProfile;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementCheck;
 import dev.waybill.storage.store.ObjectStore;
@@ -66,6 +67,9 @@ public interface QueryService extends StatementService {
    * and returns those in the order of their completion, which is the same under every leader.
    */
   RunInfo awaitRun(SubmissionId submissionId, OptionalInt finishedCount, Duration timeout);
+
+  /** Returns where the time of a run went, so far if it is unfinished. */
+  RunProfile getRunProfile(SubmissionId submissionId);
 
   /** Returns a run without its statements. */
   default RunInfo getRunOverview(SubmissionId submissionId) {

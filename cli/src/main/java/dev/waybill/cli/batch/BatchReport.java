@@ -7,19 +7,23 @@ import dev.waybill.common.id.SubmissionId;
 import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.RunProfile;
+import dev.waybill.coordinator.query.SlotState;
 import dev.waybill.coordinator.query.StageInfo;
 import dev.waybill.coordinator.query.StatementInfo;
 import dev.waybill.server.api.ApiJson;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The content of the {@code --report} file. Byte counts and CPU times are those of this submission,
- * so they are 0 for a reused query.
+ * so they are 0 for a reused query. The slot times are those of the {@link RunProfile}, with the
+ * client's part of the makespan. They are empty if no leader answered at the end.
  */
 public record BatchReport(
     SubmissionId submissionId,
@@ -31,6 +35,11 @@ public record BatchReport(
     long downloadedBytes,
     long cachedBytes,
     long reusedStageCount,
+    int slotCount,
+    Map<String, Double> slotSeconds,
+    Map<String, Double> workSeconds,
+    Map<String, Double> discardedSeconds,
+    Map<String, Double> workerCpuSeconds,
     Map<String, Integer> refreshedTables,
     Map<String, Integer> skippedFiles,
     List<Query> queries) {
@@ -68,7 +77,8 @@ public record BatchReport(
     }
   }
 
-  static BatchReport of(RunInfo run, Duration makespan, List<Query> queries) {
+  static BatchReport of(
+      RunInfo run, Duration makespan, @Nullable RunProfile profile, List<Query> queries) {
     return new BatchReport(
         run.submissionId(),
         run.runId(),
@@ -83,9 +93,21 @@ public record BatchReport(
             .flatMap(query -> query.stages().stream())
             .filter(StageInfo::isReused)
             .count(),
+        profile == null ? 0 : profile.slotCount(),
+        profile == null ? Map.of() : addClientTime(profile, makespan),
+        profile == null ? Map.of() : profile.workSeconds(),
+        profile == null ? Map.of() : profile.discardedSeconds(),
+        profile == null ? Map.of() : profile.workerCpuSeconds(),
         run.refreshedTables(),
         run.skippedFiles(),
         queries);
+  }
+
+  private static Map<String, Double> addClientTime(RunProfile profile, Duration makespan) {
+    Map<String, Double> slotSeconds = new LinkedHashMap<>(profile.slotSeconds());
+    long clientMillis = Math.max(0, makespan.minus(profile.elapsedTime()).toMillis());
+    slotSeconds.put(SlotState.CLIENT.getKey(), profile.slotCount() * clientMillis / 1e3);
+    return slotSeconds;
   }
 
   public static BatchReport readFrom(Path file) {

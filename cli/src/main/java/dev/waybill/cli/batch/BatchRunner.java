@@ -5,8 +5,10 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.RunProfile;
 import dev.waybill.coordinator.query.StatementInfo;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -65,7 +67,7 @@ final class BatchRunner {
   int followRun(
       Map<String, Path> pathsByName, @Nullable Path reportFile, BooleanSupplier isCanceled) {
     prepareOutput(pathsByName);
-    BatchReport report = awaitReport(isCanceled);
+    BatchReport report = awaitReport(isCanceled, reportFile != null);
     progress.printSummary(report);
     if (reportFile != null) {
       report.writeTo(reportFile);
@@ -77,7 +79,7 @@ final class BatchRunner {
   }
 
   /** Returns when the run has ended and its outputs are saved, or no leader answers any more. */
-  private BatchReport awaitReport(BooleanSupplier isCanceled) {
+  private BatchReport awaitReport(BooleanSupplier isCanceled, boolean includesProfile) {
     RunInfo run = submittedRun;
     QueryError pollingError = null;
     try (ExecutorService executor = Executors.newFixedThreadPool(DOWNLOAD_THREAD_COUNT)) {
@@ -117,7 +119,19 @@ final class BatchRunner {
       if (output != null) {
         output.completeOutputs();
       }
-      return BatchReport.of(run, progress.getElapsedTime(), queries);
+      Duration makespan = progress.getElapsedTime();
+      return BatchReport.of(
+          run, makespan, includesProfile && pollingError == null ? findProfile() : null, queries);
+    }
+  }
+
+  /** A missing profile does not fail a run whose results are saved. */
+  private @Nullable RunProfile findProfile() {
+    try {
+      return client.getProfile(submittedRun.submissionId());
+    } catch (WaybillException e) {
+      progress.printLine("WARNING: the report has no slot times: " + e.getMessage());
+      return null;
     }
   }
 

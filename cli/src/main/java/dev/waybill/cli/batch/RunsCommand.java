@@ -10,6 +10,7 @@ import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.RunId;
 import dev.waybill.common.id.SubmissionId;
 import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.RunProfile;
 import dev.waybill.server.api.ApiJson;
 import dev.waybill.server.api.RunComparison;
 import dev.waybill.server.api.RunTimeline;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code waybill runs}. */
-@Command(name = "runs", description = "Lists, shows, compares, awaits or cancels runs.")
+@Command(name = "runs", description = "Lists, shows, profiles, compares, awaits or cancels runs.")
 public final class RunsCommand {
   private static final String ID_DESCRIPTION = "A submission id, or a --run-id";
 
@@ -82,6 +83,22 @@ public final class RunsCommand {
       System.out.println(ApiJson.formatIndented(timeline));
     } else {
       TimelinePrinter.printTimeline(timeline);
+    }
+  }
+
+  @Command(
+      name = "profile",
+      description = "Prints where a run's time went, by cause, phase, query and worker.")
+  void showProfile(
+      @Mixin RunningClusterOptions cluster,
+      @Option(names = "--json", description = "Prints JSON") boolean isJson,
+      @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id) {
+    WaybillClient client = cluster.createClient();
+    RunProfile profile = client.getProfile(findSubmissions(client, id).getFirst());
+    if (isJson) {
+      System.out.println(ApiJson.formatIndented(profile));
+    } else {
+      ProfilePrinter.printProfile(profile);
     }
   }
 

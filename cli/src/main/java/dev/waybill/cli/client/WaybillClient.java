@@ -19,6 +19,7 @@ import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.QueryResult;
 import dev.waybill.coordinator.query.ResultFile;
 import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.RunProfile;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementCheck;
 import dev.waybill.coordinator.query.TableInfo;
@@ -189,6 +190,10 @@ public final class WaybillClient implements StatementService {
             "/v1/runs?run_id=" + URLEncoder.encode(runId.value(), StandardCharsets.UTF_8),
             null,
             RunInfo[].class));
+  }
+
+  public RunProfile getProfile(SubmissionId submissionId) {
+    return exchangeJson("GET", "/v1/runs/" + submissionId + "/profile", null, RunProfile.class);
   }
 
   public RunTimeline getTimeline(SubmissionId submissionId) {

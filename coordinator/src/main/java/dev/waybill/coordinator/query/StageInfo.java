@@ -1,6 +1,7 @@
 package dev.waybill.coordinator.query;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param cachedBytes the part of {@code scannedBytes} that the workers' caches served
  * @param skew the longest of those times divided by the mean of the others, or 0 if there is no
  *     other
+ * @param threadSeconds {@code taskNanos} by state
+ * @param slotSeconds the same, divided among the tasks that shared a slot
+ * @param tasks null until a task has reported its times
  */
 public record StageInfo(
     int stageId,
@@ -40,7 +44,11 @@ public record StageInfo(
     int recomputedTaskCount,
     double skew,
     List<String> tables,
-    List<Operator> operators) {
+    List<Operator> operators,
+    @Nullable StagePhase phase,
+    Map<String, Double> threadSeconds,
+    Map<String, Double> slotSeconds,
+    @Nullable StageTasksInfo tasks) {
   /** The last operator of a stage that caches buckets for all queries that read them. */
   public static final String FILL_OPERATOR_NAME = "FillBuckets";
 

@@ -43,7 +43,7 @@ public record RunContext(
   }
 
   /** Runs {@code operation} on the store pool. The result completes on the scheduler's thread. */
-  <T> CompletableFuture<T> callStore(Supplier<T> operation) {
+  public <T> CompletableFuture<T> callStore(Supplier<T> operation) {
     return CompletableFuture.supplyAsync(operation, storePool)
         .whenCompleteAsync((_, _) -> {}, eventLoop);
   }

@@ -23,7 +23,9 @@ import dev.waybill.coordinator.scheduler.lifecycle.AuditRecorder;
 import dev.waybill.coordinator.scheduler.lifecycle.ClientRequests;
 import dev.waybill.coordinator.scheduler.lifecycle.QueryHistory;
 import dev.waybill.coordinator.scheduler.lifecycle.QueryManager;
+import dev.waybill.coordinator.scheduler.lifecycle.QueryWaits;
 import dev.waybill.coordinator.scheduler.lifecycle.ResultCleaner;
+import dev.waybill.coordinator.scheduler.profile.RunProfiler;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.BucketPlacement;
@@ -90,6 +92,7 @@ public final class Scheduler implements ConnectionListener {
 
   private final ClientRequests clientRequests;
   private final AuditRecorder audit;
+  private final RunProfiler profiler;
   private final Map<Connection, WorkerChannel> channels = new HashMap<>();
   private final Set<Connection> unflushedConnections = new LinkedHashSet<>();
 
@@ -140,11 +143,17 @@ public final class Scheduler implements ConnectionListener {
     clientRequests = new ClientRequests(context, queries, history, cleaner);
 
     audit = new AuditRecorder(context);
+    profiler = new RunProfiler(context, workers, new QueryWaits(queries, stages));
+    launcher.workListener = profiler;
     queries.restoreQueries(plans);
   }
 
   public ClientRequests getClientRequests() {
     return clientRequests;
+  }
+
+  public RunProfiler getProfiler() {
+    return profiler;
   }
 
   public AuditRecorder getAuditRecorder() {
@@ -224,6 +233,8 @@ public final class Scheduler implements ConnectionListener {
 
       history.archiveSummaries(cleaner::isDeleting);
       audit.archiveFullPage();
+      // The last measurements of a finished run must precede its archival.
+      profiler.updateRuns();
       queries.runs.runMaintenance();
       cleaner.startDueCleanups(queries::mayReadResult);
       stages.requestMaintenance();
@@ -247,6 +258,7 @@ public final class Scheduler implements ConnectionListener {
     shortQueries.dispatchTasks(executions);
     unflushedConnections.forEach(Connection::flush);
     unflushedConnections.clear();
+    profiler.updateRuns();
   }
 
   /** Returns the host of a worker that shows this coordinator's store not to be the cluster's. */
@@ -330,6 +342,7 @@ public final class Scheduler implements ConnectionListener {
       case INDEX_REPLY -> indexRequests.handleReply(message.getIndexReply());
       case HEARTBEAT -> {
         Heartbeat heartbeat = message.getHeartbeat();
+        profiler.onHeartbeat(worker, heartbeat);
         slowSources.recordHeartbeat(worker, heartbeat);
         heartbeat.getRunningTasksList().forEach(report -> outcomes.handleProgress(worker, report));
         workers.handleHeartbeat(

@@ -160,6 +160,7 @@ public final class DurableState {
       case STATEMENT_FINISHED ->
           runs.applyOutcome(record.getStatementFinished().toBuilder(), catalog);
       case STATEMENT_SUSPECTED -> runs.applySuspect(record.getStatementSuspected());
+      case RUN_MEASURED -> runs.applyMeasurements(record.getRunMeasured());
       case RUN_ARCHIVED -> runs.archiveRun(record.getRunArchived());
       case BUCKET_OWNERS -> {
         // A leader derives the owners from the holders.

@@ -51,6 +51,7 @@ public final class LogRepair {
           LogRecord.BodyCase.RUN_TABLE_RESOLVED,
           LogRecord.BodyCase.STATEMENT_FINISHED,
           LogRecord.BodyCase.STATEMENT_SUSPECTED,
+          LogRecord.BodyCase.RUN_MEASURED,
           LogRecord.BodyCase.CANCELED_SUBMISSION_ID,
           LogRecord.BodyCase.ARCHIVED_AUDIT_SEQUENCE);
 

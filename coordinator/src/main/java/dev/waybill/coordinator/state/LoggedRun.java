@@ -4,6 +4,7 @@ import dev.waybill.common.id.SubmissionId;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.record.ArchivedRun;
 import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.RunMeasurements;
 import dev.waybill.coordinator.record.RunOverview;
 import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.RunTable;
@@ -23,6 +24,7 @@ public final class LoggedRun {
   private final Map<String, RunTable> tables = new TreeMap<>();
   private final Map<Integer, SuspectStatement> suspects = new TreeMap<>();
   private final List<StatementOutcome> outcomes = new ArrayList<>();
+  private RunMeasurements measurements = RunMeasurements.getDefaultInstance();
 
   LoggedRun(RunRecord record) {
     this.record = record;
@@ -32,6 +34,7 @@ public final class LoggedRun {
     var run = new LoggedRun(archived.getRun());
     archived.getTablesList().forEach(run::putTable);
     run.outcomes.addAll(archived.getOutcomesList());
+    run.measurements = archived.getMeasurements();
     return run;
   }
 
@@ -80,6 +83,10 @@ public final class LoggedRun {
   /** Returns the unfinished statements that a crash may be attributed to, by index. */
   public Map<Integer, SuspectStatement> getSuspects() {
     return Collections.unmodifiableMap(suspects);
+  }
+
+  public RunMeasurements getMeasurements() {
+    return measurements;
   }
 
   public boolean isFinished() {
@@ -141,13 +148,21 @@ public final class LoggedRun {
     outcomes.stream()
         .filter(outcome -> !outcome.getQueryId().isEmpty())
         .forEach(outcome -> header.getStatementsBuilder(outcome.getStatementIndex()).clearSql());
-    var archived = ArchivedRun.newBuilder().setRun(header).addAllOutcomes(outcomes);
+    var archived =
+        ArchivedRun.newBuilder()
+            .setRun(header)
+            .addAllOutcomes(outcomes)
+            .setMeasurements(measurements);
     tables.values().forEach(table -> archived.addTables(table.toBuilder().clearSnapshot()));
     return archived.build();
   }
 
   void markCanceled() {
     record = record.toBuilder().setIsCanceled(true).build();
+  }
+
+  void setMeasurements(RunMeasurements latest) {
+    measurements = latest;
   }
 
   void putTable(RunTable table) {

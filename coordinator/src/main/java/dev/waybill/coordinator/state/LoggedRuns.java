@@ -3,6 +3,7 @@ package dev.waybill.coordinator.state;
 import dev.waybill.common.id.SubmissionId;
 import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.RunMeasurements;
 import dev.waybill.coordinator.record.RunOverview;
 import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.RunStatement;
@@ -83,6 +84,10 @@ public final class LoggedRuns {
     getRun(suspect.getSubmissionId()).putSuspect(suspect);
   }
 
+  void applyMeasurements(RunMeasurements measurements) {
+    getRun(measurements.getSubmissionId()).setMeasurements(measurements);
+  }
+
   void markCanceled(String submissionId) {
     getRun(submissionId).markCanceled();
   }
@@ -142,6 +147,9 @@ public final class LoggedRuns {
       snapshot.addRecords(LogRecord.newBuilder().setRunSubmitted(run.getRecord()));
       for (RunTable table : run.getTables().values()) {
         snapshot.addRecords(LogRecord.newBuilder().setRunTableResolved(table));
+      }
+      if (!run.getMeasurements().getSubmissionId().isEmpty()) {
+        snapshot.addRecords(LogRecord.newBuilder().setRunMeasured(run.getMeasurements()));
       }
       for (SuspectStatement suspect : run.getSuspects().values()) {
         snapshot.addRecords(LogRecord.newBuilder().setStatementSuspected(suspect));

@@ -13,12 +13,15 @@ import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeCodec;
 import dev.waybill.coordinator.access.PoolInfo;
+import dev.waybill.coordinator.profile.ProfileNumbers;
+import dev.waybill.coordinator.profile.StageTails;
 import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryResult;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.ResultFile;
 import dev.waybill.coordinator.query.StageInfo;
+import dev.waybill.coordinator.query.StagePhase;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RunStatement;
@@ -292,7 +295,11 @@ public final class QueryRecords {
         List.copyOf(stage.getTableNamesList()),
         IntStream.range(0, stage.getOperatorNamesCount())
             .mapToObj(index -> decodeOperator(stage, index))
-            .toList());
+            .toList(),
+        stage.hasPhase() ? StagePhase.values()[stage.getPhase()] : null,
+        ProfileNumbers.describeStates(stage.getThreadMicrosList()),
+        ProfileNumbers.describeStates(stage.getSlotMicrosList()),
+        StageTails.describeTasks(stage));
   }
 
   public static StageInfo.Operator decodeOperator(StageSummary stage, int index) {

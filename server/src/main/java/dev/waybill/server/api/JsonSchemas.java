@@ -59,7 +59,7 @@ public final class JsonSchemas {
     }
     return switch (type.getSimpleName()) {
       case "boolean" -> Map.of("type", "boolean");
-      case "double" -> Map.of("type", "number");
+      case "double", "Double" -> Map.of("type", "number");
       case "int", "Integer", "long", "Long" -> Map.of("type", "integer", "format", "int64");
       case "Map" -> Map.of("type", "object");
       default -> throw new IllegalArgumentException("No JSON schema is defined for " + type);

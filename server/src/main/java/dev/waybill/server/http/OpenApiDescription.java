@@ -11,6 +11,7 @@ import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryPage;
 import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.coordinator.query.RunProfile;
 import dev.waybill.coordinator.query.StatementCheck;
 import dev.waybill.coordinator.query.TableInfo;
 import dev.waybill.server.api.AccessRequests;
@@ -183,6 +184,12 @@ final class OpenApiDescription {
               null,
               RunTimeline.class,
               "Returns the times of the statements, the critical path and the cluster's events"),
+          new Operation(
+              "GET /v1/runs/{id}/profile",
+              "getRunProfile",
+              null,
+              RunProfile.class,
+              "Returns where the time of a run went, by state, cause, phase and worker"),
           new Operation(
               "GET /v1/runs/{id}/comparison?baseline",
               "compareRun",

@@ -54,6 +54,10 @@ final class RunRoutes {
             call ->
                 call.sendJson(
                     200, RunTimeline.of(loadSummary(call), call.service().listClusterEvents()))),
+        Route.of(
+            "GET",
+            RUN_PATH + "/profile",
+            call -> call.sendJson(200, call.service().getRunProfile(getSubmissionId(call)))),
         Route.of("GET", RUN_PATH + "/comparison", this::sendComparison),
         Route.of(
             "GET",

@@ -231,7 +231,7 @@ public final class QueryExecution implements ConsumingQuery {
     return stages.findStage(stageId);
   }
 
-  @Nullable StageExecution findCompleteLastStage() {
+  public @Nullable StageExecution findCompleteLastStage() {
     PlanStageId stageId = plan.stages().getLast().getId();
     return hasCompletedOnce(stageId) ? stages.getStage(stageId) : null;
   }

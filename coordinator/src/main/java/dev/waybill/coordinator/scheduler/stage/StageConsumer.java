@@ -1,16 +1,20 @@
 package dev.waybill.coordinator.scheduler.stage;
 
 import dev.waybill.coordinator.planning.PlannedStage;
+import dev.waybill.coordinator.profile.ProfileNumbers;
+import dev.waybill.coordinator.query.StagePhase;
 import dev.waybill.coordinator.record.StageSummary;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.Scan;
-import dev.waybill.protocol.AttemptId;
+import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.protocol.message.TaskReport;
 import dev.waybill.storage.store.ObjectStores;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds a stage of one query's plan to the {@link StageExecution} that computes it. Each attempt is
@@ -22,12 +26,13 @@ public final class StageConsumer {
   public final StageExecution stage;
 
   private final StageSummary.Builder costs;
+  private final StagePhase phase;
 
   /** Whether the scanned bytes that are not downloaded come from a cache. */
   private final boolean readsThroughCache;
 
   /** The latest counters of the running attempts that have reported any. */
-  private final Map<AttemptId, TaskReport.Success> progressByAttempt = new HashMap<>();
+  private final Map<Attempt, TaskReport.Success> progressByAttempt = new LinkedHashMap<>();
 
   /** Continues from {@code summary}, which is logged or comes from {@link #describeStage}. */
   public StageConsumer(
@@ -35,7 +40,8 @@ public final class StageConsumer {
     this.query = query;
     this.plan = plan;
     this.stage = stage;
-    costs = summary.toBuilder();
+    phase = findPhase(query, plan);
+    costs = summary.toBuilder().clearTail().setPhase(phase.ordinal());
     readsThroughCache =
         plan.stage().findNodes(Scan.class).stream()
             .allMatch(scan -> scan.buckets() != null || ObjectStores.isRemote(scan.table().uri()));
@@ -55,6 +61,19 @@ public final class StageConsumer {
         .setOutputPartitionCount(stage.stage().output().partitionCount());
   }
 
+  private static StagePhase findPhase(ConsumingQuery query, PlannedStage stage) {
+    if (query.getPlan().stages().getLast().stage().output() instanceof StageOutput.Cache) {
+      return StagePhase.FILL;
+    } else if (stage.readsBuckets()) {
+      return StagePhase.BUCKET;
+    }
+    return stage.scanLayout() == null ? StagePhase.SHUFFLE : StagePhase.SCAN;
+  }
+
+  public StagePhase getPhase() {
+    return phase;
+  }
+
   public long getTaskNanos() {
     return costs.getTaskNanos();
   }
@@ -68,20 +87,22 @@ public final class StageConsumer {
   }
 
   /** Charges the CPU time since the attempt's previous counters, and returns those. */
-  TaskReport.Success recordProgress(AttemptId id, TaskReport.Success counters) {
+  TaskReport.Success recordProgress(Attempt attempt, TaskReport.Success counters) {
     TaskReport.Success previous =
         Objects.requireNonNullElse(
-            progressByAttempt.put(id, counters), TaskReport.Success.getDefaultInstance());
+            progressByAttempt.put(attempt, counters), TaskReport.Success.getDefaultInstance());
     costs.setCpuNanos(costs.getCpuNanos() + counters.getCpuNanos() - previous.getCpuNanos());
     return previous;
   }
 
-  void onAttemptEnded(AttemptId id) {
-    TaskReport.Success progress = progressByAttempt.remove(id);
+  /** Returns the latest counters of {@code attempt}, unless it has none or was accepted. */
+  TaskReport.@Nullable Success onAttemptEnded(Attempt attempt) {
+    TaskReport.Success progress = progressByAttempt.remove(attempt);
     if (progress != null && query.hasEnded()) {
       // No later attempt of the task will count these.
       addCounters(costs, progress, true);
     }
+    return progress;
   }
 
   long computeCachedBytes(TaskReport.Success counters) {
@@ -91,7 +112,8 @@ public final class StageConsumer {
   }
 
   /** Times include recomputation; byte counts only the first success of a task. */
-  void recordSuccess(TaskReport.Success success, boolean isFirstSuccess) {
+  void recordSuccess(Attempt attempt, TaskReport.Success success, boolean isFirstSuccess) {
+    progressByAttempt.remove(attempt);
     addCounters(costs, success, isFirstSuccess);
     costs.setRecomputedTaskCount(costs.getRecomputedTaskCount() + (isFirstSuccess ? 0 : 1));
   }
@@ -106,6 +128,17 @@ public final class StageConsumer {
       addCounters(summary, progress, true);
       summary.setOutputRowCount(summary.getOutputRowCount() + progress.getOutputRowCount());
     }
+    long elapsedMillis = Math.max(0, wallClockMillis - summary.getStartTimeMillis());
+    summary
+        .getTailBuilder()
+        .addAllTasks(
+            StageTailRecorder.selectLongestTasks(
+                progressByAttempt.entrySet().stream()
+                    .map(entry ->
+                        StageTailRecorder.describeTask(
+                                entry.getKey(), entry.getValue(), elapsedMillis)
+                            .setIsRunning(true)
+                            .build())));
     return summary.build();
   }
 
@@ -115,6 +148,12 @@ public final class StageConsumer {
         .setTimedAttemptCount(summary.getTimedAttemptCount() + 1)
         .setTaskNanos(summary.getTaskNanos() + counters.getElapsedNanos())
         .setMaxTaskNanos(Math.max(summary.getMaxTaskNanos(), counters.getElapsedNanos()));
+    List<Long> threadMicros =
+        ProfileNumbers.addLists(summary.getThreadMicrosList(), counters.getThreadMicrosList());
+    List<Long> slotMicros =
+        ProfileNumbers.addLists(summary.getSlotMicrosList(), counters.getSlotMicrosList());
+    summary.clearThreadMicros().addAllThreadMicros(threadMicros);
+    summary.clearSlotMicros().addAllSlotMicros(slotMicros);
     if (!countsVolume) {
       return;
     }

@@ -8,14 +8,26 @@ import dev.waybill.protocol.message.TaskReport;
 import java.util.BitSet;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** The statistics of a stage. Output totals count the first accepted attempt of each task. */
 public final class StageCounters {
+  /** Fewer tasks give no typical cost, and the cost of a shorter task is mostly fixed. */
+  private static final int MIN_COMPARED_TASK_COUNT = 4;
+
+  private static final long MIN_COMPARED_CPU_NANOS = 1_000_000;
+
   private final StageSummary.Builder totals;
   private final BitSet countedTasks = new BitSet();
   private long taskNanos;
   private long latencySumMillis;
   private int latencyCount;
+  private long cpuNanos;
+  private long inputBytes;
+  private double idleSlotMillis;
+
+  /** Null before the first success and after the last. */
+  private @Nullable StageTailRecorder tail;
 
   StageCounters(int taskCount, long startTimeMillis) {
     totals = StageSummary.newBuilder().setTaskCount(taskCount).setStartTimeMillis(startTimeMillis);
@@ -28,7 +40,9 @@ public final class StageCounters {
         .setStartTimeMillis(summary.getStartTimeMillis())
         .setElapsedMillis(summary.getElapsedMillis())
         .setOutputRowCount(summary.getOutputRowCount())
-        .setOutputBytes(summary.getOutputBytes());
+        .setOutputBytes(summary.getOutputBytes())
+        .setTail(summary.getTail());
+    idleSlotMillis = (double) summary.getTail().getIdleSlotMillis();
     taskNanos = record.getTaskNanos();
     if (record.hasCheckpoint()) {
       countedTasks.or(BitSet.valueOf(record.getCheckpoint().getCountedTasks().toByteArray()));
@@ -48,9 +62,14 @@ public final class StageCounters {
     countedTasks.set(0, taskCount);
   }
 
-  /** Returns whether this is the first success of the task {@code taskIndex}. */
+  static long getInputBytes(TaskReport.Success counters) {
+    return counters.getShuffleReadBytes() + counters.getScannedBytes();
+  }
+
+  /** Returns whether this is the first success of the task of {@code attempt}. */
   boolean recordSuccess(
-      int taskIndex, TaskReport.Success success, long latencyMillis, long wallClockMillis) {
+      Attempt attempt, TaskReport.Success success, long latencyMillis, long wallClockMillis) {
+    int taskIndex = attempt.getTaskIndex();
     latencySumMillis += latencyMillis;
     latencyCount++;
     if (countedTasks.get(taskIndex)) {
@@ -63,7 +82,34 @@ public final class StageCounters {
         .setElapsedMillis(computeElapsedMillis(wallClockMillis))
         .setOutputRowCount(totals.getOutputRowCount() + success.getOutputRowCount())
         .setOutputBytes(totals.getOutputBytes() + success.getOutputBytes());
+    cpuNanos += success.getCpuNanos();
+    inputBytes += getInputBytes(success);
+    if (tail == null) {
+      tail = new StageTailRecorder();
+    }
+    tail.addTask(attempt, success, totals.getElapsedMillis());
+    if (totals.getCompletedTaskCount() == totals.getTaskCount()) {
+      totals.setTail(tail.createTail());
+      tail = null;
+    }
     return true;
+  }
+
+  /** Returns the CPU time per input byte of {@code success}, relative to that of the stage. */
+  public OptionalDouble findRelativeCost(TaskReport.Success success) {
+    return totals.getCompletedTaskCount() < MIN_COMPARED_TASK_COUNT
+            || success.getCpuNanos() < MIN_COMPARED_CPU_NANOS
+            || getInputBytes(success) == 0
+            || inputBytes == 0
+            || cpuNanos == 0
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(
+            (double) success.getCpuNanos() / getInputBytes(success) * inputBytes / cpuNanos);
+  }
+
+  /** Records that slots were idle while they waited for this stage. */
+  public void addIdleSlotMillis(double millis) {
+    idleSlotMillis += millis;
   }
 
   /** Returns the size of all outputs if the remaining tasks equal the completed ones. */
@@ -102,6 +148,10 @@ public final class StageCounters {
     if (totals.getCompletedTaskCount() < totals.getTaskCount()) {
       totals.setElapsedMillis(computeElapsedMillis(wallClockMillis));
     }
+    if (tail != null) {
+      totals.setTail(tail.createTail());
+    }
+    totals.getTailBuilder().setIdleSlotMillis(Math.round(idleSlotMillis));
     return totals.build();
   }
 

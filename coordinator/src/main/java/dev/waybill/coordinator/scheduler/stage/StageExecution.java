@@ -265,11 +265,12 @@ public final class StageExecution {
     outputs.acceptOutput(attempt, success);
     boolean isFirstSuccess =
         counters.recordSuccess(
-            taskIndex,
+            attempt,
             success,
             context.getTickMillis() - attempt.launchMillis(),
             context.getWallClockMillis());
-    attempt.consumer().recordSuccess(success, isFirstSuccess);
+    attempt.consumer().recordSuccess(attempt, success, isFirstSuccess);
+    launcher.workListener.onAccepted(attempt, success, isFirstSuccess);
     if (isFirstSuccess) {
       outputSummary =
           outputSummary == null

@@ -61,6 +61,7 @@ public final class TaskLauncher {
       Collections.unmodifiableSequencedMap(new LinkedHashMap<>());
 
   public final PoolShares shares;
+  public WorkListener workListener = WorkListener.NONE;
   public final TaskReservations disks = new TaskReservations();
   public final BucketPlacement placement;
 
@@ -190,7 +191,8 @@ public final class TaskLauncher {
 
   /** Accounts for what a running or just succeeded attempt has used since its previous counters. */
   public void recordProgress(Attempt attempt, TaskReport.Success counters) {
-    TaskReport.Success previous = attempt.consumer().recordProgress(attempt.id(), counters);
+    TaskReport.Success previous = attempt.consumer().recordProgress(attempt, counters);
+    workListener.onProgress(attempt, previous, counters);
     shares.addCpuTime(attempt, counters.getCpuNanos() - previous.getCpuNanos());
     BiConsumer<Metric, ToLongFunction<TaskReport.Success>> addIncrease =
         (metric, counter) ->
@@ -209,7 +211,10 @@ public final class TaskLauncher {
     getAttempts(attempt.worker()).remove(attempt.id());
     attemptsByWorker.remove(attempt.worker(), NO_ATTEMPTS);
     attempt.stage().tasks.removeAttempt(attempt);
-    attempt.consumer().onAttemptEnded(attempt.id());
+    TaskReport.Success progress = attempt.consumer().onAttemptEnded(attempt);
+    if (progress != null) {
+      workListener.onAborted(attempt, progress);
+    }
     shares.addLoad(attempt, -1);
     addLoad(attempt.stage(), attempt.worker(), -1, -attempt.weight());
   }
