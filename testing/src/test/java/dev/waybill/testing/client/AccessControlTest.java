@@ -26,6 +26,7 @@ import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
+import dev.waybill.coordinator.query.StageInfo;
 import dev.waybill.coordinator.query.TableInfo;
 import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.Polling;
@@ -412,11 +413,11 @@ class AccessControlTest {
             Map.of("reuse.buckets", "true", "join.broadcast", "false", "shuffle.partitions", "2"));
     Function<WaybillClient, QueryInfo> runner =
         client -> client.runQuery(QueryRequest.of(sql, settings), _ -> {});
-    assertThat(runner.apply(administrator).stages().getFirst().outputRowCount()).isOne();
+    assertThat(runner.apply(administrator).stages()).anyMatch(StageInfo::fillsBuckets);
 
-    assertThat(runner.apply(createClient("auditor")).stages().getFirst().outputRowCount())
-        .as("the shuffled rows")
-        .isZero();
+    assertThat(runner.apply(createClient("auditor")).stages())
+        .isNotEmpty()
+        .noneMatch(StageInfo::fillsBuckets);
     assertDenied(() -> throwIfPresent(runner.apply(createClient("read")).error()));
   }
 
