@@ -77,7 +77,7 @@ class OrchestrationTest extends RunCommandFixture {
     runTemporarily("--store=" + store, "--run-id=monday");
     writeQuery("write", "CREATE OR REPLACE TABLE counter AS SELECT n + 1 AS n FROM counter");
 
-    runTemporarily("--store=" + store, "--run-id=tuesday");
+    runTemporarily("--store=" + store, "--run-id=tuesday", "--rerun=write");
     runTemporarily("--store=" + store, "--run-id=tuesday", "--rerun=write");
 
     assertThat(readRows("read")).containsExactly(List.of(2L));
