@@ -15,12 +15,14 @@ import java.util.Map;
  * @param buildId the digest of the environment fingerprint; workers with another one are refused
  * @param catalogUrls the URL of each Iceberg REST catalog, by name
  * @param allowsExternalFiles whether a table's metadata can name files outside its directory
+ * @param tableRoots the further locations below which statements may name paths
  */
 public record CoordinatorConfig(
     String storeUri,
     List<String> dataRoots,
     Map<String, String> catalogUrls,
     boolean allowsExternalFiles,
+    List<String> tableRoots,
     InetSocketAddress controlAddress,
     String clientUrl,
     TransportSecurity security,

@@ -75,7 +75,7 @@ public final class CoordinatorServer implements AutoCloseable {
             new FileIndex(store, config.buildId(), this::sendIndexRequest, storePool)
                 .confineTables(!config.allowsExternalFiles()),
             catalogs);
-    var planner = new SqlPlanner(files, store, catalogs, this::getRights);
+    var planner = new SqlPlanner(files, store, catalogs, config.tableRoots(), this::getRights);
     // This overlaps recovery and the start of the workers.
     files.warmUpStores();
     plannerPool.execute(planner::warmUpPlanner);

@@ -58,6 +58,7 @@ class CoordinatorServerTest {
             List.of(),
             Map.of(),
             /* allowsExternalFiles= */ false,
+            List.of(),
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             "test",
             TransportSecurity.createPlaintext("secret"),

@@ -13,7 +13,7 @@ import java.util.Map;
 /** Restricts the locations at which a client may add tables to those below {@code allowedRoots}. */
 public record TableAccessPolicy(List<String> allowedRoots) {
   /** The root that allows every location that the server processes can read. */
-  public static final String ANY_LOCATION = "*";
+  public static final String ANY_LOCATION = Locations.ANY_LOCATION;
 
   /**
    * A user also needs a grant on the location, which would otherwise bypass the rights on tables.
@@ -31,8 +31,7 @@ public record TableAccessPolicy(List<String> allowedRoots) {
       return;
     }
     rights.checkLocation(uri);
-    if (allowedRoots.stream()
-        .noneMatch(root -> root.equals(ANY_LOCATION) || Locations.contains(root, uri))) {
+    if (!Locations.containsAny(allowedRoots, uri)) {
       throw new WaybillException(
           ErrorCode.PERMISSION_DENIED,
           "Table %s at %s is outside the coordinator's --data and --table-root locations"

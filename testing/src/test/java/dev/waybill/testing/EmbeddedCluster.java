@@ -17,6 +17,7 @@ import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
 import dev.waybill.coordinator.state.DurableState;
 import dev.waybill.protocol.transport.TransportSecurity;
+import dev.waybill.storage.store.Locations;
 import dev.waybill.worker.WorkerConfig;
 import dev.waybill.worker.WorkerMemory;
 import dev.waybill.worker.WorkerServer;
@@ -73,6 +74,7 @@ public final class EmbeddedCluster implements AutoCloseable {
                 List.of(dataDirectory.toString()),
                 catalogUrls,
                 /* allowsExternalFiles= */ false,
+                List.of(Locations.ANY_LOCATION),
                 new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), 0),
                 "embedded",
                 security,

@@ -42,6 +42,7 @@ class ConnectionChurnTest {
             List.of(),
             Map.of(),
             /* allowsExternalFiles= */ false,
+            List.of(),
             address,
             "http://coordinator.invalid",
             security,

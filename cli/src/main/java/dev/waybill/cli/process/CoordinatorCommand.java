@@ -175,6 +175,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
             catalogOptions.getUrls(),
             Objects.requireNonNullElse(
                 allowsExternalFiles, tableRoots.contains(TableAccessPolicy.ANY_LOCATION)),
+            tableRoots,
             new InetSocketAddress(options.bindHost, controlPort),
             clientUrl.toString(),
             options.createSecurity(),

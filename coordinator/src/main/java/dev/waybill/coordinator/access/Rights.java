@@ -64,6 +64,18 @@ public record Rights(Principal principal, List<Grant> grants, List<String> poolN
     }
   }
 
+  /** Checks the right to create and delete the files below {@code uri}. */
+  public void checkWritableLocation(String uri) {
+    if (!isAdministrator()
+        && grants.stream()
+            .noneMatch(grant ->
+                grant.privilege().compareTo(Privilege.WRITE) >= 0
+                    && Grant.isLocation(grant.target())
+                    && Locations.contains(grant.target(), uri))) {
+      throw createDenial("lacks the %s right on the location %s".formatted(Privilege.WRITE, uri));
+    }
+  }
+
   public WaybillException createDenial(String reason) {
     return new WaybillException(
         ErrorCode.PERMISSION_DENIED, "User %s %s".formatted(principal, reason));

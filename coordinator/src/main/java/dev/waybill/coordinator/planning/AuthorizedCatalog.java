@@ -9,6 +9,7 @@ import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.coordinator.state.TemporaryNames;
 import dev.waybill.sql.frontend.parser.TableReferences;
+import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.List;
@@ -21,10 +22,17 @@ import java.util.Optional;
  * for every kind of statement, and for the tables behind views.
  */
 record AuthorizedCatalog(
-    TableCatalog tables, Submission submission, Rights rights, ExternalLocations locations)
+    TableCatalog tables,
+    Submission submission,
+    Rights rights,
+    ExternalLocations locations,
+    PathAccess paths)
     implements TableCatalog {
   @Override
   public Optional<TableSnapshot> findTable(String name) {
+    if (PathTable.isPathName(name)) {
+      return paths.findTable(name);
+    }
     checkPrivilege(Privilege.READ, name);
     return tables.findTable(name).map(snapshot -> locations.confineSnapshot(name, snapshot));
   }
@@ -63,7 +71,10 @@ record AuthorizedCatalog(
   }
 
   void checkPrivilege(Privilege privilege, String name) {
-    if (isOwnName(name, privilege)) {
+    if (PathTable.isPathName(name)) {
+      paths.checkWrite(name);
+      return;
+    } else if (isOwnName(name, privilege)) {
       return;
     }
     if (isTemporary(name)) {

@@ -9,6 +9,7 @@ import dev.waybill.coordinator.write.TableLoader;
 import dev.waybill.storage.iceberg.IcebergSnapshots;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.table.ExternalFiles;
+import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,6 +51,7 @@ record ExternalLocations(
     return isConfined
         && !rights.isAdministrator()
         && loader.isExternal(name)
+        && !PathTable.isPathName(name)
         && !QueryRecords.isAddedTable(submission, name);
   }
 

@@ -15,9 +15,9 @@ import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.write.IcebergCommitter;
 import dev.waybill.coordinator.write.MaintenanceSnapshots;
+import dev.waybill.coordinator.write.OutputPlanner;
 import dev.waybill.coordinator.write.TableCommitter;
 import dev.waybill.coordinator.write.TableLoader;
-import dev.waybill.coordinator.write.WritePlanner;
 import dev.waybill.plan.PlanPrinter;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.stage.QueryPlan;
@@ -68,6 +68,7 @@ public final class SqlPlanner implements Planner {
       """;
 
   private final FileCatalog files;
+  private final List<String> tableRoots;
   private final ObjectStore store;
   private final TableLoader loader;
   private final Function<Principal, Rights> rightsOfPrincipal;
@@ -79,7 +80,9 @@ public final class SqlPlanner implements Planner {
       FileCatalog files,
       ObjectStore store,
       IcebergCatalogs catalogs,
+      List<String> tableRoots,
       Function<Principal, Rights> rightsOfPrincipal) {
+    this.tableRoots = tableRoots;
     this.rightsOfPrincipal = rightsOfPrincipal;
     loader = new TableLoader(store, files.getDataRoots(), catalogs);
     this.files = files;
@@ -115,7 +118,7 @@ public final class SqlPlanner implements Planner {
     if (!effect.validateChange()) {
       return createTextPlan(STATUS_COLUMN, "SKIPPED", settings);
     }
-    Optional<WritePlanner> writePlanner = effect.createWritePlanner();
+    Optional<OutputPlanner> writePlanner = effect.createWritePlanner();
     AnalyzedStatement.Query query = effect.findQuery();
     ExecutablePlan plan =
         query == null
@@ -307,7 +310,8 @@ public final class SqlPlanner implements Planner {
         submission,
         rights,
         new ExternalLocations(
-            loader.addCatalogs(submission), submission, rights, files.getIndex().confinesTables()));
+            loader.addCatalogs(submission), submission, rights, files.getIndex().confinesTables()),
+        new PathAccess(files, tableRoots, rights));
   }
 
   private AnalyzedStatement analyzeStatement(

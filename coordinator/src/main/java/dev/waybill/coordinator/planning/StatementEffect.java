@@ -11,6 +11,7 @@ import dev.waybill.coordinator.record.TableState;
 import dev.waybill.coordinator.record.WritePlan;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.write.Compaction;
+import dev.waybill.coordinator.write.OutputPlanner;
 import dev.waybill.coordinator.write.TableDefinitions;
 import dev.waybill.coordinator.write.WritePlanner;
 import dev.waybill.plan.stage.StageOutput;
@@ -99,7 +100,7 @@ final class StatementEffect {
     return externalCatalog.validateChange(change.toBuilder().clearIsExternal().build(), submission);
   }
 
-  Optional<WritePlanner> createWritePlanner() {
+  Optional<OutputPlanner> createWritePlanner() {
     return Optional.ofNullable(write)
         .map(present ->
             WritePlanner.of(
@@ -125,7 +126,7 @@ final class StatementEffect {
     };
   }
 
-  StageOutput.Result createOutput(AnalyzedStatement.Query query, Optional<WritePlanner> planner) {
+  StageOutput.Result createOutput(AnalyzedStatement.Query query, Optional<OutputPlanner> planner) {
     return write == null || write.input() == null
         ? new StageOutput.Result(query.fields())
         : planner.orElseThrow().createOutput(write.input().rows());
@@ -133,7 +134,7 @@ final class StatementEffect {
 
   /** Returns {@code plan} with what its commit requires. */
   ExecutablePlan addChange(
-      ExecutablePlan plan, Optional<WritePlanner> planner, boolean readsClock) {
+      ExecutablePlan plan, Optional<OutputPlanner> planner, boolean readsClock) {
     if (change == null) {
       return plan;
     }

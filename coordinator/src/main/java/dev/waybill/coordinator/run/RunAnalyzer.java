@@ -163,14 +163,17 @@ public final class RunAnalyzer {
       TemporaryScope scope,
       RunViews views) {
     referenceCount = 0;
-    return IntStream.range(0, statements.size())
-        .mapToObj(index ->
-            encodeStatement(
-                statements.get(index),
-                allNames.get(index),
-                scope,
-                name -> views.findDefinition(index, name)))
-        .toList();
+    List<RunStatement.Builder> encoded =
+        IntStream.range(0, statements.size())
+            .mapToObj(index ->
+                encodeStatement(
+                    statements.get(index),
+                    allNames.get(index),
+                    scope,
+                    name -> views.findDefinition(index, name)))
+            .toList();
+    PathDependencies.addOverlappingLocations(encoded);
+    return encoded;
   }
 
   private RunStatement.Builder encodeStatement(
@@ -184,7 +187,9 @@ public final class RunAnalyzer {
     if (names.createsView()) {
       resolver.checkView(Objects.requireNonNull(names.createdName()), names.readNames());
     }
+    Optional<String> location = PathDependencies.findLocation(names.modifiedName(), viewFinder);
     Set<String> readNames = expandViews(names.readNames(), resolver, viewFinder);
+    location.ifPresent(_ -> readNames.add(Objects.requireNonNull(names.modifiedName())));
     var statement =
         RunStatement.newBuilder()
             .setName(source.name())
@@ -216,7 +221,7 @@ public final class RunAnalyzer {
               : ModificationKind.OTHER;
       statement.setWrite(
           TableWrite.newBuilder()
-              .setName(names.modifiedName())
+              .setName(location.orElse(names.modifiedName()))
               .setChangesSelectedRows(kind == ModificationKind.ROW_CHANGE)
               .setKeepsRows(kind == ModificationKind.MAINTENANCE)
               .setKind(TableWrite.Kind.MODIFY_IN_PLACE));

@@ -14,6 +14,7 @@ import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.sql.cost.ClusterShape;
 import dev.waybill.sql.frontend.FeatureScanner;
+import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.storage.table.SnapshotSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +66,7 @@ public final class RunChecker {
         FeatureScanner.findRefusals(
             submission.getSql(), DialectOptions.of(submission.getSettingsMap())));
     if (firstError.code() == ErrorCode.UNSUPPORTED_FEATURE) {
-      refusals.add(FeatureScanner.removePositions(firstError.message()));
+      refusals.add(SqlException.removePositions(firstError.message()));
     }
     return List.copyOf(refusals);
   }

@@ -30,6 +30,7 @@ import dev.waybill.coordinator.record.StageSummary;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.protocol.StoreKeys;
 import dev.waybill.sql.frontend.SqlFrontend;
+import dev.waybill.storage.table.PathTable;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -37,6 +38,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between stored query records and the records that clients see. */
@@ -208,8 +210,21 @@ public final class QueryRecords {
         getPoolName(submission),
         submission.getReadNamesList().stream()
             .filter(name -> !TemporaryNames.isTemporary(name) && !isAddedTable(submission, name))
+            .flatMap(name ->
+                PathTable.isPathName(name)
+                    ? PathTable.decodeName(name).findSourceName().stream()
+                    : Stream.of(name))
             .toList(),
-        listAddedLocations(submission));
+        Stream.concat(listAddedLocations(submission).stream(), streamReadPaths(submission))
+            .toList());
+  }
+
+  private static Stream<String> streamReadPaths(Submission submission) {
+    return submission.getReadNamesList().stream()
+        .filter(PathTable::isPathName)
+        .map(PathTable::decodeName)
+        .filter(PathTable::isAbsolute)
+        .map(PathTable::uri);
   }
 
   /** Returns the locations of the added tables that the query reads. */

@@ -95,6 +95,8 @@ final class ChangeStager {
             obsoletePaths::add);
       }
       case TableChange.Drop _ -> {}
+      case TableChange.WriteDirectory _ ->
+          throw new IllegalArgumentException("A directory is no Iceberg table");
     }
     return true;
   }

@@ -25,6 +25,7 @@ import dev.waybill.coordinator.write.TableCommitter.Conflict;
 import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.table.TableVersion;
 import dev.waybill.storage.writer.ParquetWriter;
 import java.io.ByteArrayOutputStream;
@@ -56,6 +57,9 @@ public final class IcebergCommitter implements TableCommitter {
 
   @Override
   public Preparation prepareCommit(CommitRequest request) {
+    if (PathTable.isPathName(request.plan().getCatalogChange().getName())) {
+      return DirectoryCommit.prepareCommit(tables, request);
+    }
     try {
       return stageCommit(request);
     } catch (NotFoundException e) {
@@ -72,6 +76,9 @@ public final class IcebergCommitter implements TableCommitter {
 
   @Override
   public TableMatch matchExternalTable(Submission submission, QuerySummary write) {
+    if (PathTable.isPathName(submission.getWrite().getName())) {
+      return TableMatch.SAME;
+    }
     return tables
         .addCatalogs(submission)
         .getExternalTable(submission.getWrite().getName())
@@ -116,6 +123,10 @@ public final class IcebergCommitter implements TableCommitter {
 
   @Override
   public void deleteUnusedFiles(QuerySummary summary, Catalog catalog) {
+    if (PathTable.isPathName(summary.getWriteDirectories().getExternalTableName())) {
+      DirectoryCommit.deleteStagedFiles(tables, summary);
+      return;
+    }
     new WriteCleanup(tables.addCatalogs(summary.getSubmission()), summary, catalog)
         .deleteUnusedFiles();
   }
@@ -129,6 +140,9 @@ public final class IcebergCommitter implements TableCommitter {
   public AttemptStatus applyAttempt(
       Submission submission, CommitAttempt attempt, boolean mayHaveBeenSent) {
     TableLoader loader = tables.addCatalogs(submission);
+    if (PathTable.isPathName(attempt.getOutcome().getCatalogChange().getName())) {
+      return DirectoryCommit.applyAttempt(loader, submission, attempt);
+    }
     if (attempt.getOutcome().getCatalogChange().getIsDrop()) {
       return new ExternalDrop(loader, attempt).applyAttempt(mayHaveBeenSent);
     }
@@ -250,7 +264,8 @@ public final class IcebergCommitter implements TableCommitter {
         QuerySummary.newBuilder()
             .setCatalogChange(catalogChange.toBuilder().setState(state))
             .putAllContentIdsByInput(request.plan().getContentIdsByInputMap())
-            .setResult(writeReport(resultUri, staged, stager.getAffectedRowCount(), state))
+            .setResult(
+                writeReport(resultUri, staged.getFilePrefix(), stager.getAffectedRowCount(), state))
             .setWriteDirectories(
                 describeDirectories(request.plan(), change, staged, stager.listObsoleteUris())
                     .addAllCommittedPrefixes(files.listAttemptNames())
@@ -294,7 +309,7 @@ public final class IcebergCommitter implements TableCommitter {
         .setResult(
             writeReport(
                 tables.getRootUri(request.submission().getQueryId()),
-                staged,
+                staged.getFilePrefix(),
                 rowCount,
                 written.build()))
         .setWriteDirectories(describeDirectories(plan, new TableChange.Append(), staged, List.of()))
@@ -347,8 +362,8 @@ public final class IcebergCommitter implements TableCommitter {
         .setTableUuid(Objects.toString(staged.current().uuid(), ""));
   }
 
-  private static SavedResult writeReport(
-      String directoryUri, StagedTable staged, long rowCount, TableState state) {
+  static SavedResult writeReport(
+      String directoryUri, String filePrefix, long rowCount, TableState state) {
     var row =
         new Batch(
             1,
@@ -359,7 +374,7 @@ public final class IcebergCommitter implements TableCommitter {
     writer.addBatch(row);
     SavedResult.File file =
         SavedResult.File.newBuilder()
-            .setName(staged.getFilePrefix() + ".parquet")
+            .setName(filePrefix + ".parquet")
             .setSizeBytes(writer.finishFile())
             .setRowCount(writer.getRowCount())
             .build();

@@ -55,7 +55,8 @@ public final class TableDefinitions {
             .map(field -> describePartitionField(field, schema))
             .toList(),
         metadata.propertyAsBoolean(TableDefinition.SPARK_FILE_TABLE_PROPERTY, false),
-        ColumnComments.findPaddedColumns(schema));
+        ColumnComments.findPaddedColumns(schema),
+        metadata.propertyAsBoolean(TableDefinition.HIVE_TABLE_PROPERTY, false));
   }
 
   /**
@@ -68,10 +69,12 @@ public final class TableDefinitions {
     Map<String, String> properties = new HashMap<>();
     creation.properties().forEach(property -> properties.put(property.key(), property.value()));
     properties.forEach(TableDefinitions::validateProperty);
-    if (replaced != null
-        && replaced.properties().containsKey(TableDefinition.SPARK_FILE_TABLE_PROPERTY)) {
-      // A replacement inherits the properties that it does not set.
-      properties.putIfAbsent(TableDefinition.SPARK_FILE_TABLE_PROPERTY, "false");
+    for (String key :
+        List.of(TableDefinition.SPARK_FILE_TABLE_PROPERTY, TableDefinition.HIVE_TABLE_PROPERTY)) {
+      if (replaced != null && replaced.properties().containsKey(key)) {
+        // A replacement inherits the properties that it does not set.
+        properties.putIfAbsent(key, "false");
+      }
     }
     try {
       Schema schema =
@@ -117,7 +120,8 @@ public final class TableDefinitions {
                   table.requiredNames(),
                   table.partitioning(),
                   table.isSparkFileTable(),
-                  table.paddedColumns()),
+                  table.paddedColumns(),
+                  table.isHiveTable()),
               properties);
       case TableChange.AddColumns(var fields) ->
           new TableChange.AddColumns(fields.stream().map(widener).toList());

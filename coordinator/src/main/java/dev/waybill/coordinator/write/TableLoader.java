@@ -21,6 +21,7 @@ import dev.waybill.storage.parquet.ParquetFile;
 import dev.waybill.storage.store.BackgroundThreads;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.table.TableSnapshot;
 import dev.waybill.storage.writer.WrittenFile;
 import java.util.List;
@@ -117,7 +118,7 @@ public final class TableLoader {
   }
 
   public boolean isExternal(String name) {
-    return catalogs.ownsName(name);
+    return PathTable.isPathName(name) || catalogs.ownsName(name);
   }
 
   /** Returns the version of {@code entry} for a built-in table, and the current one otherwise. */
@@ -126,6 +127,8 @@ public final class TableLoader {
       return Optional.of(entry.getState().getAssumedMetadata())
           .filter(json -> !json.isEmpty())
           .map(json -> TargetTable.of(TableMetadataParser.fromJson(json)));
+    } else if (PathTable.isPathName(name)) {
+      return Optional.empty();
     } else if (isExternal(name)) {
       return getExternalTable(name).loadMetadata().map(TargetTable::of);
     }

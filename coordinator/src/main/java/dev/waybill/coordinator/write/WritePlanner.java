@@ -31,7 +31,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 
 /** Decides where and in which form one statement writes the files of its table. */
-public final class WritePlanner {
+public final class WritePlanner implements OutputPlanner {
   /** Stands for a location that is not yet known. */
   private static final String PROVISIONAL_LOCATION = "/provisional";
 
@@ -46,13 +46,17 @@ public final class WritePlanner {
   }
 
   /** {@code current} is the table that the change modifies or, in an external catalog, replaces. */
-  public static WritePlanner of(
+  public static OutputPlanner of(
       String name,
       TableChange change,
       Optional<TargetTable> current,
       TableLoader tables,
       Submission submission,
       Collection<TableSnapshot> inputs) {
+    if (change instanceof TableChange.WriteDirectory write) {
+      return DirectoryPlanner.of(
+          name, write, createWriteId(), tables.findProtectedLocations(submission));
+    }
     TargetTable table = prepareTable(name, change, current, tables);
     if (!tables.isExternal(name)) {
       // Caches identify a file by its table's UUID and its path, so a statement that a restored
@@ -94,7 +98,8 @@ public final class WritePlanner {
               files.schema(),
               files.requiredIndexes(),
               files.rows(),
-              files.targetFileBytes());
+              files.targetFileBytes(),
+              files.textFormat());
       stages.add(
           new Stage(
               last.id(),
@@ -176,7 +181,7 @@ public final class WritePlanner {
             .build());
   }
 
-  /** Returns the output of the stage whose rows have the layout {@code rows}. */
+  @Override
   public StageOutput.Result createOutput(TableRows rows) {
     TableDefinition definition = TableDefinitions.describeTable(table.metadata());
     String path = table.getDataPath(writeId);
@@ -191,6 +196,7 @@ public final class WritePlanner {
             table.getTargetFileBytes()));
   }
 
+  @Override
   public WritePlan.Builder describeWrite() {
     var write =
         WritePlan.newBuilder()

@@ -1,5 +1,6 @@
 package dev.waybill.execution.write;
 
+import dev.waybill.common.io.DelimitedFormat;
 import dev.waybill.common.type.FileSchema;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -10,7 +11,7 @@ import dev.waybill.storage.store.BackgroundReads;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.store.ObjectWriter;
-import dev.waybill.storage.writer.TableFileWriter;
+import dev.waybill.storage.writer.DataFileWriter;
 import dev.waybill.storage.writer.WrittenFile;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Names, commits and reports the files that one attempt writes for a table. */
 final class AttemptFiles implements AutoCloseable {
@@ -27,7 +29,8 @@ final class AttemptFiles implements AutoCloseable {
 
   private final TaskContext context;
   private final ObjectStore directory;
-  private final Set<TableFileWriter> openFiles = new HashSet<>();
+  private final @Nullable DelimitedFormat textFormat;
+  private final Set<DataFileWriter> openFiles = new HashSet<>();
   private final Deque<CompletableFuture<?>> pendingCommits = new ArrayDeque<>();
   private int fileCount;
   private boolean isFinished = true;
@@ -36,6 +39,7 @@ final class AttemptFiles implements AutoCloseable {
 
   AttemptFiles(TableOutput output, TaskContext context) {
     this.context = context;
+    textFormat = output.textFormat();
     directory =
         ObjectStores.open(
             ObjectStores.joinPath(
@@ -43,11 +47,12 @@ final class AttemptFiles implements AutoCloseable {
                 output.directory()));
   }
 
-  TableFileWriter createFile(FileSchema schema) {
+  DataFileWriter createFile(FileSchema schema) {
     String name = getFileName(fileCount++);
     isFinished = false;
     var file =
-        new TableFileWriter(directory, name, schema, context.getFileTarget().rowGroupBytes());
+        DataFileWriter.createFile(
+            directory, name, schema, textFormat, context.getFileTarget().rowGroupBytes());
     openFiles.add(file);
     return file;
   }
@@ -63,7 +68,7 @@ final class AttemptFiles implements AutoCloseable {
   }
 
   /** Starts to commit {@code file}, and adds its {@code description} to the task's result. */
-  void commitFile(TableFileWriter file, WrittenFile description) {
+  void commitFile(DataFileWriter file, WrittenFile description) {
     awaitCommits(MAX_PENDING_COMMIT_COUNT - 1);
     openFiles.remove(file);
     ObjectWriter object = file.getObject();
@@ -98,7 +103,7 @@ final class AttemptFiles implements AutoCloseable {
 
   @Override
   public void close() {
-    openFiles.forEach(TableFileWriter::close);
+    openFiles.forEach(DataFileWriter::close);
     if (!isFinished) {
       // The next attempt needs the space. If a deletion fails, the query's cleanup repeats it.
       var _ =
@@ -113,6 +118,8 @@ final class AttemptFiles implements AutoCloseable {
   }
 
   private String getFileName(int fileIndex) {
-    return "%s.%05d.parquet".formatted(context.getFileTarget().attemptName(), fileIndex);
+    return "%s.%05d%s"
+        .formatted(
+            context.getFileTarget().attemptName(), fileIndex, DataFileWriter.getSuffix(textFormat));
   }
 }

@@ -8,7 +8,7 @@ import dev.waybill.common.vector.StringVector;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.plan.stage.TableOutput;
-import dev.waybill.storage.writer.TableFileWriter;
+import dev.waybill.storage.writer.DataFileWriter;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +20,7 @@ final class PartitionFiles implements BatchSink {
   private final TableOutput output;
   private final AttemptFiles files;
   private final List<Optional<byte[]>> partition;
-  private @Nullable TableFileWriter file;
+  private @Nullable DataFileWriter file;
 
   /** {@code keys} hold the partition's values in their first row. */
   PartitionFiles(TableOutput output, AttemptFiles files, Vector[] keys) {

@@ -10,7 +10,7 @@ import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.StringVector;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
-import dev.waybill.storage.writer.TableFileWriter;
+import dev.waybill.storage.writer.DataFileWriter;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -84,7 +84,7 @@ final class PositionDeleteWriter implements AutoCloseable {
   }
 
   private void writeFile(String path, RoaringBitmap bitmap) {
-    TableFileWriter file = files.createFile(SCHEMA);
+    DataFileWriter file = files.createFile(SCHEMA);
     long[] positions = new long[Math.min(Batch.MAX_ROW_COUNT, bitmap.getCardinality())];
     Vector paths = Values.createVector(Type.VARCHAR, Collections.nCopies(positions.length, path));
     for (IntIterator iterator = bitmap.getIntIterator(); iterator.hasNext(); ) {

@@ -1,9 +1,12 @@
 package dev.waybill.plan.stage;
 
+import dev.waybill.common.io.DelimitedFormat;
 import dev.waybill.common.type.Field;
+import dev.waybill.common.type.FileSchema;
 import dev.waybill.common.type.TableDefinition;
 import dev.waybill.plan.expression.Literal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the commit of a statement does with its table and with the files that its tasks wrote. */
 public sealed interface TableChange {
@@ -40,6 +43,30 @@ public sealed interface TableChange {
   record Expire(long retentionMillis) implements TableChange {
     /** The value of {@code retentionMillis} that selects the table's own retention. */
     public static final long TABLE_RETENTION = -1;
+  }
+
+  /**
+   * Publishes the files in the directory that the table's name encodes.
+   *
+   * @param partitionFields the keys of the subdirectories, with the types that decide equality
+   * @param values for {@code OVERWRITE}, the texts that select the replaced partitions
+   * @param textFormat null for Parquet files
+   */
+  record WriteDirectory(
+      DirectoryMode mode,
+      FileSchema schema,
+      @Nullable DelimitedFormat textFormat,
+      List<Field> partitionFields,
+      List<PartitionValue> values)
+      implements TableChange {}
+
+  /** What happens to the existing files of a directory. */
+  enum DirectoryMode {
+    APPEND,
+    OVERWRITE,
+    REPLACE_PARTITIONS,
+    FAIL_IF_EXISTS,
+    SKIP_IF_EXISTS
   }
 
   /** A table property. */

@@ -1,9 +1,11 @@
 package dev.waybill.plan.stage;
 
+import dev.waybill.common.io.DelimitedFormat;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.FileSchema;
 import dev.waybill.common.type.Type;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The destination of a stage that writes the files of a table. The stage's result describes those
@@ -11,6 +13,7 @@ import java.util.List;
  *
  * @param directory a URI, or if {@code isInResultDirectory}, a path below that of the query
  * @param requiredIndexes the columns that are NOT NULL
+ * @param textFormat null for Parquet files
  */
 public record TableOutput(
     String directory,
@@ -18,7 +21,19 @@ public record TableOutput(
     FileSchema schema,
     List<Integer> requiredIndexes,
     TableRows rows,
-    long targetFileBytes) {
+    long targetFileBytes,
+    @Nullable DelimitedFormat textFormat) {
+  /** Creates an output of Parquet files. */
+  public TableOutput(
+      String directory,
+      boolean isInResultDirectory,
+      FileSchema schema,
+      List<Integer> requiredIndexes,
+      TableRows rows,
+      long targetFileBytes) {
+    this(directory, isInResultDirectory, schema, requiredIndexes, rows, targetFileBytes, null);
+  }
+
   /**
    * An encoded {@code WrittenFile}, and summands of the numbers of rows that replace others and of
    * deletions, which may repeat a row.

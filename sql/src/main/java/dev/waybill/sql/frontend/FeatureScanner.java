@@ -2,6 +2,7 @@ package dev.waybill.sql.frontend;
 
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
+import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ScalarTypeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
@@ -16,14 +17,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 
 /**
  * Finds all unsupported functions and types of a statement, without its tables. It binds each in a
  * query of its own, so it needs no list of what the binder supports.
  */
 public final class FeatureScanner {
-  private static final Pattern POSITION = Pattern.compile("line \\d+, column \\d+: ");
 
   private static final TableCatalog NO_TABLES =
       new TableCatalog() {
@@ -55,7 +54,7 @@ public final class FeatureScanner {
         .forEach(name -> {
           String refusal = "The function %s is not supported".formatted(name);
           findError(name + "(NULL)", dialect)
-              .map(FeatureScanner::removePositions)
+              .map(SqlException::removePositions)
               .filter(message ->
                   message.equals(refusal)
                       || message.startsWith("Function \"" + name + "\" does not exist"))
@@ -68,10 +67,6 @@ public final class FeatureScanner {
         .forEach(type ->
             refusals.add("The type %s is not supported".formatted(type.toUpperCase(Locale.ROOT))));
     return refusals;
-  }
-
-  public static String removePositions(String message) {
-    return POSITION.matcher(message).replaceAll("");
   }
 
   private static Optional<String> findError(String expression, DialectOptions dialect) {

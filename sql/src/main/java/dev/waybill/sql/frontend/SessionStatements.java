@@ -57,12 +57,6 @@ public final class SessionStatements {
               + "|hive\\.(exec\\.(?!default\\.partition).+|mapred\\.mode|enforce\\.(bucketing|sorting)"
               + "|(auto|cbo|map|merge|mapjoin|optimize|stats|strict|tez|vectorized|execution)\\..+))");
 
-  /** Spark's statements that only maintain its caches and statistics. */
-  private static final Pattern TUNING_STATEMENT =
-      Pattern.compile(
-          "(?is)CLEAR CACHE|(CACHE( LAZY)? TABLE|UNCACHE TABLE( IF EXISTS)?|REFRESH( TABLE)?) ([\\w.`]+|'[^']*')( OPTIONS ?\\([^)]*\\))?"
-              + "|ANALYZE TABLE .+ COMPUTE STATISTICS.*");
-
   private SessionStatements() {}
 
   /**
@@ -73,7 +67,7 @@ public final class SessionStatements {
       String sql, DialectOptions dialect, Variables variables) {
     return ScriptScanner.findSessionStatement(sql, dialect)
         .filter(
-            text -> text.matches("(?is)(SET|USE)\\b.*") || TUNING_STATEMENT.matcher(text).matches())
+            text -> text.matches("(?is)(SET|USE)\\b.*") || ScriptScanner.isTuningStatement(text))
         .map(text -> new QuerySettings(parseStatement(text, dialect, variables)).overrides());
   }
 
@@ -82,7 +76,7 @@ public final class SessionStatements {
     Matcher zone = TIME_ZONE.matcher(text);
     Matcher use = USE.matcher(text);
     Matcher assignment = ASSIGNMENT.matcher(text);
-    if (TUNING_STATEMENT.matcher(text).matches()) {
+    if (ScriptScanner.isTuningStatement(text)) {
       return Map.of();
     } else if (zone.matches()) {
       return Map.of(QuerySettings.SQL_TIME_ZONE.key(), zone.group(2));

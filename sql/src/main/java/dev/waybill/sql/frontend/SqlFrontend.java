@@ -118,7 +118,8 @@ public final class SqlFrontend {
           case RenameObjectContext rename -> TableReferences.getNewName(rename);
           default -> null;
         },
-        statement instanceof CreateContext create && create.VIEW() != null,
+        statement instanceof CreateContext create
+            && (create.VIEW() != null || TableReferences.definesExternalTable(create)),
         statement instanceof CreateContext create && create.TEMPORARY() != null,
         (statement instanceof CreateContext create && create.EXISTS() != null)
             || (statement instanceof CreateSchemaContext schema && schema.EXISTS() != null),
@@ -129,7 +130,7 @@ public final class SqlFrontend {
           default -> null;
         },
         statement instanceof ModifyContext modify
-            ? Syntax.getObjectName(TableReferences.getTargetName(modify.modification()))
+            ? TableReferences.getModifiedName(modify.modification())
             : null,
         TableReferences.findReadNames(statement),
         new StatementParameters(statement, null)

@@ -20,6 +20,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.ModificationContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ModifyContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ParameterContext;
+import dev.waybill.sql.frontend.parser.SqlParser.PropertiesOptionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.RenameObjectContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ShowTablesContext;
@@ -63,7 +64,9 @@ final class StatementBinder {
       case CreateContext create -> bindCreate(create);
       case DropContext drop ->
           new AnalyzedStatement.Drop(
-              queries.resolveName(drop.name()), drop.VIEW() != null, drop.EXISTS() != null);
+              queries.resolveName(drop.name()),
+              drop.VIEW() != null || queries.isExternalTable(queries.resolveName(drop.name())),
+              drop.EXISTS() != null);
       case CreateSchemaContext create ->
           new AnalyzedStatement.ChangeSchema(
               resolveSchema(create.name()), false, create.EXISTS() != null, false);
@@ -74,7 +77,7 @@ final class StatementBinder {
           new AnalyzedStatement.Rename(
               queries.resolveName(rename.source),
               queries.resolveName(TableReferences.getNewName(rename)),
-              rename.VIEW() != null);
+              rename.VIEW() != null || queries.isExternalTable(queries.resolveName(rename.source)));
       case ShowTablesContext _ ->
           new AnalyzedStatement.ShowTables(createQuery(queries.bindShowTables()));
       case DescribeContext describe ->
@@ -111,15 +114,24 @@ final class StatementBinder {
       mode = CreateMode.SKIP_IF_EXISTS;
     }
 
-    if (syntax.TABLE() != null) {
+    boolean isExternal = TableReferences.definesExternalTable(syntax);
+    if (syntax.EXTERNAL() != null && !isExternal) {
+      throw createInvalid(syntax, "An EXTERNAL table requires a LOCATION");
+    }
+    if (syntax.TABLE() != null && !isExternal) {
       BoundWrite write = new WriteBinder(queries).bindCreation(syntax, name);
       return new AnalyzedStatement.CreateTable(name, mode, createWrite(write));
     }
-    if (syntax.query() == null
-        || !syntax.tableOption().stream().allMatch(CommentOptionContext.class::isInstance)) {
+    if (!isExternal
+        && (syntax.query() == null
+            || !syntax.tableOption().stream()
+                .allMatch(option ->
+                    option instanceof CommentOptionContext
+                        || option instanceof PropertiesOptionContext))) {
       throw createInvalid(syntax, "A view has a query, and no column types or table options");
     }
-    RootQueryBinder.BoundView view = queries.bindView(syntax, name);
+    RootQueryBinder.BoundView view =
+        isExternal ? queries.bindExternalTable(syntax) : queries.bindView(syntax, name);
     Set<String> temporaryNames =
         syntax.TEMPORARY() == null
             ? null

@@ -73,7 +73,8 @@ final class CommitMarkers {
   static boolean isHiddenMarker(String name) {
     return name.startsWith(STARTED_PREFIX)
         || name.startsWith(COMMITTED_PREFIX)
-        || name.equals(TEMPORARY_DIRECTORY);
+        || name.equals(TEMPORARY_DIRECTORY)
+        || name.equals(PublicationMarkers.PENDING);
   }
 
   void addObject(ObjectInfo object, boolean isDirectoryHidden) {
@@ -85,6 +86,8 @@ final class CommitMarkers {
             .computeIfAbsent(job.group(1), _ -> ConcurrentHashMap.newKeySet())
             .add(name);
       }
+    } else if (name.equals(PublicationMarkers.PENDING)) {
+      throw PublicationMarkers.createPendingError(table.resolveUri(getDirectory(object.key())));
     } else if (isHiddenMarker(name)) {
       transactions.add(getDirectory(object.key()) + name.substring(name.indexOf('_', 1) + 1));
       // An empty commit marker is still being written.

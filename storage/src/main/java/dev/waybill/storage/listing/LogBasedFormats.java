@@ -86,6 +86,25 @@ public final class LogBasedFormats {
     } while (segmentStart > 0);
   }
 
+  /**
+   * Fails if {@code directory}, whose files have {@code keys}, is inside a table of such a format,
+   * or contains one.
+   */
+  public static void verifyWritable(ObjectStore directory, List<String> keys) {
+    try {
+      startAncestorChecks(directory).forEach(BackgroundReads::awaitResult);
+      keys.forEach(key -> verifyKey(directory, key));
+    } catch (WaybillException e) {
+      throw e.getCode() == ErrorCode.UNSUPPORTED_FEATURE
+          ? new WaybillException(
+              ErrorCode.PERMISSION_DENIED,
+              "Cannot write the directory: "
+                  + e.getMessage().replaceFirst(" and cannot be read .*", ""),
+              e)
+          : e;
+    }
+  }
+
   /** Starts the checks that fail if {@code table} lies inside a table of such a format. */
   static List<CompletableFuture<?>> startAncestorChecks(ObjectStore table) {
     String uri = table instanceof PagedStore ? table.getUri() : resolveLinks(table.getUri());

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -90,6 +91,23 @@ public final class TableFiles {
     }
     markers.verifyJobsComplete();
     return skippedCount.get();
+  }
+
+  /** Passes the data files that {@code filter} accepts to {@code visitor}. */
+  public static void visitDataFiles(
+      ObjectStore table,
+      IntConsumer objectCounter,
+      Predicate<ObjectInfo> filter,
+      Consumer<ObjectInfo> visitor) {
+    int _ =
+        visitDataFiles(
+            table,
+            objectCounter,
+            object -> {
+              if (filter.test(object)) {
+                visitor.accept(object);
+              }
+            });
   }
 
   /**

@@ -58,6 +58,8 @@ public final class HivePartitions {
   private static final Pattern HOUR_WITHOUT_MINUTES = Pattern.compile("T[0-9]{2}(?=Z?$|\\+)");
 
   private static final Pattern UNPADDED_HOUR = Pattern.compile("T(?=[0-9](?![0-9]))");
+  private static final Pattern RESERVED_CHARACTER =
+      Pattern.compile("[\\x00-\\x1F\\x7F\"#%'*/:=?\\\\{\\[\\]^]");
   private static final Pattern ESCAPE_SEQUENCES = Pattern.compile("(?:%\\p{XDigit}{2})++");
 
   private HivePartitions() {}
@@ -153,6 +155,17 @@ public final class HivePartitions {
   /**
    * Decodes percent escapes. A plus sign, and a percent sign that starts no escape, are literal.
    */
+  /** Returns the directory of one partition value, with the escapes of Hive and Spark. */
+  public static String formatSegment(String key, Optional<String> value) {
+    return encodeText(key) + "=" + value.map(HivePartitions::encodeText).orElse(NULL_VALUE);
+  }
+
+  private static String encodeText(String text) {
+    return RESERVED_CHARACTER
+        .matcher(text)
+        .replaceAll(match -> "%%%02X".formatted((int) match.group().charAt(0)));
+  }
+
   private static String decodeText(String text) {
     return ESCAPE_SEQUENCES
         .matcher(text)

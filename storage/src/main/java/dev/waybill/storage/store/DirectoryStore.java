@@ -178,6 +178,26 @@ final class DirectoryStore implements DatedStore {
   }
 
   @Override
+  public boolean moveObject(String sourceKey, String targetKey) {
+    Path source = resolveWritablePath(sourceKey);
+    Path target = resolveWritablePath(targetKey);
+    try {
+      boolean exists = findObject(sourceKey).isPresent();
+      if (exists) {
+        PrivateFiles.createDirectories(Objects.requireNonNull(target.getParent()));
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+      }
+      // An earlier call may have failed after the move.
+      if (exists || Files.exists(target)) {
+        syncAncestors(target);
+      }
+      return exists;
+    } catch (IOException e) {
+      throw translateFailure("move", source, e);
+    }
+  }
+
+  @Override
   public void deleteDirectory(String directory) {
     deleteRecursively(resolveWritablePath(directory));
   }

@@ -94,6 +94,14 @@ public interface ObjectStore {
   /** Returns the names directly in {@code directory}. Those of directories end with a slash. */
   List<String> listChildren(String directory);
 
+  /**
+   * Gives an object the key {@code targetKey}, and returns false if it does not exist. After a
+   * failure, it may have both keys.
+   */
+  default boolean moveObject(String sourceKey, String targetKey) {
+    throw new UnsupportedOperationException(getUri() + " cannot move objects");
+  }
+
   /** Deletes an object if it exists. */
   void deleteObject(String key);
 

@@ -315,6 +315,26 @@ final class S3Store implements PagedStore, FencingStore {
     deleteUnfinishedWrites(directory);
   }
 
+  /** S3 copies at most 5 GiB with one request. */
+  @Override
+  public boolean moveObject(String sourceKey, String targetKey) {
+    if (findObject(sourceKey).isEmpty()) {
+      return false;
+    }
+    sendRequest(
+        "copy",
+        sourceKey,
+        client ->
+            client.copyObject(request ->
+                request
+                    .sourceBucket(bucket)
+                    .sourceKey(resolveKey(sourceKey))
+                    .destinationBucket(bucket)
+                    .destinationKey(resolveKey(targetKey))));
+    deleteObject(sourceKey);
+    return true;
+  }
+
   /** Only a signature in the query string has an expiry. */
   @Override
   public void deleteObjectWithin(ObjectInfo object, Instant startTime, Duration validity) {

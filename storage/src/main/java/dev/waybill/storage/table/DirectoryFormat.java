@@ -40,6 +40,16 @@ final class DirectoryFormat implements ParquetTableFormat {
   }
 
   @Override
+  public Optional<TableSnapshot> resolvePath(
+      PathTable path, String tableName, ObjectStore location, FileIndex index) {
+    return index.createSnapshot(
+        tableName,
+        location,
+        (counter, visitor) ->
+            TableFiles.visitDataFiles(location, counter, path.createFileFilter(), visitor));
+  }
+
+  @Override
   public FileInterpreter createInterpreter(TableHandle table) {
     return FileInterpreter.ofDirectory(table.uri());
   }

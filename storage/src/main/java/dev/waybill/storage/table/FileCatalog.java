@@ -1,9 +1,13 @@
 package dev.waybill.storage.table;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.storage.listing.LogBasedFormats;
+import dev.waybill.storage.listing.PublicationMarkers;
 import dev.waybill.storage.listing.TableFiles;
 import dev.waybill.storage.store.BackgroundReads;
 import dev.waybill.storage.store.ConfinedPaths;
+import dev.waybill.storage.store.Locations;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.store.RewriteDetector;
@@ -84,6 +88,50 @@ public final class FileCatalog {
         extraTables,
         confinesExtraTables,
         externalCatalogs.map(catalogs -> catalogs.addCatalogs(extraTables)));
+  }
+
+  /**
+   * Lists the files of the {@link PathTable} {@code name}, and returns empty if there are none. The
+   * caller must have authorized its location. It blocks.
+   *
+   * @param isConfined whether to refuse {@link ExternalFiles} and symbolic links
+   */
+  public Optional<TableSnapshot> resolvePath(String name, boolean isConfined) {
+    PathTable path = PathTable.decodeName(name);
+    Optional<String> baseUri =
+        path.isAbsolute()
+            ? Optional.of(Locations.toAbsolute(path.getBaseUri()))
+            : findSourceTable(path.uri()).map(TableLocation::uri);
+    boolean confines = isConfined && path.isAbsolute();
+    FileIndex tables = confines ? index.confineTables(true) : index;
+    String formatName = path.options().get(PathTable.FORMAT);
+    return baseUri
+        .map(uri -> ObjectStores.open(confines ? ConfinedPaths.confineUri(uri) : uri))
+        .flatMap(location ->
+            PublicationMarkers.listCompleteDirectory(
+                baseUri.orElseThrow(),
+                () ->
+                    formatName == null
+                        ? TableFormats.findSnapshot(name, location, tables)
+                        : TableFormats.getFormat(formatName)
+                            .resolvePath(path, name, location, tables)));
+  }
+
+  /** {@code text} is the name of a table or of its file. */
+  private Optional<TableLocation> findSourceTable(String text) {
+    List<TableLocation> tables =
+        listTables().stream()
+            .filter(table ->
+                table.name().equalsIgnoreCase(removeFileSuffix(text))
+                    && (removeFileSuffix(text).equals(text) || table.uri().endsWith("/" + text)))
+            .toList();
+    if (tables.size() > 1) {
+      throw new WaybillException(
+          ErrorCode.SCHEMA_CONFLICT,
+          "'%s' is ambiguous: it names both %s and %s"
+              .formatted(text, tables.get(0).uri(), tables.get(1).uri()));
+    }
+    return tables.stream().findFirst();
   }
 
   /** Returns the snapshot that {@link TableSnapshotCodec#encodeSnapshot} stored. It may block. */

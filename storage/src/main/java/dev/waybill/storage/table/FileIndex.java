@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.TableHandle;
+import dev.waybill.storage.listing.TableFiles;
 import dev.waybill.storage.store.BackgroundReads;
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.WeightedCache;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +20,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -173,6 +177,21 @@ public final class FileIndex {
 
   public Optional<TableSnapshot> findLatestSnapshot(String tableName, String uri) {
     return Optional.ofNullable(latestSnapshots.get(new TableLocation(tableName, uri)));
+  }
+
+  /**
+   * Returns the data files below {@code location} that {@code filter} accepts, within the limit of
+   * a table.
+   */
+  public List<ObjectInfo> listDataFiles(ObjectStore location, Predicate<ObjectInfo> filter) {
+    List<ObjectInfo> objects = new ArrayList<>();
+    var listedCount = new AtomicLong();
+    TableFiles.visitDataFiles(
+        location,
+        count -> verifyFileCount(location.getUri(), listedCount.addAndGet(count)),
+        filter,
+        objects::add);
+    return objects;
   }
 
   /** Has a worker call {@link RowFormat#serveRequest}. Returns empty after any failure. */

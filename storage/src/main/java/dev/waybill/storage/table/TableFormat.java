@@ -40,6 +40,14 @@ public interface TableFormat {
    */
   Optional<TableSnapshot> resolveSnapshot(String tableName, ObjectStore location, FileIndex index);
 
+  /**
+   * Like {@link #resolveSnapshot}, for the files that {@code path} selects and with its options.
+   */
+  default Optional<TableSnapshot> resolvePath(
+      PathTable path, String tableName, ObjectStore location, FileIndex index) {
+    return resolveSnapshot(tableName, location, index);
+  }
+
   /** Returns the files of {@code snapshot} that may contain a row that {@code filter} accepts. */
   default FileSelection selectFiles(TableSnapshot snapshot, FileFilter filter) {
     return FileSelection.ofMatchingFiles(snapshot, filter);

@@ -52,6 +52,15 @@ public final class TableFormats {
 
   /** Resolves the table at {@code location} with the first format that recognizes it. */
   static TableSnapshot resolveSnapshot(String tableName, ObjectStore location, FileIndex index) {
+    return findSnapshot(tableName, location, index)
+        .orElseThrow(() ->
+            new WaybillException(
+                ErrorCode.TABLE_NOT_FOUND,
+                "Table '%s' has no data files at %s".formatted(tableName, location.getUri())));
+  }
+
+  static Optional<TableSnapshot> findSnapshot(
+      String tableName, ObjectStore location, FileIndex index) {
     List<CompletableFuture<Boolean>> probes =
         FORMATS.stream()
             .map(format -> BackgroundReads.startRead(() -> format.recognizesTable(location)))
@@ -59,10 +68,6 @@ public final class TableFormats {
     return FORMATS.stream()
         .filter(format -> BackgroundReads.awaitResult(probes.get(FORMATS.indexOf(format))))
         .flatMap(format -> format.resolveSnapshot(tableName, location, index).stream())
-        .findFirst()
-        .orElseThrow(() ->
-            new WaybillException(
-                ErrorCode.TABLE_NOT_FOUND,
-                "Table '%s' has no data files at %s".formatted(tableName, location.getUri())));
+        .findFirst();
   }
 }

@@ -1,5 +1,6 @@
 package dev.waybill.storage.text;
 
+import com.google.common.io.ByteStreams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -46,7 +47,8 @@ record BlockRequest(
   Result profileBlock() {
     var rows = new ColumnProfile();
     long offset = isRecordStart ? startOffset : startOffset - 1;
-    try (InputStream input = file.openRange(offset, file.size())) {
+    try (InputStream input =
+        ByteStreams.limit(file.openRange(offset, file.size()), syntax.getContentEnd() - offset)) {
       for (int next = 0;
           !isRecordStart && next != '\n' && next >= 0 && offset < endOffset;
           offset++) {

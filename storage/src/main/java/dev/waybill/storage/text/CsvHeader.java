@@ -54,18 +54,42 @@ final class CsvHeader {
   }
 
   /** {@code prefix} starts after the byte order mark, and may end inside a record. */
-  static TextSyntax parseHeader(byte[] prefix, int markLength, boolean isTabSeparated) {
+  static TextSyntax parseHeader(
+      byte[] prefix, int markLength, boolean isTabSeparated, TextOptions options) {
     Matcher separatorLine = SEPARATOR_LINE.matcher(new String(prefix, StandardCharsets.ISO_8859_1));
     boolean isDeclared = separatorLine.lookingAt();
     char delimiter =
         isDeclared
             ? separatorLine.group(1).charAt(0)
-            : isTabSeparated ? '\t' : detectDelimiter(prefix);
+            : options
+                .findValue(TextOptions.DELIMITER)
+                .map(text -> text.charAt(0))
+                .orElseGet(() -> isTabSeparated ? '\t' : detectDelimiter(prefix));
     var fields = new CsvFields(new ByteArrayInputStream(prefix), delimiter);
     if ((isDeclared && !fields.nextRecord()) || !fields.nextRecord()) {
-      return new TextSyntax(false, markLength, delimiter, isDeclared ? 1 : 0, List.of(), null);
+      return new TextSyntax(
+          false,
+          markLength,
+          delimiter,
+          isDeclared ? 1 : 0,
+          options.findColumnNames().orElse(List.of()),
+          null);
     }
     fields.verifyEncoding();
+    if (options.findValue(TextOptions.HEADER).isPresent()) {
+      boolean hasHeader = options.isEnabled(TextOptions.HEADER);
+      List<String> names =
+          options
+              .findColumnNames()
+              .orElseGet(() ->
+                  hasHeader
+                      ? readNames(fields)
+                      : IntStream.range(0, fields.getFieldCount())
+                          .mapToObj(index -> "column" + index)
+                          .toList());
+      return new TextSyntax(
+          false, markLength, delimiter, fields.getLineNumber() - (hasHeader ? 0 : 1), names, null);
+    }
     var syntax =
         new TextSyntax(
             false, markLength, delimiter, fields.getLineNumber(), readNames(fields), null);

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ final class CsvRecordReader implements RecordReader {
 
   private final CsvFields fields;
   private final TextSyntax syntax;
+  private final boolean findsTotals;
+  private final boolean infersTypes;
   private final long headerLineNumber;
   private final List<TextColumn> columns;
 
@@ -31,6 +34,8 @@ final class CsvRecordReader implements RecordReader {
       InputStream input, TextSyntax syntax, long headerLineNumber, List<TextColumn> columns) {
     fields = new CsvFields(input, syntax.delimiter());
     this.syntax = syntax;
+    findsTotals = syntax.getOptions().findValue(TextOptions.FOOTER_ROWS).isEmpty();
+    infersTypes = !syntax.getOptions().isEnabled(TextOptions.KEEPS_TEXT);
     this.headerLineNumber = headerLineNumber;
     this.columns = columns;
     Map<String, Integer> indexesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -48,12 +53,12 @@ final class CsvRecordReader implements RecordReader {
       return false;
     }
     fields.verifyEncoding();
-    totalLabel = TotalLabel.findLabel(fields, syntax.columnNames());
+    totalLabel = findsTotals ? TotalLabel.findLabel(fields, syntax.columnNames()) : null;
     List<String> names = syntax.columnNames();
     if (fields.getFieldCount() < names.size()) {
       throw createMismatchError(
-          "it has %d fields, but the header on line %d has %d"
-              .formatted(fields.getFieldCount(), syntax.headerLineNumber(), names.size()));
+          "it has %d fields, but %s has %d"
+              .formatted(fields.getFieldCount(), describeNames(), names.size()));
     }
     for (int index = 0; index < fields.getFieldCount(); index++) {
       if (fields.isEmpty(index)) {
@@ -63,8 +68,8 @@ final class CsvRecordReader implements RecordReader {
         profileField(index, rows.getChild(names.get(index)));
       } else if (!fields.getTrimmedText(index).isEmpty()) {
         throw createMismatchError(
-            "field %d has a value, but the header on line %d has no name for it"
-                .formatted(index + 1, syntax.headerLineNumber()));
+            "field %d has a value, but %s has no name for it"
+                .formatted(index + 1, describeNames()));
       }
     }
     return true;
@@ -125,7 +130,7 @@ final class CsvRecordReader implements RecordReader {
   }
 
   private void profileField(int fieldIndex, ColumnProfile profile) {
-    String text = profile.requiresParsing() ? fields.getTrimmedText(fieldIndex) : "";
+    String text = infersTypes && profile.requiresParsing() ? fields.getTrimmedText(fieldIndex) : "";
     if (!text.isEmpty()) {
       profile.addText(
           text,
@@ -155,10 +160,21 @@ final class CsvRecordReader implements RecordReader {
         && !text.contains(",");
   }
 
+  private String describeNames() {
+    TextOptions options = syntax.getOptions();
+    if (options.findColumnNames().isPresent()) {
+      return "the option columns";
+    }
+    return options.findValue(TextOptions.HEADER).equals(Optional.of("false"))
+        ? "the first row"
+        : "the header on line "
+            + (options.getCount(TextOptions.SKIP_ROWS) + syntax.headerLineNumber());
+  }
+
   private RecordException createMismatchError(String reason) {
     return new RecordException(
         fields.getLineNumber(),
         reason
-            + "; remove any title, comment or total lines, and quote the values that contain the delimiter");
+            + "; remove any title, comment or total lines, or use read_csv with skip_rows and footer_rows, and quote the values that contain the delimiter");
   }
 }

@@ -36,18 +36,19 @@ record FileProfile(FileLayout layout, ColumnProfile rows) {
       Function<BlockRequest, BlockRequest.Result> executor,
       boolean computesSums) {
     long blockBytes = Math.max(MIN_BLOCK_BYTES, Math.ceilDiv(file.size(), MAX_BLOCK_COUNT));
+    long contentEnd = Math.min(file.size(), syntax.getContentEnd());
     List<BlockRequest> requests =
-        file.isCompressed()
+        file.isIndivisible()
             ? List.of(
                 new BlockRequest(
                     file, syntax, syntax.markLength(), Long.MAX_VALUE, true, computesSums))
-            : LongStream.iterate(0, start -> start < file.size(), start -> start + blockBytes)
+            : LongStream.iterate(0, start -> start < contentEnd, start -> start + blockBytes)
                 .mapToObj(start ->
                     new BlockRequest(
                         file,
                         syntax,
                         Math.max(start, syntax.markLength()),
-                        Math.min(start + blockBytes, file.size()),
+                        Math.min(start + blockBytes, contentEnd),
                         start == 0,
                         computesSums))
                 .toList();
@@ -56,7 +57,7 @@ record FileProfile(FileLayout layout, ColumnProfile rows) {
     syntax.columnNames().stream().filter(name -> !name.isEmpty()).forEach(rows::getChild);
     List<Long> offsets = new ArrayList<>(List.of((long) syntax.markLength()));
     List<Long> rowIndexes = new ArrayList<>(List.of(0L));
-    var lineCount = new AtomicLong();
+    var lineCount = new AtomicLong(syntax.getOptions().getCount(TextOptions.SKIP_ROWS));
     var totalLineNumber = new AtomicLong();
     var footerRowCount = new AtomicLong();
     var mayEndWithName = new AtomicBoolean();
@@ -105,7 +106,7 @@ record FileProfile(FileLayout layout, ColumnProfile rows) {
       throw new RecordException(
               totalLineNumber.get(),
               (hasFooter ? "this line" : "the last line")
-                  + " may be a total of the other rows; remove it, or quote its first value if it is a row")
+                  + " may be a total of the other rows; remove it, or quote its first value if it is a row, or use read_csv with footer_rows")
           .addFileContext(file.uri(), 0);
     }
     return new FileProfile(new FileLayout(syntax, offsets, rowIndexes, 0), rows);

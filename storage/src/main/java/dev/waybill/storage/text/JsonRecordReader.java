@@ -51,6 +51,7 @@ final class JsonRecordReader implements RecordReader {
           ValueFormat.JSON);
 
   private final JsonParser parser;
+  private final int stringFormats;
   private final List<TextColumn> columns;
   private final List<ScannedField> fields;
   private final int[] columnIndexes;
@@ -62,7 +63,10 @@ final class JsonRecordReader implements RecordReader {
   private long lineNumber;
   private long addedMemberCount;
 
-  JsonRecordReader(InputStream input, List<ScannedField> fields) throws IOException {
+  JsonRecordReader(InputStream input, List<ScannedField> fields, boolean infersTimes)
+      throws IOException {
+    stringFormats =
+        infersTimes ? STRING_FORMATS : ValueFormat.createMask(ValueFormat.TEXT, ValueFormat.JSON);
     parser = FACTORY.createParser(input);
     this.fields = fields;
     columns = fields.stream().map(ScannedField::column).distinct().toList();
@@ -132,7 +136,7 @@ final class JsonRecordReader implements RecordReader {
     if (token.isNumeric() || token == JsonToken.VALUE_STRING) {
       profile.addText(
           profile.requiresParsing() ? parser.getText() : "",
-          token.isNumeric() ? NUMBER_FORMATS : STRING_FORMATS);
+          token.isNumeric() ? NUMBER_FORMATS : stringFormats);
     } else if (token.isBoolean()) {
       profile.retainFormats(ValueFormat.BOOLEAN.getMask() | ValueFormat.JSON.getMask());
     } else if (token.isStructStart()) {

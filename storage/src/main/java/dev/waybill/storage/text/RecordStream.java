@@ -12,6 +12,7 @@ final class RecordStream extends InputStream {
   private final InputStream source;
   private final long minByteCount;
   private final TextSyntax syntax;
+  private final boolean tracksQuotes;
   private long byteCount;
   private long lineCount;
   private long recordOffset;
@@ -30,6 +31,7 @@ final class RecordStream extends InputStream {
     this.source = source;
     this.minByteCount = minByteCount;
     this.syntax = syntax;
+    tracksQuotes = !syntax.isJson() && !syntax.getOptions().readsLines();
     isFinished = minByteCount <= 0;
   }
 
@@ -68,7 +70,7 @@ final class RecordStream extends InputStream {
       if (syntax.isJson()) {
         verifyEncoding(next);
       }
-      if (next == '"' && !syntax.isJson()) {
+      if (next == '"' && tracksQuotes) {
         boolean wasInQuotes = isInQuotes;
         isInQuotes = !wasInQuotes && canOpenQuotes;
         canOpenQuotes = wasInQuotes;

@@ -6,6 +6,7 @@ import dev.waybill.common.type.ListType;
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.storage.lake.DeclaredSchema;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -35,6 +36,14 @@ record TextColumn(String name, ValueFormat format, List<TextColumn> children) {
   /** Returns the index of the column with {@code name}, or -1. */
   static int findIndex(List<TextColumn> columns, String name) {
     return Iterables.indexOf(columns, column -> column.name.equals(name));
+  }
+
+  /** Sorts {@code columns} and their members, as Spark does. */
+  static List<TextColumn> sortByName(List<TextColumn> columns) {
+    return columns.stream()
+        .map(column -> new TextColumn(column.name, column.format, sortByName(column.children)))
+        .sorted(Comparator.comparing(TextColumn::name))
+        .toList();
   }
 
   static List<Field> toFields(List<TextColumn> columns) {

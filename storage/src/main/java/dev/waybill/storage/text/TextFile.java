@@ -2,6 +2,7 @@ package dev.waybill.storage.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Bytes;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -17,17 +18,20 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 
 /** One version of a CSV or JSON Lines file. Offsets count uncompressed bytes. */
-record TextFile(String uri, long size, String version) {
+record TextFile(String uri, long size, String version, TextOptions options) {
   /** The header must be within this many bytes. */
   static final int PREFIX_BYTES = 1 << 20;
 
   private static final Pattern SUFFIX =
-      Pattern.compile("\\.(csv|tsv|jsonl|ndjson|json)(\\.gz)?$", Pattern.CASE_INSENSITIVE);
+      Pattern.compile("\\.(csv|tsv|jsonl|ndjson|json)(\\.gz|\\.bz2)?$", Pattern.CASE_INSENSITIVE);
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
-  /** Returns the suffix of a text file's name, without {@code .gz} and in lower case. */
+  /**
+   * Returns the suffix of a text file's name, without that of its compression and in lower case.
+   */
   static Optional<String> findKind(String name) {
     return SUFFIX
         .matcher(name)
@@ -41,11 +45,24 @@ record TextFile(String uri, long size, String version) {
   }
 
   boolean isJson() {
-    return findKind(uri).orElseThrow().contains("json");
+    return options
+        .findValue(TextOptions.KIND)
+        .or(() -> findKind(uri))
+        .orElseThrow()
+        .contains("json");
   }
 
   boolean isCompressed() {
-    return uri.toLowerCase(Locale.ROOT).endsWith(".gz");
+    return hasSuffix(".gz") || hasSuffix(".bz2");
+  }
+
+  /** Returns whether one task must read all of the file. */
+  boolean isIndivisible() {
+    return isCompressed() || options.isEnabled(TextOptions.MULTILINE);
+  }
+
+  private boolean hasSuffix(String suffix) {
+    return uri.toLowerCase(Locale.ROOT).endsWith(suffix);
   }
 
   /**
@@ -57,9 +74,13 @@ record TextFile(String uri, long size, String version) {
     if (!isCompressed()) {
       return new RangeInputStream(reader, startOffset, endOffset);
     }
-    var compressed = new GzipMembers(new RangeInputStream(reader, 0, size));
+    var compressed = new RangeInputStream(reader, 0, size);
     try {
-      InputStream input = compressed.openContent();
+      InputStream input =
+          hasSuffix(".gz")
+              ? new GzipMembers(compressed).openContent()
+              : new BZip2CompressorInputStream(
+                  new BufferedInputStream(compressed), /* decompressConcatenated= */ true);
       input.skipNBytes(startOffset);
       return input;
     } catch (IOException | RuntimeException e) {
@@ -78,14 +99,28 @@ record TextFile(String uri, long size, String version) {
       } else if (markLength == 0) {
         input.reset();
       }
-      return isJson()
-          ? new TextSyntax(true, markLength, ',', 0, List.of(), null)
-          : CsvHeader.parseHeader(
-              input.readNBytes(PREFIX_BYTES),
-              markLength,
-              findKind(uri).orElseThrow().equals("tsv"));
+      if (isJson()) {
+        return new TextSyntax(true, markLength, ',', 0, List.of(), null)
+            .withOptions(options, Long.MAX_VALUE);
+      } else if (options.readsLines()) {
+        List<String> names =
+            options.findColumnNames().isPresent()
+                ? options.findColumnNames().get()
+                : LineRecordReader.readColumnNames(ByteStreams.limit(input, PREFIX_BYTES), options);
+        return new TextSyntax(false, markLength, ',', 0, names, null)
+            .withOptions(options, Long.MAX_VALUE);
+      }
+      int startOffset =
+          markLength + CsvMargins.skipLines(input, options.getCount(TextOptions.SKIP_ROWS));
+      long endOffset = CsvMargins.findFooterOffset(this, startOffset);
+      return CsvHeader.parseHeader(
+              input.readNBytes((int) Math.min(PREFIX_BYTES, endOffset - startOffset)),
+              startOffset,
+              findKind(uri).equals(Optional.of("tsv")),
+              options)
+          .withOptions(options, endOffset);
     } catch (RecordException e) {
-      throw e.addFileContext(uri, 0);
+      throw e.addFileContext(uri, options.getCount(TextOptions.SKIP_ROWS));
     } catch (IOException e) {
       throw translateFailure(e);
     }

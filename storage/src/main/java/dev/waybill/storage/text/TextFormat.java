@@ -13,17 +13,16 @@ import dev.waybill.storage.scan.TableReader;
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.table.FileIndex;
+import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.table.RowFormat;
 import dev.waybill.storage.table.TableSnapshot;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** A CSV or JSON Lines file, or a directory of them with optional {@code key=value} partitions. */
 public final class TextFormat implements RowFormat {
-  static final String NAME = "text";
+  public static final String NAME = "text";
 
   private static final Gson GSON = new Gson();
 
@@ -54,13 +53,7 @@ public final class TextFormat implements RowFormat {
   @Override
   public Optional<TableSnapshot> resolveSnapshot(
       String tableName, ObjectStore location, FileIndex index) {
-    List<ObjectInfo> objects = new ArrayList<>();
-    var listedCount = new AtomicLong();
-    int _ =
-        TableFiles.visitDataFiles(
-            location,
-            count -> index.verifyFileCount(location.getUri(), listedCount.addAndGet(count)),
-            objects::add);
+    List<ObjectInfo> objects = index.listDataFiles(location, _ -> true);
     if (objects.isEmpty()
         || objects.stream().anyMatch(object -> object.key().endsWith(".parquet"))) {
       return Optional.empty();
@@ -68,12 +61,44 @@ public final class TextFormat implements RowFormat {
     objects.forEach(object ->
         verifySameKind(
             location.resolveUri(objects.getFirst().key()), location.resolveUri(object.key())));
+    return createSnapshot(tableName, location, objects, TextOptions.NONE, index);
+  }
+
+  @Override
+  public Optional<TableSnapshot> resolvePath(
+      PathTable path, String tableName, ObjectStore location, FileIndex index) {
+    List<ObjectInfo> objects = index.listDataFiles(location, path.createFileFilter());
+    var options = new TextOptions(path.options());
+    if (!options.readsLines() || options.findColumnNames().isPresent()) {
+      return objects.isEmpty()
+          ? Optional.empty()
+          : createSnapshot(tableName, location, objects, options, index);
+    }
+    // The first record of the table names the fields of all files.
+    return objects.stream()
+        .map(object ->
+            new TextFile(
+                location.resolveUri(object.key()), object.size(), object.version(), options))
+        .map(file -> file.readSyntax().columnNames())
+        .filter(names -> !names.isEmpty())
+        .findFirst()
+        .flatMap(names ->
+            createSnapshot(tableName, location, objects, options.withColumnNames(names), index));
+  }
+
+  private static Optional<TableSnapshot> createSnapshot(
+      String tableName,
+      ObjectStore location,
+      List<ObjectInfo> objects,
+      TextOptions options,
+      FileIndex index) {
     return index
         .findLatestSnapshot(tableName, location.getUri())
         .filter(snapshot ->
             snapshot.handle().formatName().equals(NAME) && snapshot.files().hasObjects(objects))
         .or(() ->
-            Optional.of(TextSnapshotBuilder.createSnapshot(tableName, location, objects, index)));
+            Optional.of(
+                TextSnapshotBuilder.createSnapshot(tableName, location, objects, options, index)));
   }
 
   @Override

@@ -203,7 +203,8 @@ final class TextReader implements TableReader {
         constants.put(index, Values.createVector(field.type(), Collections.singletonList(value)));
       }
     }
-    file = new TextFile(split.uri(), split.fileSize(), split.version());
+    file =
+        new TextFile(split.uri(), split.fileSize(), split.version(), block.syntax().getOptions());
     input = file.openRange(block.startOffset(), block.endOffset());
     records =
         block

@@ -48,10 +48,16 @@ final class TextSnapshotBuilder {
   private TextSnapshotBuilder() {}
 
   static TableSnapshot createSnapshot(
-      String tableName, ObjectStore location, List<ObjectInfo> objects, FileIndex index) {
+      String tableName,
+      ObjectStore location,
+      List<ObjectInfo> objects,
+      TextOptions options,
+      FileIndex index) {
     var table = new TextSnapshotBuilder();
     Function<ObjectInfo, TextFile> toFile =
-        object -> new TextFile(location.resolveUri(object.key()), object.size(), object.version());
+        object ->
+            new TextFile(
+                location.resolveUri(object.key()), object.size(), object.version(), options);
     var files =
         new FileList(
             objects.stream()
@@ -73,7 +79,10 @@ final class TextSnapshotBuilder {
           "Table '%s' at %s has no header or row that names a column"
               .formatted(tableName, location.getUri()));
     }
-    List<TextColumn> columns = table.inferColumns();
+    List<TextColumn> columns =
+        options.hasKind("spark-json")
+            ? TextColumn.sortByName(table.inferColumns())
+            : table.inferColumns();
     TableSchema schema =
         SchemaMerger.addPartitionFields(
             tableName,

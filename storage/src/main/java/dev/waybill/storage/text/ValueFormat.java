@@ -8,6 +8,19 @@ import org.jspecify.annotations.Nullable;
 /** A way to write the values of a column. A column has the first one that fits all its values. */
 @SuppressWarnings("ImmutableEnumChecker") // Types and parsers have no state.
 enum ValueFormat {
+  SPARK_INTEGER(Type.INTEGER, text -> SparkValues.parseInteger(text, Integer.SIZE)),
+  SPARK_BIGINT(Type.BIGINT, text -> SparkValues.parseInteger(text, Long.SIZE)),
+  SPARK_DECIMAL(Type.ofDecimal(Type.MAX_DECIMAL_PRECISION, 0), SparkValues::parseLargeInteger),
+  SPARK_DOUBLE(Type.DOUBLE, SparkValues::parseNumber),
+  SPARK_DATE(Type.DATE, text -> SparkValues.parseTime(text, TextValues::parseDate)),
+  /** The binder converts it to an instant in the session's zone. */
+  SPARK_LOCAL_TIME(Type.TIMESTAMP, text -> SparkValues.parseTime(text, TextValues::parseTimestamp)),
+  SPARK_INSTANT(
+      Type.TIMESTAMPTZ,
+      text ->
+          TextValues.parseTimestamp(text) == null
+              ? SparkValues.parseTime(text, TextValues::parseInstant)
+              : null),
   BOOLEAN(Type.BOOLEAN, TextValues::parseBoolean),
   INTEGER(Type.BIGINT, TextValues::parseInteger),
   LARGE_INTEGER(Type.HUGEINT, TextValues::parseLargeInteger),

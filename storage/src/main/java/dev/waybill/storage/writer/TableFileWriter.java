@@ -2,7 +2,6 @@ package dev.waybill.storage.writer;
 
 import dev.waybill.common.type.FileSchema;
 import dev.waybill.common.vector.Batch;
-import dev.waybill.common.vector.BatchSink;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectWriter;
 import java.util.ArrayList;
@@ -13,8 +12,8 @@ import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 
-/** Writes one Parquet file of a table, with field ids. Closing it before the commit discards it. */
-public final class TableFileWriter implements BatchSink, AutoCloseable {
+/** Writes one Parquet file, with the field ids of its schema if that has any. */
+public final class TableFileWriter implements DataFileWriter {
   private final String name;
   private final ObjectWriter object;
   private final ParquetWriter parquet;
@@ -40,27 +39,22 @@ public final class TableFileWriter implements BatchSink, AutoCloseable {
     parquet.addBatch(batch);
   }
 
-  /** Returns the size of the complete row groups. */
+  @Override
   public long getWrittenBytes() {
     return rowGroups.isEmpty()
         ? 0
         : rowGroups.getLast().getFile_offset() + rowGroups.getLast().getTotal_compressed_size();
   }
 
-  /** Writes the remaining rows and the footer. */
+  @Override
   public WrittenFile finishFile() {
     long sizeBytes = parquet.finishFile();
     return WrittenFile.of(name, sizeBytes, rowGroups);
   }
 
-  /** Returns the stream, which the caller commits after {@link #finishFile}. */
+  @Override
   public ObjectWriter getObject() {
     return object;
-  }
-
-  @Override
-  public void close() {
-    object.close();
   }
 
   private static void assignFieldIds(List<SchemaElement> elements, FileSchema schema) {
@@ -68,7 +62,8 @@ public final class TableFileWriter implements BatchSink, AutoCloseable {
     Set<Integer> plainFieldIds = Set.copyOf(schema.plainFieldIds());
     for (SchemaElement element : elements.subList(1, elements.size())) {
       // The repeated group inside a list or map is not a field.
-      if (element.getRepetition_type() != FieldRepetitionType.REPEATED) {
+      if (!schema.fieldIds().isEmpty()
+          && element.getRepetition_type() != FieldRepetitionType.REPEATED) {
         element.setField_id(fieldIds.next());
         if (plainFieldIds.contains(element.getField_id())) {
           element.unsetLogicalType();

@@ -531,6 +531,35 @@ class AccessControlTest {
     assertDenied(() -> client.downloadResult(readerId, file));
   }
 
+  @Test
+  void requiresRightsOnThePathsOfAStatement() {
+    String location = directory + "/exports";
+    String write = "INSERT OVERWRITE DIRECTORY '%s/a' USING json SELECT 1 AS v".formatted(location);
+    String read = "FROM read_files('%s/a', format => 'json')".formatted(location);
+    WaybillClient writer = addUser("exporter", Privilege.WRITE, location);
+    WaybillClient reader = addUser("importer", Privilege.READ, location);
+    runQuery(writer, write);
+    runQuery(
+        administrator,
+        "CREATE TABLE exported (v INT) USING json LOCATION '%s/a'".formatted(location));
+    WaybillClient tableUser = addUser("consumer", Privilege.WRITE, "exported");
+    QueryId readerId = reader.runQuery(createQuery(read, Map.of()), _ -> {}).queryId();
+    Path file = directory.resolve("exported.parquet");
+    reader.downloadResult(readerId, file);
+
+    assertDenied(
+        () -> runQuery(reader, write),
+        () -> runQuery(reader, "FROM read_parquet('%s/../data/salaries')".formatted(location)),
+        () -> runQuery(reader, "FROM read_parquet('salaries')"),
+        () -> runQuery(writer, write.replace("/exports/", "/exports2/")),
+        () -> runQuery(writer, "INSERT INTO exported VALUES (2)"),
+        () -> runQuery(tableUser, "FROM exported"),
+        () -> runQuery(tableUser, "INSERT INTO exported VALUES (2)"));
+    administrator.getAccess().changeGrant("importer", null, location);
+    assertDenied(() -> reader.downloadResult(readerId, file));
+    runQuery(administrator, "DROP TABLE exported");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {100, 3000})
   void auditsEveryTableThatAStatementMayRead(int unusedNameCount) {

@@ -76,6 +76,7 @@ class StoreIdentityTest {
                 List.of(),
                 Map.of(),
                 /* allowsExternalFiles= */ false,
+                List.of(),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 "test",
                 SECURITY,

@@ -51,6 +51,17 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void movesAnObjectOnce() {
+    store.putObject("a/b", new byte[] {1});
+
+    assertThat(store.moveObject("a/b", "c=%2F +/d")).isTrue();
+    assertThat(store.moveObject("a/b", "c=%2F +/d")).isFalse();
+
+    assertThat(store.listObjects("")).extracting(ObjectInfo::key).containsExactly("c=%2F +/d");
+    assertThat(store.readObject("c=%2F +/d")).contains(new byte[] {1});
+  }
+
+  @Test
   void listsDatedObjectsAfterAKeyAndReadsThemWithoutAVersion() {
     Stream.of("log/1", "log/2", "log/3/4").forEach(key -> store.putObject(key, new byte[] {7}));
     byte[] content = new byte[1];

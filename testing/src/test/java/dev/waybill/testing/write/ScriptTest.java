@@ -205,10 +205,14 @@ class ScriptTest extends WriteFixture {
         List.of(
             "SET query.pool = other",
             "SELECT IDENTIFIER('a; DROP TABLE t')",
-            "CREATE TABLE t LIKE u",
-            "CREATE TABLE t (a INT) LOCATION '/x'",
-            "CREATE TABLE t (a INT) STORED AS orc",
-            "INSERT OVERWRITE DIRECTORY '/x' SELECT 1")) {
+            "CREATE TABLE t (a INT) STORED AS textfile",
+            "CREATE TABLE t (a INT) CLUSTERED BY (a) INTO 4 BUCKETS",
+            "CREATE TABLE t USING parquet LOCATION '/x' AS SELECT 1",
+            "ALTER TABLE t ADD PARTITION (a = 1) LOCATION '/x'",
+            "ADD JAR /x.jar",
+            "SELECT * FROM xml.`/x`",
+            "SELECT * FROM read_files('/x', format => 'csv', encoding => 'latin1')",
+            "INSERT OVERWRITE LOCAL DIRECTORY '/x' SELECT 1")) {
       assertThat(runNight(1, "a: " + SPARK + sql)).as(sql).containsExactly("a UNSUPPORTED_FEATURE");
     }
   }

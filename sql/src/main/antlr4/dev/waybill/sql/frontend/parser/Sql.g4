@@ -35,13 +35,13 @@ script: ';'* statement ';'* EOF;
 statement
     : query                                                                    # queryStatement
     | EXPLAIN (ANALYZE? query | modification)                                  # explain
-    | CREATE (OR REPLACE)? (GLOBAL? TEMPORARY)? (TABLE | VIEW) (IF NOT EXISTS)? name
-      (createdColumns? tableOption* AS? query | '(' columnDefinitions ')' tableOption*) # create
+    | CREATE (OR REPLACE)? (GLOBAL? TEMPORARY | EXTERNAL)? (TABLE | VIEW) (IF NOT EXISTS)? name
+      (createdColumns? tableOption* AS? query | ('(' columnDefinitions ')' | likeClause) tableOption* | tableOption+) # create
     | CREATE SCHEMA (IF NOT EXISTS)? name comment?                             # createSchema
     | DROP SCHEMA (IF EXISTS)? name (CASCADE | RESTRICT)?                      # dropSchema
     | ALTER (TABLE | VIEW) source=name RENAME TO target=name                   # renameObject
     | modification                                                             # modify
-    | DROP (TABLE | VIEW) (IF EXISTS)? name                                    # drop
+    | DROP (TABLE | VIEW) (IF EXISTS)? name PURGE?                             # drop
     | SHOW TABLES                                                              # showTables
     | (DESCRIBE | DESC) (name | query)                                         # describe
     ;
@@ -50,6 +50,7 @@ statement
 
 modification
     : with? INSERT (INTO | OVERWRITE) TABLE? name partitionValues? (columnNames | BY NAME)? query # insert
+    | with? INSERT (INTO | OVERWRITE) LOCAL? DIRECTORY string? tableOption* query # insertDirectory
     | with? DELETE FROM targetTable (USING joinedTable (',' joinedTable)*)? (WHERE expression)? # delete
     | with? UPDATE targetTable SET assignments from? (WHERE expression)?       # update
     | with? MERGE INTO targetTable USING joinedTable (ON expression | USING columnNames)
@@ -66,20 +67,30 @@ columnDefinitions: columnDefinition (',' columnDefinition)*;
 columnDefinition: identifier dataType (NOT? NULL)? comment?;
 createdColumns: '(' identifier comment? (',' identifier comment?)* ')';
 comment: COMMENT string;
+likeClause: LIKE name;
 
 tableOption
     : USING identifier                                                         # formatOption
     | PARTITIONED BY '(' partitionField (',' partitionField)* ')'              # partitionOption
     | (WITH | TBLPROPERTIES) '(' tableProperty (',' tableProperty)* ')'        # propertiesOption
     | comment                                                                  # commentOption
+    | LOCATION string                                                          # locationOption
+    | OPTIONS fileOptions                                                      # optionsOption
+    | STORED AS (identifier | INPUTFORMAT string OUTPUTFORMAT string)          # storedOption
+    | ROW FORMAT SERDE string (WITH SERDEPROPERTIES fileOptions)?              # serdeOption
+    | ROW FORMAT DELIMITED rowDelimiter*                                       # delimitedOption
     ;
+
+fileOptions: '(' tableProperty (',' tableProperty)* ')';
+rowDelimiter: (kind=(FIELDS | LINES) TERMINATED BY | kind=(COLLECTION | MAP) identifier TERMINATED BY | kind=ESCAPED BY | kind=NULL DEFINED AS) string;
 
 partitionField
     : column=identifier (dataType comment?)?
     | transform=identifier '(' (NUMBER ',' column=identifier | column=identifier (',' NUMBER)?) ')'
     ;
 
-tableProperty: label '=' (string | NUMBER | TRUE | FALSE);
+tableProperty: propertyKey '='? (string | NUMBER | TRUE | FALSE);
+propertyKey: label ('.' label)*;
 partitionValues: PARTITION '(' partitionValue (',' partitionValue)* ')';
 partitionValue: identifier ('=' value)?;
 targetTable: name (AS? identifier)?;
@@ -280,7 +291,7 @@ intervalType: SPARK_INTERVAL TIME_UNIT (TO TIME_UNIT)?;
 angleType
     : ARRAY TYPE_OPEN dataType TYPE_CLOSE
     | MAP TYPE_OPEN dataType ',' dataType TYPE_CLOSE
-    | STRUCT TYPE_OPEN label COLON? dataType (',' label COLON? dataType)* TYPE_CLOSE
+    | STRUCT TYPE_OPEN label COLON? dataType (NOT NULL)? comment? (',' label COLON? dataType (NOT NULL)? comment?)* TYPE_CLOSE
     ;
 structType: (STRUCT | ROW) '(' label dataType (',' label dataType)* ')';
 mapType: MAP '(' dataType ',' dataType ')';
@@ -307,6 +318,8 @@ identifier
     | ADD | ALTER | COLUMN | DELETE | DO | INSERT | MATCHED | MERGE | NOTHING | OPTIMIZE
     | OVERWRITE | PARTITIONED | RETAIN | SET | SOURCE | TARGET | TBLPROPERTIES | TEMPORARY
     | TRUNCATE | UPDATE | VACUUM | CASCADE | COMMENT | GLOBAL | RESTRICT | SCHEMA
+    | COLLECTION | DEFINED | DELIMITED | DIRECTORY | ESCAPED | EXTERNAL | FIELDS | FORMAT | INPUTFORMAT | LINES | LOCAL
+    | LOCATION | OPTIONS | OUTPUTFORMAT | PURGE | SERDE | SERDEPROPERTIES | STORED | TERMINATED
     ;
 
 reservedWord
@@ -356,6 +369,12 @@ CASCADE: 'CASCADE'; COMMENT: 'COMMENT'; GLOBAL: 'GLOBAL'; RESTRICT: 'RESTRICT';
 SCHEMA: 'SCHEMA' | 'DATABASE';
 ASOF: 'ASOF'; COLUMNS: 'COLUMNS'; INCLUDE: 'INCLUDE'; INTO: 'INTO'; LAMBDA: 'LAMBDA'; MAP: 'MAP';
 ORDINALITY: 'ORDINALITY'; PIVOT: 'PIVOT'; STRUCT: 'STRUCT'; UNPIVOT: 'UNPIVOT'; VALUE: 'VALUE';
+
+// The keywords of paths and of Hive's tables.
+COLLECTION: 'COLLECTION'; DEFINED: 'DEFINED'; DELIMITED: 'DELIMITED'; DIRECTORY: 'DIRECTORY'; ESCAPED: 'ESCAPED';
+EXTERNAL: 'EXTERNAL'; FIELDS: 'FIELDS'; FORMAT: 'FORMAT'; INPUTFORMAT: 'INPUTFORMAT'; LINES: 'LINES'; LOCAL: 'LOCAL';
+LOCATION: 'LOCATION'; OPTIONS: 'OPTIONS'; OUTPUTFORMAT: 'OUTPUTFORMAT'; PURGE: 'PURGE'; SERDE: 'SERDE';
+SERDEPROPERTIES: 'SERDEPROPERTIES'; STORED: 'STORED'; TERMINATED: 'TERMINATED';
 
 // Reserved, so that they are refused by name instead of being read as aliases.
 UNSUPPORTED_KEYWORD: 'COLLATE' | 'POSITIONAL' | 'TABLESAMPLE';

@@ -259,7 +259,7 @@ final class BindingState {
    * Runs {@code binder} with the dialect and the names that were in effect when {@code view} was
    * created.
    */
-  Relation bindInView(ViewDefinition view, Supplier<Relation> binder) {
+  <T> T bindInView(ViewDefinition view, Supplier<T> binder) {
     ViewDefinition outerView = currentView;
     DialectRules outerRules = rules;
     DialectOptions outerOptions = options;

@@ -7,6 +7,7 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Field;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Scan;
+import dev.waybill.sql.frontend.parser.FileClauses;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.DerivedTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionTableContext;
@@ -23,6 +24,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.UnpivotTableContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
+import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +64,17 @@ final class FromBinder {
 
   /** Resolves a common table expression, a view or a table, in that order. */
   Relation bindTableName(NameContext reference) {
+    Optional<FileClauses> files = FileClauses.findPath(reference);
+    if (files.isPresent()) {
+      return attachPosition(
+          reference,
+          () -> new PathBinder(queries, files.get()).bindFiles().withNames("", List.of()));
+    }
     String name = Syntax.getObjectName(reference);
+    if (PathTable.isPathName(name)) {
+      throw SqlException.createInvalid(
+          reference, "The name %s is reserved for paths".formatted(name));
+    }
     Relation table =
         TableReferences.findCommonTable(reference)
             .map(definition -> queries.bindCommonTable(definition, reference))
@@ -155,9 +167,10 @@ final class FromBinder {
       case NestedTableContext nested ->
           state.getQueryRules().bindFrom(queries, List.of(nested.joinedTable()), outerScope);
       case FunctionTableContext function ->
-          state
-              .getQueryRules()
-              .bindTableFunction(queries, function, outerScope)
+          FileClauses.findPath(function)
+              .map(files -> new PathBinder(queries, files).bindFiles())
+              .orElseGet(
+                  () -> state.getQueryRules().bindTableFunction(queries, function, outerScope))
               .withNames(Syntax.getLowerCaseIdentifier(function.identifier()), List.of());
       case InlineTableContext inline ->
           InlineTableBinder.bindRows(queries, inline.inlineRows(), outerScope);

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates a PARTITION clause, and the rows of an INSERT to the columns of its table. */
 final class InsertBinder {
-  private static final List<Literal> NULL_PARTITION_VALUES =
+  static final List<Literal> NULL_PARTITION_VALUES =
       List.of(Literal.of(Type.VARCHAR, ""), Literal.of(Type.VARCHAR, HivePartitions.NULL_VALUE));
 
   private final QueryBinder queries;
@@ -153,7 +153,7 @@ final class InsertBinder {
         switch (options.language()) {
           case DEFAULT -> fieldCount > 0 && (dynamicPartition != null || partitionValues.isEmpty());
           case SPARK ->
-              options.overwritesDynamically()
+              (options.overwritesDynamically() || table.isHiveTable())
                   && (!table.isSparkFileTable() || fieldCount > partitionValues.size());
         };
     return isDynamic

@@ -18,6 +18,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.StarItemContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
+import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
 import java.time.InstantSource;
@@ -97,9 +98,18 @@ public final class RootQueryBinder {
         syntax.createdColumns() != null && hasStar ? state.getSourceColumns() : Map.of());
   }
 
-  private String quoteName(String name) {
+  String quoteName(String name) {
     String quote = state.getOptions().language() == DialectOptions.Language.SPARK ? "`" : "\"";
     return quote + name.replace(quote, quote + quote) + quote;
+  }
+
+  /** Binds a CREATE with a location, as the view that the catalog stores for it. */
+  public BoundView bindExternalTable(CreateContext syntax) {
+    return ExternalTables.bindDefinition(this, syntax);
+  }
+
+  public boolean isExternalTable(String name) {
+    return ExternalTables.findView(state, name).isPresent();
   }
 
   public BoundQuery bindQuery(QueryContext query) {
@@ -116,6 +126,9 @@ public final class RootQueryBinder {
     if (catalogName.endsWith(TableReferences.SCHEMA_SUFFIX)) {
       throw new WaybillException(
           ErrorCode.INVALID_QUERY, "A table or view in a schema cannot be named *");
+    } else if (PathTable.isPathName(catalogName)) {
+      throw new WaybillException(
+          ErrorCode.INVALID_QUERY, "The name %s is reserved for paths".formatted(catalogName));
     }
     return catalogName;
   }

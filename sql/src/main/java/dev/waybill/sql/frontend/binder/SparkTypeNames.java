@@ -89,11 +89,10 @@ final class SparkTypeNames {
     Type type = resolveTypeName(syntax.typeName());
     List<Integer> parameters =
         Lists.map(syntax.NUMBER(), number -> Integer.parseInt(number.getText()));
-    // A cast ignores the length, but a column pads, trims or rejects values by it.
-    if (Syntax.foldCase(syntax.getText()).matches("char.*|varchar\\(.*")
+    // A cast ignores the length, but a column pads its values to it.
+    if (Syntax.foldCase(syntax.getText()).matches("char.*")
         && !(syntax.getParent().getParent() instanceof ValueContext)) {
-      throw SqlException.createUnsupported(
-          syntax, "A column of type CHAR(n) or VARCHAR(n), instead of STRING,");
+      throw SqlException.createUnsupported(syntax, "A column of type CHAR(n), instead of STRING,");
     } else if (parameters.isEmpty()
         || type.equals(Type.VARCHAR)
         || (parameters.equals(List.of(6))

@@ -3,6 +3,8 @@ package dev.waybill.sql.frontend.binder;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.PartitionField;
@@ -10,14 +12,16 @@ import dev.waybill.common.type.PartitionField.Transform;
 import dev.waybill.common.type.TableDefinition;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.stage.TableChange;
+import dev.waybill.sql.frontend.parser.FileClauses;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.AddColumnsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnDefinitionContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ColumnDefinitionsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CommentOptionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DataTypeContext;
-import dev.waybill.sql.frontend.parser.SqlParser.FormatOptionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.IdentifierContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.PartitionFieldContext;
 import dev.waybill.sql.frontend.parser.SqlParser.PartitionOptionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.PropertiesOptionContext;
@@ -27,9 +31,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
 
 /** Translates the columns, partitioning and properties of CREATE TABLE. */
 final class TableDefinitionBinder {
@@ -46,6 +52,47 @@ final class TableDefinitionBinder {
   /** {@code queryFields} are the columns of the statement's query, if it has one. */
   static TableChange.Create bindCreation(
       BindingState state, CreateContext syntax, List<Field> queryFields) {
+    FileClauses clauses = FileClauses.of(syntax);
+    if (!Set.of("iceberg", "parquet", "orc", "avro").contains(clauses.format())) {
+      throw createUnsupported(
+          syntax,
+          "Creating a table in the format %s without a LOCATION".formatted(clauses.format()));
+    }
+    clauses.options().keySet().stream()
+        .filter(key -> !key.equals(FileClauses.IS_HIVE_TABLE) && !key.endsWith("compression"))
+        .findFirst()
+        .ifPresent(key -> {
+          throw createUnsupported(
+              syntax, "The option %s of a table without a LOCATION".formatted(key));
+        });
+    return bindTable(
+        state,
+        syntax,
+        queryFields,
+        state.getOptions().language() == DialectOptions.Language.SPARK
+            && !clauses.format().equals("iceberg"));
+  }
+
+  static TableDefinition bindExternalTable(BindingState state, CreateContext syntax) {
+    return bindTable(state, syntax, List.of(), /* isSparkFileTable= */ true).definition();
+  }
+
+  /** Binds the columns that the option with the value {@code text} declares. */
+  static List<Field> bindColumns(
+      BindingState state, @Nullable ColumnDefinitionsContext columns, String text) {
+    if (columns == null) {
+      throw new WaybillException(
+          ErrorCode.INVALID_QUERY, "Expected names with types, but found " + text);
+    }
+    var binder = new TableDefinitionBinder(state, List.of());
+    columns
+        .columnDefinition()
+        .forEach(column -> binder.addColumn(column.identifier(), column.dataType()));
+    return List.copyOf(binder.fields);
+  }
+
+  private static TableChange.Create bindTable(
+      BindingState state, CreateContext syntax, List<Field> queryFields, boolean isSparkFileTable) {
     var binder = new TableDefinitionBinder(state, queryFields);
     List<String> requiredNames = new ArrayList<>();
     if (syntax.columnDefinitions() != null) {
@@ -56,14 +103,16 @@ final class TableDefinitionBinder {
         }
       }
     }
+    if (syntax.likeClause() != null) {
+      binder.copyColumns(syntax.likeClause().name());
+    }
     syntax.tableOption().forEach(binder::addOption);
     binder.checkNames(0, syntax);
-    boolean isSparkFileTable =
-        state.getOptions().language() == DialectOptions.Language.SPARK
-            && syntax.tableOption().stream()
-                .noneMatch(option ->
-                    option instanceof FormatOptionContext format
-                        && Syntax.getLowerCaseIdentifier(format.identifier()).equals("iceberg"));
+    if (binder.fields.isEmpty()) {
+      throw createInvalid(syntax, "A table requires columns, a query or a LOCATION");
+    } else if (FileClauses.of(syntax).options().containsKey(FileClauses.IS_HIVE_TABLE)) {
+      binder.properties.add(new TableChange.Property(TableDefinition.HIVE_TABLE_PROPERTY, "true"));
+    }
     if (isSparkFileTable) {
       binder.properties.add(
           new TableChange.Property(TableDefinition.SPARK_FILE_TABLE_PROPERTY, "true"));
@@ -145,16 +194,34 @@ final class TableDefinitionBinder {
               .forEach(property ->
                   properties.add(
                       new TableChange.Property(
-                          Syntax.getIdentifier(property.label()),
-                          property.string() == null
-                              ? Syntax.foldCase(property.getStop().getText())
-                              : Syntax.getStringValue(property.string()))));
-      default -> {
-        if (!Set.of("iceberg", "parquet").contains(Syntax.foldCase(option.getStop().getText()))) {
-          throw createUnsupported(
-              option, "Creating a table in the format " + option.getStop().getText());
-        }
-      }
+                          FileClauses.getKey(property.propertyKey()),
+                          FileClauses.getValue(property))));
+      default -> {}
+    }
+  }
+
+  /** Copies the columns of a table or view, and those that partition it by their values. */
+  private void copyColumns(NameContext source) {
+    BindingState describing = state.createDescribingState();
+    String name = describing.resolveName(Syntax.getObjectName(source));
+    Optional<TableDefinition> external =
+        ExternalTables.findView(describing, name)
+            .flatMap(view -> ExternalTables.findDefinition(describing, view));
+    if (external.isPresent()) {
+      fields.addAll(external.get().fields());
+      partitioning.addAll(external.get().partitioning());
+      return;
+    }
+    new FromBinder(new QueryBinder(describing))
+        .bindTableName(source)
+        .columns()
+        .forEach(column -> fields.add(new Field(column.name(), column.getValue().type())));
+    if (describing.findViewText(name) == null) {
+      describing.findTable(name).stream()
+          .flatMap(
+              table -> table.schema().partitionFieldIndexes().stream().map(table.getFields()::get))
+          .forEach(
+              field -> partitioning.add(new PartitionField(field.name(), Transform.IDENTITY, 0)));
     }
   }
 

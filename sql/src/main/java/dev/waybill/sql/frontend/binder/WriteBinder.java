@@ -17,11 +17,13 @@ import dev.waybill.plan.stage.TableRows;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.algebra.LogicalPlans;
 import dev.waybill.sql.frontend.algebra.ProjectionBuilder;
+import dev.waybill.sql.frontend.parser.FileClauses;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.AddColumnsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.InsertContext;
+import dev.waybill.sql.frontend.parser.SqlParser.InsertDirectoryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ModificationContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.OptimizeContext;
@@ -31,6 +33,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.VacuumContext;
 import dev.waybill.sql.frontend.parser.SqlParser.WithContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
+import dev.waybill.sql.frontend.parser.ViewDefinition;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.time.Duration;
@@ -105,12 +108,25 @@ public final class WriteBinder {
   }
 
   public BoundWrite bindModification(ModificationContext syntax) {
-    NameContext reference = TableReferences.getTargetName(syntax);
-    String name = root.resolveName(reference);
-    TableDefinition table =
-        state.findWritableTable(name).orElseThrow(() -> describeUnwritableTable(name, reference));
     Optional.ofNullable(syntax.getRuleContext(WithContext.class, 0))
         .ifPresent(with -> queries.declareCommonTables(with, Scope.createEmpty(null)));
+    if (syntax instanceof InsertDirectoryContext insert) {
+      if (insert.LOCAL() != null) {
+        throw SqlException.createUnsupported(
+            syntax, "LOCAL DIRECTORY, instead of a directory that all hosts share,");
+      }
+      return new DirectoryWriteBinder(root, FileClauses.of(insert)).bindDirectory(insert);
+    }
+    NameContext reference = TableReferences.getTargetName(syntax);
+    String name = root.resolveName(reference);
+    // This also checks the right to write the name of an external table.
+    Optional<TableDefinition> managedTable = state.findWritableTable(name);
+    Optional<ViewDefinition> externalTable = ExternalTables.findView(state, name);
+    if (externalTable.isPresent()) {
+      return bindExternalInsert(syntax, externalTable.get());
+    }
+    TableDefinition table =
+        managedTable.orElseThrow(() -> describeUnwritableTable(name, reference));
     for (ColumnReferenceContext column : Syntax.findNodes(syntax, ColumnReferenceContext.class)) {
       if (column.getText().equalsIgnoreCase("default") && table.findColumnIndex("default") < 0) {
         throw SqlException.createUnsupported(column, "DEFAULT instead of NULL");
@@ -153,6 +169,20 @@ public final class WriteBinder {
     };
   }
 
+  private BoundWrite bindExternalInsert(ModificationContext syntax, ViewDefinition view) {
+    if (!(syntax instanceof InsertContext insert)) {
+      throw SqlException.createUnsupported(
+          syntax, "A change other than INSERT of a table with a location");
+    }
+    TableDefinition table =
+        ExternalTables.findDefinition(state, view)
+            .orElseThrow(() ->
+                SqlException.createUnsupported(
+                    syntax, "INSERT into a table with a location but without declared columns"));
+    return new DirectoryWriteBinder(root, ExternalTables.getClauses(view))
+        .bindInsert(insert, table);
+  }
+
   private Relation bindCompactedRows(NameContext reference) {
     Relation rows = new FromBinder(queries).bindTableName(reference);
     ColumnFactory columnFactory = state.getColumnFactory();
@@ -169,7 +199,7 @@ public final class WriteBinder {
    * Adds the partition keys after the stored columns of {@code rows}, which begin with those of
    * {@code table}.
    */
-  private BoundWrite.Input createInput(Relation rows, TableDefinition table, boolean hasDeletes) {
+  BoundWrite.Input createInput(Relation rows, TableDefinition table, boolean hasDeletes) {
     int storedCount = rows.columns().size() - (hasDeletes ? 2 : 0);
     List<NamedColumn> columns = new ArrayList<>(rows.columns().subList(0, storedCount));
     List<Integer> keyIndexes = new ArrayList<>();

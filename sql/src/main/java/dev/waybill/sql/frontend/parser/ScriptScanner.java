@@ -1,5 +1,6 @@
 package dev.waybill.sql.frontend.parser;
 
+import com.google.common.base.CharMatcher;
 import dev.waybill.common.setting.DialectOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +24,7 @@ public final class ScriptScanner {
   /** Matches tokens that are each followed by NUL. */
   private static final Pattern CREATE_PREFIX =
       Pattern.compile(
-          "CREATE (?:OR REPLACE )?(?:TEMP(?:ORARY)? )?(?:TABLE|VIEW) (?:IF NOT EXISTS )?((?:[^ ]+ \\. )*[^ ]+)"
+          "CREATE (?:OR REPLACE )?(?:TEMP(?:ORARY)? |EXTERNAL )?(?:TABLE|VIEW) (?:IF NOT EXISTS )?((?:[^ ]+ \\. )*[^ ]+)"
               .replace(' ', '\0'),
           Pattern.CASE_INSENSITIVE);
 
@@ -32,6 +33,17 @@ public final class ScriptScanner {
           "(?:INSERT (?:INTO|OVERWRITE)|DELETE FROM|UPDATE|MERGE INTO|ALTER|TRUNCATE) (?:TABLE )?((?:[^ ]+ \\. )*[^ ]+)"
               .replace(' ', '\0'),
           Pattern.CASE_INSENSITIVE);
+
+  /** Spark's statements that only maintain its caches and statistics. */
+  private static final Pattern TUNING_STATEMENT =
+      Pattern.compile(
+          "(?is)CLEAR CACHE|(CACHE( LAZY)? TABLE|UNCACHE TABLE( IF EXISTS)?|REFRESH( TABLE)?) ([\\w.`]+|'[^']*')( OPTIONS ?\\([^)]*\\))?"
+              + "|ANALYZE TABLE .+ COMPUTE STATISTICS.*");
+
+  private static final Pattern PARTITION_REGISTRATION =
+      Pattern.compile(
+          "(?i)(MSCK )?REPAIR TABLE [\\w.`]+( (ADD|DROP|SYNC) PARTITIONS)?"
+              + "|ALTER TABLE [\\w.`]+ (RECOVER PARTITIONS|ADD( IF NOT EXISTS)?( ?PARTITION ?\\([^)]*\\))++)");
 
   private ScriptScanner() {}
 
@@ -99,14 +111,35 @@ public final class ScriptScanner {
   }
 
   /**
+   * Returns whether {@code text}, a result of {@link #findSessionStatement}, only maintains Spark's
+   * caches.
+   */
+  public static boolean isTuningStatement(String text) {
+    return TUNING_STATEMENT.matcher(text).matches();
+  }
+
+  /**
+   * Returns whether {@code sql} has no effect, because Waybill lists partitions and computes
+   * statistics itself.
+   */
+  static boolean hasNoEffect(String sql, DialectOptions dialect) {
+    return findSessionStatement(sql, dialect)
+        .map(text -> CharMatcher.anyOf("; ").trimTrailingFrom(text))
+        .filter(text -> isTuningStatement(text) || PARTITION_REGISTRATION.matcher(text).matches())
+        .isPresent();
+  }
+
+  /**
    * Returns a statement about the session or its caches, with one space in place of comments and
    * white space.
    */
   public static Optional<String> findSessionStatement(String sql, DialectOptions dialect) {
     if (streamTokens(sql, dialect)
         .limit(1)
-        .noneMatch(
-            token -> token.getText().matches("(?i)SET|USE|CACHE|UNCACHE|CLEAR|REFRESH|ANALYZE"))) {
+        .noneMatch(token ->
+            token
+                .getText()
+                .matches("(?i)SET|USE|CACHE|UNCACHE|CLEAR|REFRESH|ANALYZE|MSCK|REPAIR|ALTER"))) {
       return Optional.empty();
     }
     var text = new StringBuilder();

@@ -45,4 +45,8 @@ public final class SqlException extends WaybillException {
       throw new SqlException(e.getCode(), syntax.getStart(), e.getMessage(), e);
     }
   }
+
+  public static String removePositions(String message) {
+    return message.replaceAll("line \\d+, column \\d+: ", "");
+  }
 }

@@ -40,6 +40,11 @@ public final class StatementParser {
     PlanningMemory.reserveBytes(HEAP_BYTES_PER_CHARACTER * sql.length());
     String text = sql.startsWith(BYTE_ORDER_MARK) ? sql.substring(1) : sql;
     // A string literal that spans lines must not depend on the line endings of its file.
+    if (dialect.language() == DialectOptions.Language.SPARK
+        && ScriptScanner.hasNoEffect(text, dialect)) {
+      refuseVariables(ScriptScanner.streamTokens(text + " ;", dialect).toList());
+      text = "SELECT 'OK' AS status";
+    }
     List<Token> tokens =
         readTokens(
             SparkRewrites.rewriteStatement(text.replace("\r\n", "\n"), dialect, Map.of()), dialect);

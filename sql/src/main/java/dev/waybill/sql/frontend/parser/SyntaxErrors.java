@@ -31,14 +31,15 @@ final class SyntaxErrors {
           new Feature("More than one statement", "\\S ; ¦"),
           new Feature(
               "The $1 statement",
-              "^¦(COPY|SET|USE|RESET|CACHE|UNCACHE|REFRESH|ANALYZE|MSCK|DECLARE|BEGIN|COMMIT|ROLLBACK)\\b"),
+              "^¦(COPY|SET|USE|RESET|CACHE|UNCACHE|REFRESH|ANALYZE|DECLARE|BEGIN|COMMIT|ROLLBACK)\\b"),
           new Feature(
               "The $1 statement",
               "^¦(GRANT|REVOKE|CALL|PRAGMA|ATTACH|INSTALL|LOAD|PREPARE|EXECUTE|SUMMARIZE)\\b"),
           new Feature("$1 $2", "^(CREATE|DROP|SHOW|ALTER) (?:OR REPLACE )?¦(\\w+)"),
           new Feature(
               "ALTER TABLE ... DROP other than of one partition", "^ALTER TABLE [^¦]* DROP "),
-          new Feature("DROP TABLE ... PURGE", "^DROP .*¦PURGE\\b"),
+          new Feature("$1 $2", "^¦(ADD|LIST) (JAR|FILE|ARCHIVE)"),
+          new Feature("A partition with its own LOCATION", "^ALTER TABLE .* ADD .*PARTITION ¦?\\("),
           new Feature("SHOW TABLES $1", "^SHOW TABLES ¦(\\w+)"),
           new Feature(
               "DESCRIBE $1",
@@ -49,14 +50,11 @@ final class SyntaxErrors {
           new Feature("Renaming a column or partition", "^ALTER TABLE .* RENAME ¦"),
           new Feature("ALTER VIEW other than RENAME TO", "^ALTER VIEW .*¦(AS|SET|UNSET)\\b"),
           new Feature(
-              "INSERT OVERWRITE DIRECTORY", "^INSERT OVERWRITE (LOCAL ¦DIRECTORY|DIRECTORY ¦)"),
-          new Feature("CREATE TABLE ... LIKE", "^CREATE TABLE [^(]*¦LIKE\\b"),
-          new Feature(
               "ALTER TABLE ... $1",
               "^ALTER TABLE .*¦(DROP|RENAME|ALTER|SET|UNSET|REPLACE|CHANGE)\\b"),
           new Feature(
               "$1 in a table definition",
-              "¦(DEFAULT|PRIMARY KEY|UNIQUE|CHECK|REFERENCES|GENERATED|COMMENT|LOCATION|OPTIONS|CLUSTERED BY|CLUSTER BY|STORED AS|ROW FORMAT)\\b"),
+              "¦(DEFAULT|PRIMARY KEY|UNIQUE|CHECK|REFERENCES|GENERATED|COMMENT|LOCATION|CLUSTERED BY|CLUSTER BY|SKEWED BY|STORED BY)\\b"),
           new Feature("Assigning to a list of columns", "SET ¦\\("),
           new Feature("$1", "¦(RETURNING|ON CONFLICT|USING KEY)\\b"),
           new Feature("INSERT OR $1", "INSERT ¦OR (REPLACE|IGNORE)\\b"),

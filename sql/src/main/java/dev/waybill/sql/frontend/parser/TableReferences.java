@@ -4,6 +4,9 @@ import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.sql.frontend.parser.SqlParser.CommonTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
+import dev.waybill.sql.frontend.parser.SqlParser.FunctionTableContext;
+import dev.waybill.sql.frontend.parser.SqlParser.InsertDirectoryContext;
+import dev.waybill.sql.frontend.parser.SqlParser.LikeClauseContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ModificationContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NamedTableContext;
@@ -12,12 +15,14 @@ import dev.waybill.sql.frontend.parser.SqlParser.RenameObjectContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TargetTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.WithContext;
+import dev.waybill.storage.table.PathTable;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** Distinguishes references to common table expressions from references to the catalog. */
@@ -35,7 +40,9 @@ public final class TableReferences {
    */
   public static String qualifyName(String name, DialectOptions dialect) {
     String qualifiedName =
-        name.contains(".") || dialect.schema().equals(DialectOptions.DEFAULT_SCHEMA)
+        name.contains(".")
+                || PathTable.isPathName(name)
+                || dialect.schema().equals(DialectOptions.DEFAULT_SCHEMA)
             ? name
             : dialect.schema() + "." + name;
     return dialect.language() == DialectOptions.Language.SPARK
@@ -70,10 +77,37 @@ public final class TableReferences {
 
   /** Returns the names of the catalog tables and views that {@code statement} reads. */
   public static Set<String> findReadNames(ParserRuleContext statement) {
-    return Syntax.findNodes(statement, NameContext.class).stream()
-        .filter(name -> isTableReference(name) && findCommonTable(name).isEmpty())
-        .map(Syntax::getObjectName)
+    Stream<String> names =
+        Syntax.findNodes(statement, NameContext.class).stream()
+            .filter(name -> isTableReference(name) && findCommonTable(name).isEmpty())
+            .map(name ->
+                FileClauses.findPath(name)
+                    .map(FileClauses::getLocationName)
+                    .orElseGet(() -> Syntax.getObjectName(name)));
+    Stream<FileClauses> paths =
+        Stream.concat(
+            Syntax.findNodes(statement, FunctionTableContext.class).stream()
+                .flatMap(call -> FileClauses.findPath(call).stream()),
+            statement instanceof CreateContext create && definesExternalTable(create)
+                ? Stream.of(FileClauses.of(create))
+                : Stream.empty());
+    return Stream.concat(names, paths.map(FileClauses::getLocationName))
         .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /**
+   * Returns whether {@code syntax} gives a name to the files at a path. The catalog stores that as
+   * a view.
+   */
+  public static boolean definesExternalTable(CreateContext syntax) {
+    return !FileClauses.of(syntax).path().isEmpty();
+  }
+
+  /** Returns the unresolved name of the table or location that {@code statement} modifies. */
+  public static String getModifiedName(ModificationContext statement) {
+    return statement instanceof InsertDirectoryContext insert
+        ? FileClauses.of(insert).getLocationName()
+        : Syntax.getObjectName(getTargetName(statement));
   }
 
   /** Returns the innermost definition of {@code reference} that is visible at its position. */
@@ -114,6 +148,7 @@ public final class TableReferences {
     ParserRuleContext parent = name.getParent();
     return parent instanceof NamedTableContext
         || parent instanceof TableQueryContext
-        || parent instanceof DescribeContext;
+        || parent instanceof DescribeContext
+        || parent instanceof LikeClauseContext;
   }
 }

@@ -1,0 +1,302 @@
+package dev.waybill.sql.frontend.binder;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.setting.DialectOptions;
+import dev.waybill.common.type.Field;
+import dev.waybill.common.type.StructType;
+import dev.waybill.common.type.Type;
+import dev.waybill.function.FunctionRegistry;
+import dev.waybill.function.SpecialForms;
+import dev.waybill.function.dialect.Dialect;
+import dev.waybill.function.dialect.FieldMatching;
+import dev.waybill.function.spark.SparkDialect;
+import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.CoreFunction;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.ConstantRows;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.sql.frontend.parser.FileClauses;
+import dev.waybill.sql.frontend.parser.SqlException;
+import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
+import dev.waybill.sql.frontend.parser.StatementParser;
+import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.storage.table.PathTable;
+import dev.waybill.storage.table.TableSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Translates a reference to files to a scan, and converts its columns to the declared schema. */
+final class PathBinder {
+  private final QueryBinder queries;
+  private final BindingState state;
+  private final FileClauses clauses;
+  private final FileOptions options;
+
+  /** Files have Spark's conventions in every dialect, except for those of {@code read_csv}. */
+  private final Dialect spark;
+
+  PathBinder(QueryBinder queries, FileClauses clauses) {
+    this.queries = queries;
+    this.clauses = clauses;
+    state = queries.getState();
+    options = new FileOptions(clauses);
+    spark = createSparkDialect(state);
+  }
+
+  static SparkDialect createSparkDialect(BindingState state) {
+    DialectOptions current = state.getOptions();
+    return new SparkDialect(
+        new DialectOptions(
+            DialectOptions.Language.SPARK, true, current.zone(), true, current.schema(), false));
+  }
+
+  /** Returns the fields of a list of names with types, or none for an empty {@code text}. */
+  static List<Field> parseFields(BindingState state, String text) {
+    return text.isEmpty()
+        ? List.of()
+        : TableDefinitionBinder.bindColumns(
+            state, parseColumnList(state, text + ")").columnDefinitions(), text);
+  }
+
+  private static CreateContext parseColumnList(BindingState state, String suffix) {
+    try {
+      return (CreateContext)
+          StatementParser.parseStatement("CREATE TABLE t (" + suffix, state.getOptions());
+    } catch (SqlException e) {
+      throw new WaybillException(
+          e.getCode(),
+          "Invalid list of columns: " + SqlException.removePositions(e.getMessage()),
+          e);
+    }
+  }
+
+  Relation bindFiles() {
+    String columnList = options.findValue(FileOptions.SCHEMA, "columns").orElse("");
+    List<String> untypedNames =
+        options.hasFormat(FileClauses.PLAIN_CSV) ? findUntypedNames(columnList) : List.of();
+    List<Field> fields = untypedNames.isEmpty() ? parseFields(state, columnList) : List.of();
+    List<Field> storedFields =
+        fields.subList(
+            0, Math.max(0, fields.size() - options.getCount(FileOptions.PARTITION_COUNT)));
+    PathTable path =
+        options.describeScan(
+            fields.isEmpty() ? untypedNames : Lists.map(storedFields, Field::name),
+            !fields.isEmpty());
+    Optional<TableSnapshot> table = state.findTable(path.encodeName());
+    if (table.isEmpty()
+        && options.findValue(FileOptions.PARTITION_COUNT).isPresent()
+        && !fields.isEmpty()) {
+      List<Column> outputs =
+          Lists.map(fields, field -> state.getColumnFactory().createColumn(field.type()));
+      return Relation.of(new ConstantRows(List.of(), outputs), Lists.map(fields, Field::name));
+    } else if (table.isEmpty()) {
+      throw new WaybillException(
+          ErrorCode.TABLE_NOT_FOUND,
+          path.isAbsolute()
+              ? "The path %s has no data files".formatted(clauses.path())
+              : "The path %s is neither absolute nor the name of a source table"
+                  .formatted(clauses.path()));
+    }
+    Relation scan = new FromBinder(queries).createScan(table.get());
+    List<NamedColumn> columns = new ArrayList<>();
+    if (fields.isEmpty()) {
+      scan.columns().stream()
+          .filter(column -> !isInPattern(column, path))
+          .map(this::convertInferredColumn)
+          .forEach(columns::add);
+      return new Relation(scan.plan(), columns, List.of());
+    }
+    return bindDeclaredColumns(scan, table.get(), fields, path);
+  }
+
+  private List<String> findUntypedNames(String columnList) {
+    try {
+      return Syntax.getCreatedColumnNames(parseColumnList(state, columnList + ") AS SELECT 1"));
+    } catch (WaybillException _) {
+      // The list is empty, or has types.
+      return List.of();
+    }
+  }
+
+  /** As in Spark, a directory that a wildcard selects is no partition. */
+  private boolean isInPattern(NamedColumn column, PathTable path) {
+    return path.options().containsKey(PathTable.SKIPS_SUBDIRECTORIES)
+        && path.listPatternSegments().stream()
+            .anyMatch(segment -> List.of(segment.split("[{,=]", -1)).contains(column.name()));
+  }
+
+  private NamedColumn convertInferredColumn(NamedColumn column) {
+    return options.hasFormat("csv")
+            && column.isReadable()
+            && column.getValue().type().equals(Type.TIMESTAMP)
+        ? NamedColumn.of(column.name(), spark.createCast(column.getValue(), Type.TIMESTAMPTZ))
+        : column;
+  }
+
+  private Relation bindDeclaredColumns(
+      Relation scan, TableSnapshot table, List<Field> fields, PathTable path) {
+    Map<String, NamedColumn> sources = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    scan.columns().forEach(column -> sources.put(column.name(), column));
+    Map<String, Integer> partitionIndexes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    table
+        .schema()
+        .partitionFieldIndexes()
+        .forEach(index -> partitionIndexes.put(table.getFields().get(index).name(), index));
+    List<Field> storedFields =
+        fields.stream().filter(field -> !partitionIndexes.containsKey(field.name())).toList();
+    var plan = new PlanBuilder(state, new Scope(null, scan));
+    if (options.hasFormat("json") && !storedFields.isEmpty()) {
+      Column record =
+          plan.computeColumn(
+              spark.resolveCall(
+                  "from_json",
+                  scan.columns().getFirst().getValue(),
+                  Literal.of(new StructType(storedFields), null),
+                  options.bindJsonOptions(spark, "mode")));
+      storedFields.forEach(field ->
+          sources.put(
+              field.name(), NamedColumn.of(field.name(), selectField(record, field.name()))));
+    } else if (options.hasFormat("text") && !storedFields.isEmpty()) {
+      sources.put(storedFields.getFirst().name(), scan.columns().getFirst());
+    }
+    List<NamedColumn> columns = new ArrayList<>();
+    for (Field field : fields) {
+      Integer partitionIndex = partitionIndexes.get(field.name());
+      NamedColumn source = sources.get(field.name());
+      if (partitionIndex != null) {
+        columns.add(
+            convertPartitionColumn(((Scan) scan.plan()).outputs().get(partitionIndex), field));
+      } else if (source == null || source.isReadable()) {
+        columns.add(
+            NamedColumn.of(
+                field.name(),
+                source == null
+                    ? createNull(field.type())
+                    : convertValue(source.getValue(), field)));
+      } else {
+        columns.add(source);
+      }
+    }
+    if (options.findValue(FileOptions.PARTITION_COUNT).isEmpty()) {
+      table.schema().partitionFieldIndexes().stream()
+          .map(scan.columns()::get)
+          .filter(column ->
+              !isInPattern(column, path)
+                  && fields.stream().map(Field::name).noneMatch(column.name()::equalsIgnoreCase))
+          .forEach(columns::add);
+    }
+    return new Relation(plan.getPlan(), columns, List.of());
+  }
+
+  private NamedColumn convertPartitionColumn(Column stored, Field field) {
+    Type type = stored.type();
+    if (field.type().equals(Type.VARCHAR)
+        && !(type.equals(Type.VARCHAR) || type.equals(Type.DATE) || type.isInteger())) {
+      return NamedColumn.ofUnreadable(
+          field.name(),
+          "The partition column %s of %s is not supported as a string, because its values are read as %s"
+              .formatted(field.name(), clauses.path(), type));
+    }
+    return NamedColumn.of(
+        field.name(), type.equals(field.type()) ? stored : spark.createCast(stored, field.type()));
+  }
+
+  private Expression convertValue(Expression value, Field field) {
+    if (value.type().equals(field.type())) {
+      return value;
+    } else if (options.hasFormat(FileClauses.PLAIN_CSV)) {
+      Expression text =
+          FunctionRegistry.resolveCall(
+              "nullif", FunctionRegistry.resolveCall("trim", value), createText(""));
+      return SpecialForms.createCast(text, field.type());
+    } else if (options.hasFormat("csv") || options.hasFormat("hive")) {
+      return parseText(value, field);
+    } else if (value.type() instanceof StructType stored
+        && field.type() instanceof StructType declared) {
+      List<Expression> members =
+          Lists.map(
+              declared.fields(),
+              member ->
+                  stored.findField(member.name()) < 0
+                      ? createNull(member.type())
+                      : convertValue(selectField(value, member.name()), member));
+      return SpecialForms.createCase(
+          List.of(
+              FunctionRegistry.resolveCall(CoreFunction.IS_NULL, value),
+              Literal.of(declared, null),
+              new Call(CoreFunction.ROW, members, declared)));
+    } else if (value.type().equals(Type.TIMESTAMP) && field.type().equals(Type.TIMESTAMPTZ)) {
+      // Spark takes the stored number as the instant, whatever the session's zone.
+      return SpecialForms.createCast(value, field.type());
+    } else if (value.type().isNumeric() && !value.type().isInteger() && field.type().isInteger()) {
+      throw new WaybillException(
+          ErrorCode.SCHEMA_CONFLICT,
+          "Column %s is declared as %s, but %s stores it as %s"
+              .formatted(field.name(), field.type(), clauses.path(), value.type()));
+    }
+    return value.type().equals(Type.VARCHAR) && field.type().equals(Type.VARBINARY)
+        ? spark.createCast(value, field.type())
+        : spark.coerceForAssignment(value, field.type(), FieldMatching.BY_NAME);
+  }
+
+  /** A text that does not have the declared type is NULL, unless the mode is FAILFAST. */
+  private Expression parseText(Expression text, Field field) {
+    Type type = field.type();
+    if (type.isNested()) {
+      throw FileOptions.createRefusal(
+          "The nested column %s in a delimited file".formatted(field.name()));
+    }
+    Expression source =
+        type.equals(Type.BOOLEAN)
+            ? spark.resolveCall(
+                "if",
+                spark.resolveCall(
+                    "in",
+                    spark.resolveCall("lower", text),
+                    createText("true"),
+                    createText("false")),
+                text,
+                createNull(Type.VARCHAR))
+            : type.isDecimal() && options.hasFormat("csv")
+                ? spark.resolveCall("replace", text, createText(","))
+                : text;
+    Expression value =
+        spark.createTryCast(
+            options
+                .findPattern(type)
+                .map(pattern -> spark.resolveCall("try_to_timestamp", source, createText(pattern)))
+                .orElse(source),
+            type);
+    String message =
+        "Column %s of %s has a value that is no %s, and the mode is FAILFAST"
+            .formatted(field.name(), clauses.path(), type);
+    return options.failsFast()
+        ? SpecialForms.createCase(
+            List.of(
+                SpecialForms.createAnd(
+                    List.of(
+                        spark.resolveCall("isnull", value), spark.resolveCall("isnotnull", text))),
+                FunctionRegistry.resolveCall(CoreFunction.ERROR, createText(message)),
+                value))
+        : value;
+  }
+
+  private static Expression selectField(Expression struct, String name) {
+    return FunctionRegistry.resolveCall("struct_extract", struct, createText(name));
+  }
+
+  private static Expression createNull(Type type) {
+    return SpecialForms.createCast(Literal.of(type, null), type);
+  }
+
+  private static Literal createText(String text) {
+    return Literal.of(Type.VARCHAR, text);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.waybill.storage.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waybill.common.vector.BytesVectorBuilder;
+import dev.waybill.common.vector.Values;
+import dev.waybill.common.vector.VectorBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads Spark's CSV and text files. Fields correspond to columns by position, and missing ones are
+ * NULL.
+ */
+final class LineRecordReader implements RecordReader {
+  private static final int INFERRED_FORMATS =
+      ValueFormat.createMask(
+              EnumSet.range(ValueFormat.SPARK_INTEGER, ValueFormat.BOOLEAN)
+                  .toArray(ValueFormat[]::new))
+          | ValueFormat.TEXT.getMask();
+
+  private final LineFields fields;
+  private final List<String> names;
+  private final List<TextColumn> columns;
+  private final int[] fieldIndexes;
+  private final byte @Nullable [] nullValue;
+  private final boolean keepsEmptyText;
+  private final boolean infersTypes;
+  private final boolean checksFieldCount;
+  private boolean expectsHeader;
+
+  LineRecordReader(
+      InputStream input, TextOptions options, boolean isFileStart, List<TextColumn> columns) {
+    fields = new LineFields(input, options);
+    names = options.findColumnNames().orElseThrow();
+    this.columns = columns;
+    fieldIndexes = columns.stream().map(TextColumn::name).mapToInt(names::indexOf).toArray();
+    nullValue =
+        options.findValue(TextOptions.NULL_VALUE).map(text -> text.getBytes(UTF_8)).orElse(null);
+    keepsEmptyText = options.isEnabled(TextOptions.KEEPS_EMPTY_TEXT);
+    infersTypes = !options.isEnabled(TextOptions.KEEPS_TEXT);
+    checksFieldCount = options.isEnabled(TextOptions.CHECKS_FIELD_COUNT);
+    expectsHeader = isFileStart && options.isEnabled(TextOptions.HEADER);
+  }
+
+  /** Returns Spark's names for the fields of the first record, or none if there is no record. */
+  static List<String> readColumnNames(InputStream input, TextOptions options) throws IOException {
+    var header = new LineFields(input, options);
+    int count = header.nextRecord() ? header.getFieldCount() : 0;
+    List<String> texts =
+        IntStream.range(0, count)
+            .mapToObj(index ->
+                options.isEnabled(TextOptions.HEADER)
+                    ? header.getText(index).replace('\n', ' ')
+                    : "")
+            .toList();
+    Map<String, Integer> counts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    texts.forEach(text -> counts.merge(text, 1, Integer::sum));
+    return IntStream.range(0, count)
+        .mapToObj(index -> {
+          String text = texts.get(index);
+          if (text.isEmpty() || text.equals(options.values().get(TextOptions.NULL_VALUE))) {
+            return "_c" + index;
+          }
+          return counts.getOrDefault(text, 0) > 1 ? text + index : text;
+        })
+        .toList();
+  }
+
+  @Override
+  public boolean profileRecord(ColumnProfile rows) throws IOException {
+    if (!nextRow()) {
+      return false;
+    } else if (checksFieldCount && fields.getFieldCount() != names.size()) {
+      throw new RecordException(
+          fields.getLineNumber(),
+          "it has %d fields instead of %d, and the mode is FAILFAST"
+              .formatted(fields.getFieldCount(), names.size()));
+    }
+    for (int index = 0; index < Math.min(names.size(), fields.getFieldCount()); index++) {
+      if (!fields.isWellFormed(index)) {
+        throw new RecordException(
+            fields.getLineNumber(),
+            "field %d is not valid UTF-8; save the file with the UTF-8 encoding"
+                .formatted(index + 1));
+      } else if (infersTypes && !isNull(index) && fields.getLength(index) > 0) {
+        ColumnProfile profile = rows.getChild(names.get(index));
+        profile.addText(profile.requiresParsing() ? fields.getText(index) : "", INFERRED_FORMATS);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public boolean appendRecord(VectorBuilder[] builders) throws IOException {
+    if (!nextRow()) {
+      return false;
+    }
+    for (int columnIndex = 0; columnIndex < builders.length; columnIndex++) {
+      TextColumn column = columns.get(columnIndex);
+      int index = fieldIndexes[columnIndex];
+      if (isNull(index)) {
+        builders[columnIndex].appendNull();
+      } else if (column.format() == ValueFormat.TEXT) {
+        fields.appendField(index, (BytesVectorBuilder) builders[columnIndex]);
+      } else {
+        Values.appendValue(
+            column.getType(),
+            builders[columnIndex],
+            fields.getLength(index) == 0 ? null : column.parseValue(fields.getText(index)));
+      }
+    }
+    return true;
+  }
+
+  private boolean isNull(int index) {
+    return index >= fields.getFieldCount()
+        || (fields.getLength(index) == 0 && !keepsEmptyText && !fields.isQuoted(index))
+        || (nullValue != null && fields.hasValue(index, nullValue));
+  }
+
+  private boolean nextRow() throws IOException {
+    if (expectsHeader) {
+      expectsHeader = false;
+      boolean _ = fields.nextRecord();
+    }
+    return fields.nextRecord();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.waybill.storage.text;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * How a statement reads text files, in place of what their names and contents suggest. The binder
+ * has validated {@code values}.
+ */
+public record TextOptions(Map<String, String> values) {
+  /**
+   * {@code csv} or {@code json} with Waybill's rules; or {@code lines}, {@code fields} or {@code
+   * spark-json}.
+   */
+  public static final String KIND = "kind";
+
+  public static final String HEADER = "header";
+  public static final String SKIP_ROWS = "skip_rows";
+  public static final String FOOTER_ROWS = "footer_rows";
+  public static final String DELIMITER = "sep";
+
+  /** The names of the fields of a record, separated by {@link #NAME_SEPARATOR}. */
+  public static final String COLUMNS = "columns";
+
+  public static final String NAME_SEPARATOR = "\n";
+
+  /** If true, every column is text. */
+  public static final String KEEPS_TEXT = "text";
+
+  // The following options apply to the kind "fields", which is Spark's CSV.
+  public static final String QUOTE = "quote";
+  public static final String ESCAPE = "escape";
+  public static final String COMMENT = "comment";
+  public static final String NULL_VALUE = "null";
+  public static final String KEEPS_EMPTY_TEXT = "empty";
+  public static final String MULTILINE = "multiline";
+  public static final String CHECKS_FIELD_COUNT = "strict";
+  public static final String TRIMS_START = "ltrim";
+  public static final String TRIMS_END = "rtrim";
+
+  static final TextOptions NONE = new TextOptions(Map.of());
+
+  public TextOptions {
+    values = new TreeMap<>(values);
+  }
+
+  Optional<String> findValue(String key) {
+    return Optional.ofNullable(values.get(key));
+  }
+
+  boolean isEnabled(String key) {
+    return Boolean.parseBoolean(values.get(key));
+  }
+
+  int getCount(String key) {
+    return findValue(key).map(Integer::parseInt).orElse(0);
+  }
+
+  /** Returns the ASCII character of an option, or a value that no byte has. */
+  int getCharacter(String key) {
+    return findValue(key)
+        .filter(text -> !text.isEmpty())
+        .map(text -> (int) text.charAt(0))
+        .orElse(Integer.MIN_VALUE);
+  }
+
+  boolean hasKind(String kind) {
+    return kind.equals(values.get(KIND));
+  }
+
+  /** Returns whether {@link LineRecordReader} reads the records. */
+  boolean readsLines() {
+    return hasKind("lines") || hasKind("fields");
+  }
+
+  Optional<List<String>> findColumnNames() {
+    return findValue(COLUMNS).map(names -> List.of(names.split(NAME_SEPARATOR, -1)));
+  }
+
+  TextOptions withColumnNames(List<String> names) {
+    Map<String, String> changed = new TreeMap<>(values);
+    changed.put(COLUMNS, String.join(NAME_SEPARATOR, names));
+    return new TextOptions(changed);
+  }
+}

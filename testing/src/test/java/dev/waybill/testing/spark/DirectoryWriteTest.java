@@ -1,0 +1,194 @@
+package dev.waybill.testing.spark;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.testing.MinioServer;
+import dev.waybill.testing.TestRuns;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Writing directories and external tables. The lines of the files are those that Spark 4.1.2
+ * writes.
+ */
+class DirectoryWriteTest extends SparkScriptFixture {
+  @Test
+  void formatsValuesLikeSpark() {
+    runScripts(
+        """
+        INSERT OVERWRITE DIRECTORY '${root}/csv' USING csv OPTIONS (header true)
+        SELECT '#a' a, ' b ' b, '' c, string(NULL) d, 'a"b' e, 'a\\\\b' f, 'a\\\\,' g, 1.50 h, TIMESTAMP '2024-01-02 03:04:05.678912' i;
+        INSERT OVERWRITE DIRECTORY '${root}/json' USING json SELECT 1 a, int(NULL) n, array(1, NULL) l;
+        INSERT OVERWRITE DIRECTORY '${root}/hive' ROW FORMAT DELIMITED FIELDS TERMINATED BY '|' SELECT 1, int(NULL), 'a"b', '';
+        INSERT OVERWRITE DIRECTORY '${root}/empty' USING csv OPTIONS (header true) SELECT 1 a WHERE false
+        """);
+
+    assertThat(readFiles("csv"))
+        .containsExactly(
+            "a,b,c,d,e,f,g,h,i\n\"#a\",b,\"\",,\"a\\\"b\",a\\b,\"a\\\\,\",1.50,2024-01-02T03:04:05.678Z\n");
+    assertThat(readFiles("json")).containsExactly("{\"a\":1,\"l\":[1,null]}\n");
+    assertThat(readFiles("hive")).containsExactly("1|\\N|a\"b|\n");
+    assertThat(readFiles("empty")).containsExactly("a\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "parquet",
+        "csv OPTIONS (compression 'gzip')",
+        "csv OPTIONS (compression 'bzip2', multiLine true)",
+        "json"
+      })
+  void readsWhatItWrote(String format) {
+    String rows =
+        "SELECT id, concat('a\"\\\\,', id) AS s, timestamp_millis(id) AS t, int(id % 20) AS p FROM range(20000)";
+
+    assertThat(
+            runScripts(
+                """
+                CREATE TABLE t (id BIGINT, s STRING, t TIMESTAMP, p INT) USING %s PARTITIONED BY (p) LOCATION '${root}/t';
+                INSERT INTO t %2$s;
+                SELECT (SELECT count(*) FROM t), count(*) FROM (SELECT * FROM t INTERSECT ALL %2$s)
+                """
+                    .formatted(format, rows)))
+        .isEqualTo("[[20000, 20000]]");
+  }
+
+  @Test
+  void writesOneSortedFileForAHint() {
+    readRows(
+        executeRun(
+            "",
+            Map.of("shuffle.partitions", "8"),
+            "INSERT OVERWRITE DIRECTORY '${root}/t' USING csv SELECT /*+ COALESCE(1) */ id FROM range(50000) GROUP BY id ORDER BY id DESC"));
+
+    assertThat(readFiles("t"))
+        .containsExactly(
+            IntStream.range(0, 50000)
+                .mapToObj(id -> (49999 - id) + "\n")
+                .collect(Collectors.joining()));
+  }
+
+  @Test
+  void replacesOnlyTheSelectedPartitions() {
+    writeFile("t/a=K/b=05/old", "9");
+    String writes =
+        """
+        CREATE TABLE %1$s (v INT) PARTITIONED BY (a STRING, b INT) %2$s;
+        INSERT INTO %1$s VALUES (1, 'x/y: z', 1), (2, '', 2), (3, 'K', NULL), (4, 'L', 5);
+        INSERT OVERWRITE %1$s PARTITION (a = 'K', b) SELECT 6, 5;
+        INSERT OVERWRITE TABLE %1$s PARTITION (a = 'L', b = 5) SELECT 7 WHERE false;
+        MSCK REPAIR TABLE %1$s;
+        SELECT * FROM %1$s
+        """;
+    String hiveRows = "[[1, x/y: z, 1], [2, null, 2], [3, K, null], [6, K, 5]]";
+
+    assertThat(runScripts(writes.formatted("t", "STORED AS TEXTFILE LOCATION '${root}/t'")))
+        .isEqualTo(hiveRows);
+    assertThat(runScripts(writes.formatted("m", "STORED AS PARQUET"))).isEqualTo(hiveRows);
+    assertThat(runScripts(writes.formatted("u", "USING parquet LOCATION '${root}/u'")))
+        .isEqualTo("[[1, x/y: z, 1], [2, null, 2], [6, K, 5]]");
+    assertThat(
+            runScripts(
+                "CREATE TABLE c LIKE t; DROP TABLE t PURGE; INSERT INTO c PARTITION (a = 'n', b = 1) VALUES (0); SELECT * FROM c"))
+        .isEqualTo("[[0, n, 1]]");
+    assertThat(readFiles("t/a=x%2Fy%3A z/b=1")).containsExactly("1\n");
+  }
+
+  @Test
+  void followsTheSaveModes() {
+    String write = "INSERT INTO DIRECTORY '${root}/t' USING csv OPTIONS (mode '%s') SELECT %d";
+    runScripts(
+        write.formatted("error", 1), write.formatted("ignore", 2), write.formatted("append", 3));
+
+    assertError(write.formatted("error", 4), ErrorCode.TABLE_ALREADY_EXISTS, "already has files");
+    assertThat(readFiles("t")).containsExactlyInAnyOrder("1\n", "3\n");
+  }
+
+  @Test
+  void ordersTheFilesOfARunByTheirPathsAndAppendsOnce() {
+    String[] scripts = {
+      "SELECT * FROM parquet.`${root}/t`",
+      "INSERT INTO DIRECTORY '${root}/t/day=1' USING parquet SELECT 7 AS v",
+    };
+
+    assertThat(readRows(executeRun("night", Map.of(), scripts))).isEqualTo("[[7, 1]]");
+    assertThat(TestRuns.describeOutcomes(executeRun("night", Map.of(), scripts)))
+        .containsExactly("f1 reused", "f0 reused");
+    assertThat(readRows(executeRun("next", Map.of(), scripts))).isEqualTo("[[7, 1], [7, 1]]");
+  }
+
+  @Test
+  void keepsTheFilesAfterAFailure() {
+    writeFile("t/old", "1\n");
+
+    assertThatThrownBy(() ->
+            runScripts(
+                "INSERT OVERWRITE DIRECTORY '${root}/t' USING csv SELECT 1 / (id - 99999) FROM range(100000)"))
+        .isInstanceOf(WaybillException.class);
+
+    assertThat(readFiles("t")).containsExactly("1\n");
+  }
+
+  @Test
+  void refusesToDeleteTheFilesOfOthers() throws IOException {
+    writeFile("lake/t/_delta_log/0.json", "{}");
+    writeFile("other/f", "1");
+    Files.createSymbolicLink(
+        Files.createDirectory(root.resolve("linked")).resolve("p=1"), root.resolve("other"));
+    String write = "INSERT OVERWRITE DIRECTORY '%s' USING csv SELECT 1";
+
+    for (Path path :
+        List.of(
+            clusterDirectory,
+            clusterDirectory.resolve("data/t"),
+            clusterDirectory.resolve("cluster/store/log"),
+            root.resolve("lake"),
+            root.resolve("lake/t/p=1"),
+            root.resolve("linked"))) {
+      assertError(write.formatted(path), ErrorCode.PERMISSION_DENIED, "");
+    }
+    for (String path : List.of("relative", "/", "${root}/a/../b", "${root}/*", "${root}/other/f")) {
+      assertError(write.formatted(path), ErrorCode.INVALID_QUERY, "directory");
+    }
+    assertThat(readFiles("other")).containsExactly("1");
+  }
+
+  @Test
+  void overwritesADirectoryOnS3() throws Exception {
+    try (MinioServer minio = MinioServer.start(root.resolve("minio"))) {
+      String write =
+          "INSERT OVERWRITE DIRECTORY '%s' USING json PARTITIONED BY (p) SELECT id, 'a b' AS p FROM range(%d);";
+      String uri = minio.getUri("t");
+
+      assertThat(
+              runScripts(
+                  write.formatted(uri, 3)
+                      + write.formatted(uri, 2)
+                      + "SELECT * FROM json.`%s`".formatted(uri)))
+          .isEqualTo("[[0, a b], [1, a b]]");
+    }
+  }
+
+  private List<String> readFiles(String path) {
+    ObjectStore directory = ObjectStores.open(root.resolve(path).toString());
+    return directory.listChildren("").stream()
+        .filter(name -> !name.startsWith("_"))
+        .map(name -> new String(directory.readObject(name).orElseThrow(), UTF_8))
+        .toList();
+  }
+}
