@@ -6,6 +6,7 @@ import dev.waybill.shuffle.page.ReadPattern;
 /**
  * One fetch of the partitions {@code [start, end)} from every source of {@code input}.
  *
+ * @param meanWidth the mean number of partitions in the fetches of all readers
  * @param sourceBytes the expected size of the range on each source
  */
 public record RangeFetch(
@@ -13,5 +14,5 @@ public record RangeFetch(
     Projection projection,
     int start,
     int end,
-    ReadPattern pattern,
+    int meanWidth,
     long sourceBytes) {}

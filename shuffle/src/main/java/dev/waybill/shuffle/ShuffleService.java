@@ -93,7 +93,7 @@ public final class ShuffleService implements AutoCloseable {
             readerFactory,
             createExecutor("shuffle-merge", limits.threadCount()),
             limits.mergeThresholdBytes(),
-            () -> diskSpace.getUsedBytes() >= limits.currentCachedFileBytes().getAsLong());
+            diskSpace::getUsedBytes, limits.currentCachedFileBytes());
     statisticsExecutor = createExecutor("shuffle-seal", networkThreadCount);
     store = new OutputStore(storageFactory, writerFactory, merger);
     eventLoops =
@@ -194,22 +194,15 @@ public final class ShuffleService implements AutoCloseable {
         .createReader(input.sources(), projection, range, pattern, cancellationCheck);
   }
 
-  /** Performs {@code fetch}, and stores its pages without decoding them. */
-  public StagedInput stagePages(StageId stageId, RangeFetch fetch, Runnable cancellationCheck) {
-    return stageInput(
-        stageId,
-        fetch,
-        fetch.projection(),
-        fetch.end() - fetch.start(),
-        cancellationCheck,
-        (reader, storage) -> {
-          List<Run> runs = new ArrayList<>();
-          var buffer = new ByteOutput();
-          reader.copyPages((data, start, end, salt) ->
-              runs.add(storage.appendRun(EncodedRun.copyPages(data, start, end, salt, buffer))));
-          return runs;
-        });
-  }
+  /** Performs {@code fetch}, for readers of {@code sliceWidth} of its partitions at a time. */
+public StagedInput stagePartitions(StageId stageId, RangeFetch fetch, int sliceWidth, Runnable cancellationCheck) {
+  return stageInput(stageId, fetch, fetch.projection(), fetch.end() - fetch.start(), cancellationCheck, (reader, storage) -> {
+    try (var copier = new RangeCopier(fetch, sliceWidth, writerFactory.withoutStringPacking(), storage)) {
+      reader.copyPages(copier);
+      return copier.finishRuns();
+    }
+  });
+}
 
   /**
    * Performs {@code fetch}, and stores the rows of {@code types} that {@code partitioner} writes to
@@ -229,7 +222,7 @@ public final class ShuffleService implements AutoCloseable {
         partitionCount,
         cancellationCheck,
         (reader, storage) ->
-            writerFactory.writeRuns(
+            writerFactory.withoutStringPacking().writeRuns(
                 types,
                 partitionCount,
                 storage,
@@ -288,7 +281,7 @@ public final class ShuffleService implements AutoCloseable {
                 fetch.input().sources(),
                 fetch.projection(),
                 PartitionRange.ofSingleSlice(fetch.start(), fetch.end()),
-                fetch.pattern(),
+                new ReadPattern(fetch.meanWidth(), fetch.meanWidth()),
                 cancellationCheck)) {
       var runs = new RunSet(copier.apply(reader, storage), partitionCount, 0);
       return new StagedInput(storage, runs, projection, reader.getFetchedBytes(), readerFactory);

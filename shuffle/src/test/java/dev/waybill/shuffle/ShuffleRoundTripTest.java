@@ -1,4 +1,9 @@
 package dev.waybill.shuffle;
+import java.util.function.LongToIntFunction;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.waybill.common.vector.Values;
+import java.util.stream.IntStream;
+import dev.waybill.shuffle.page.PageGroups;
 
 import static dev.waybill.shuffle.TestWorker.IN_MEMORY;
 import static dev.waybill.shuffle.TestWorker.MIB;
@@ -136,10 +141,10 @@ class ShuffleRoundTripTest {
     ShuffleInput input = reader.createInput(writeShuffle(90, 2000, 50_000));
 
     try (StagedInput staged =
-        reader.service.stagePages(
+        reader.service.stagePartitions(
             SHUFFLE_ID,
             new RangeFetch(
-                input, Projection.ofAllColumns(TYPES), 100, 150, new ReadPattern(50, 1), 0),
+                input, Projection.ofAllColumns(TYPES), 100, 150, 50, 0), 1,
             () -> {})) {
       for (int partition = 100; partition < 150; partition++) {
         var range = PartitionRange.ofSingleSlice(partition, partition + 1);
@@ -161,9 +166,9 @@ class ShuffleRoundTripTest {
     for (int iteration = 0; iteration < 4; iteration++) {
       int start = random.nextInt(partitionCount / 2);
       int end = start + 1 + random.nextInt(partitionCount / 2);
-      ReadPattern pattern = iteration % 2 == 0 ? ReadPattern.SEQUENTIAL : new ReadPattern(1, 1);
-      var fetch = new RangeFetch(input, Projection.ofAllColumns(TYPES), start, end, pattern, 0);
-      try (StagedInput staged = reader.service.stagePages(SHUFFLE_ID, fetch, () -> {})) {
+      int meanWidth = iteration % 2 == 0 ? partitionCount : 1;
+      var fetch = new RangeFetch(input, Projection.ofAllColumns(TYPES), start, end, meanWidth, 0);
+      try (StagedInput staged = reader.service.stagePartitions(SHUFFLE_ID, fetch, iteration < 2 ? 1 : 100, () -> {})) {
         int middle = start + random.nextInt(end - start);
         for (PartitionRange range :
             List.of(
@@ -177,7 +182,53 @@ class ShuffleRoundTripTest {
     }
   }
 
-  /** Failure case 12. */
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void sendsEachPageOfGroupsOnceWithoutMerging(boolean isSkewed) {
+  int partitionCount = 2000;
+  int rowCount = 160_000;
+  List<Integer> ends = IntStream.rangeClosed(1, 30).mapToObj(index -> index * partitionCount / 30).toList();
+  diskWorker.service.getStore().openShuffle(SHUFFLE_ID, TYPES, partitionCount, new PageGroups(ends));
+  LongToIntFunction partitioner = id -> isSkewed && id % 5 == 0 ? 77 : hashId(id, partitionCount);
+  long writtenBytes = IntStream.range(0, 10).mapToLong(mapIndex -> diskWorker.writeOutput(mapIndex, 0, partitionCount, createIds(rowCount / 10L * mapIndex, rowCount / 10L * (mapIndex + 1)), partitioner)).sum();
+  long storedBytes = diskWorker.diskSpace.getUsedBytes();
+  ShuffleInput input = reader.createInput(createTable(10, partitionCount, diskWorker.getEntry()));
+
+  long fetchedBytes = 0;
+  for (int index = 0; index < ends.size(); index++) {
+    var range = new PartitionRange(index == 0 ? 0 : ends.get(index - 1), ends.get(index), 3);
+    var fetch = new RangeFetch(input, Projection.ofAllColumns(TYPES), range.start(), range.end(), 66, 0);
+    try (StagedInput staged = reader.service.stagePartitions(SHUFFLE_ID, fetch, 3, () -> {})) {
+      fetchedBytes += staged.getFetchedBytes();
+      assertThat(readAllSlices(staged.openReader(range, () -> {}), range)).isEqualTo(LongStream.range(0, rowCount).filter(id -> partitioner.applyAsInt(id) >= range.start() && partitioner.applyAsInt(id) < range.end()).toArray());
+    }
+  }
+
+  assertThat(fetchedBytes).isBetween(writtenBytes, writtenBytes * 105 / 100);
+  assertThat(diskWorker.diskSpace.getUsedBytes()).isEqualTo(storedBytes);
+  assertThat(reader.readIds(createTable(10, partitionCount, diskWorker.getEntry()))).as("readers that ignore the groups").isEqualTo(createIds(0, rowCount));
+}
+
+@Test
+void copiesOnlyProjectedColumnsOfSmallBlocks() {
+  ShuffleInput input = reader.createInput(writeShuffle(9, 2000, 20_000));
+  var projection = new Projection(List.of(TYPES.get(2), TYPES.get(0)), List.of(2, 0));
+  List<Long> ids = new ArrayList<>();
+
+  try (StagedInput staged = reader.service.stagePartitions(SHUFFLE_ID, new RangeFetch(input, projection, 10, 900, 2000, 0), 1, () -> {})) {
+    staged.openReader(PartitionRange.ofSingleSlice(20, 700), () -> {}).readSlice(0, batch -> {
+      for (List<Object> row : Values.getRows(projection.types(), batch)) {
+        long id = (Long) row.get(1);
+        assertThat(row.get(0)).isEqualTo(id % 11 == 0 ? null : "row-" + id);
+        ids.add(id);
+      }
+    });
+  }
+
+  assertThat(ids.stream().mapToLong(Long::longValue).sorted().toArray()).isEqualTo(filterIds(20_000, 2000, 20, 700));
+}
+
+/** Failure case 12. */
   @Test
   void streamsSkewedPartitionInBoundedChunks() {
     long byteCount =

@@ -1,4 +1,5 @@
 package dev.waybill.worker;
+import dev.waybill.shuffle.page.PageGroups;
 
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
@@ -44,7 +45,7 @@ final class RunningStage {
                 .openShuffle(
                     context.stageId(),
                     Column.getTypes(stage.root().outputs()),
-                    stage.output().partitionCount());
+                    stage.output().partitionCount(), new PageGroups(context.pageGroupEnds()));
     if (!context.subdivision().dividesPartitions()) {
       ShuffleRead.findPartitionedReads(stage.root())
           .forEach(read -> sharedFetches.put(read, new SharedFetches()));
@@ -81,11 +82,9 @@ final class RunningStage {
     Map<ShuffleRead, SharedFetches.Range> ranges = new HashMap<>();
     sharedFetches.forEach((read, fetches) -> {
       if (!TaskInputReader.isSplit(read, task.input())) {
-        double bytesPerPartition =
-            estimateSourceBytesPerPartition(
-                read, Objects.requireNonNull(tables.get(read.stageId())));
+        LocationTable table = Objects.requireNonNull(tables.get(read.stageId()));
         ranges.compute(
-            read, (_, _) -> fetches.joinRange(task.input(), task.fetchRange(), bytesPerPartition));
+            read, (_, _) -> fetches.joinRange(task.input(), task.fetchRange(), estimateSourceBytesPerPartition(read, table), table.getWorkers().size()));
       }
     });
     return ranges;

@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedFetches implements AutoCloseable {
   /** A response of this size amortizes its request. */
-  private static final long TARGET_RESPONSE_BYTES = 256 << 10;
+  private static final long MIN_TARGET_RESPONSE_BYTES = 256 << 10;
+
+/** With more sources, a worker's share of each run is so small that it must be fetched whole. */
+private static final long TARGET_RESPONSE_BYTES_PER_SOURCE = 4 << 10;
+
+private static final long MAX_TARGET_COPY_BYTES = 640 << 20;
 
   /** For fewer tasks, the requests that a range saves cost less than its copy. */
   private static final int MIN_TASK_COUNT = 4;
@@ -39,15 +44,16 @@ final class SharedFetches implements AutoCloseable {
    * Returns the range from which {@code task} reads, or null if it fetches alone.
    *
    * @param expectedRange the adjacent partitions that this worker is expected to run
-   * @param bytesPerPartition the mean size of a partition on one source
+   * @param bytesPerPartition the mean size of a partition on one of {@code sourceCount} sources
    */
   synchronized @Nullable Range joinRange(
-      TaskInput task, FetchRange expectedRange, double bytesPerPartition) {
-    Range range =
+      TaskInput task, FetchRange expectedRange, double bytesPerPartition, int sourceCount) {
+long targetBytes = Math.max(MIN_TARGET_RESPONSE_BYTES, Math.min(TARGET_RESPONSE_BYTES_PER_SOURCE * sourceCount, MAX_TARGET_COPY_BYTES / Math.max(1, sourceCount)));
+Range range =
         openRanges.stream()
             .filter(open -> open.containsTask(task))
             .findFirst()
-            .orElseGet(() -> openRange(task, expectedRange, bytesPerPartition));
+            .orElseGet(() -> openRange(task, expectedRange, targetBytes / bytesPerPartition));
     if (range != null) {
       range.copy().retain();
       range
@@ -68,11 +74,11 @@ final class SharedFetches implements AutoCloseable {
   }
 
   private @Nullable Range openRange(
-      TaskInput task, FetchRange expectedRange, double bytesPerPartition) {
-    int taskWidth = task.partitionEnd() - task.partitionStart();
+      TaskInput task, FetchRange expectedRange, double maxWidth) {
+int taskWidth = task.partitionEnd() - task.partitionStart();
     long taskCount =
         Math.clamp(
-            (long) (TARGET_RESPONSE_BYTES / (bytesPerPartition * taskWidth)), 0, Integer.MAX_VALUE);
+            (long) (maxWidth / taskWidth), 0, Integer.MAX_VALUE);
     long targetWidth = taskCount * taskWidth;
     int start = Math.min(expectedRange.start(), task.partitionStart());
     int end = Math.max(expectedRange.end(), task.partitionEnd());

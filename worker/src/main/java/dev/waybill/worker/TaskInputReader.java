@@ -171,7 +171,7 @@ final class TaskInputReader implements AutoCloseable {
               assigner.getFetchedProjection(),
               start,
               end,
-              new ReadPattern(fetchWidth, fetchWidth),
+              fetchWidth,
               sourceBytes);
       StagedInput slices =
           resources.addResource(
@@ -188,11 +188,7 @@ final class TaskInputReader implements AutoCloseable {
     }
     var range =
         new PartitionRange(task.partitionStart(), task.partitionEnd(), task.partitionsPerSlice());
-    var pattern =
-        new ReadPattern(
-            fetchWidth,
-            Math.min(
-                range.sliceWidth(), shared == null ? fetchWidth : range.end() - range.start()));
+    
     if (shared == null) {
       boolean exceedsWindow = shuffle.exceedsFetchWindow(input, range);
       int sourceCount = input.sources().size();
@@ -212,16 +208,16 @@ final class TaskInputReader implements AutoCloseable {
                   pool);
       if (extraBytes > 0 || !exceedsWindow) {
         return new InputReader(
-            shuffle.openReader(input, projection, range, pattern, extraBytes, cancellationCheck),
+            shuffle.openReader(input, projection, range, new ReadPattern(fetchWidth, Math.min(range.sliceWidth(), fetchWidth)), extraBytes, cancellationCheck),
             false);
       }
     }
     Supplier<StagedInput> copier =
         () -> {
           StagedInput pages =
-              shuffle.stagePages(
+              shuffle.stagePartitions(
                   stage.getContext().stageId(),
-                  new RangeFetch(input, projection, start, end, pattern, sourceBytes),
+                  new RangeFetch(input, projection, start, end, fetchWidth, sourceBytes), Math.min(range.sliceWidth(), range.end() - range.start()),
                   cancellationCheck);
           fetchedBytes += pages.getFetchedBytes();
           return pages;

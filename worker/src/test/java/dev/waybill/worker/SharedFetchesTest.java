@@ -45,7 +45,7 @@ class SharedFetchesTest {
                 pendingTasks.nextClearBit(index) * taskWidth);
         pendingTasks.clear(index);
         SharedFetches.Range range =
-            fetches.joinRange(task, expectedRange, (double) taskBytes / taskWidth);
+            fetches.joinRange(task, expectedRange, (double) taskBytes / taskWidth, 1);
         if (range == null) {
           fetcher.accept(task.partitionStart(), task.partitionEnd());
           continue;
@@ -85,7 +85,7 @@ class SharedFetchesTest {
     var fetches = new SharedFetches();
     var closeCount = new AtomicInteger();
     SharedFetches.Range range =
-        fetches.joinRange(new TaskInput(List.of(), 3, 4, 1, 0, 0), new FetchRange(0, 10), 1);
+        fetches.joinRange(new TaskInput(List.of(), 3, 4, 1, 0, 0), new FetchRange(0, 10), 1, 1);
     var _ =
         range
             .copy()

@@ -1,4 +1,6 @@
 package dev.waybill.benchmark.shuffle;
+import java.util.stream.IntStream;
+import dev.waybill.shuffle.page.PageGroups;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -69,7 +71,10 @@ public final class ShuffleBenchmarkCommand implements Runnable {
   @Option(names = "--partitions-per-task")
   private int partitionsPerTask = 64;
 
-  @Option(names = "--staged", description = "Read each task's range through a staged input.")
+  @Option(names = "--partitions-per-group", description = "Pages end at multiples of this, unless it is 0.")
+private int partitionsPerGroup;
+
+@Option(names = "--staged", description = "Read each task's range through a staged input.")
   private boolean isStaged;
 
   @Option(names = "--output-memory-mib", description = "0 writes all outputs to files.")
@@ -157,13 +162,14 @@ public final class ShuffleBenchmarkCommand implements Runnable {
         Stream.generate(() -> random.ints(Batch.MAX_ROW_COUNT, 0, partitionCount).toArray())
             .limit(DISTINCT_PARTITIONING_COUNT)
             .toList();
-    long byteCount = 0;
-    for (int mapIndex = 0; mapIndex < mapCount; mapIndex++) {
+    var groups = new PageGroups(partitionsPerGroup == 0 ? List.of() : IntStream.rangeClosed(1, Math.ceilDiv(partitionCount, partitionsPerGroup)).mapToObj(index -> index * partitionsPerGroup).toList());
+long byteCount = 0;
+for (int mapIndex = 0; mapIndex < mapCount; mapIndex++) {
       ShuffleOutputs outputs =
           services
               .get(mapIndex % services.size())
               .getStore()
-              .openShuffle(new StageId(roundIndex), getTypes(), partitionCount);
+              .openShuffle(new StageId(roundIndex), getTypes(), partitionCount, groups);
       try (OutputWriter writer = outputs.createWriter()) {
         for (int index = mapIndex * batchesPerMap;
             index < (mapIndex + 1) * batchesPerMap;
@@ -187,9 +193,9 @@ public final class ShuffleBenchmarkCommand implements Runnable {
       var range = new PartitionRange(start, Math.min(partitionCount, start + partitionsPerTask), 1);
       if (isStaged) {
         try (StagedInput staged =
-            service.stagePages(
+            service.stagePartitions(
                 new StageId(0),
-                new RangeFetch(input, projection, start, range.end(), pattern, Integer.MAX_VALUE),
+                new RangeFetch(input, projection, start, range.end(), partitionsPerTask, Integer.MAX_VALUE), 1,
                 () -> {})) {
           fetchedBytes += staged.getFetchedBytes();
           rowCount += countRows(staged.openReader(range, () -> {}), range);

@@ -37,7 +37,13 @@ public final class PageEncoder {
   /** The number of valid {@link #nullWords}, or 0 if the current column has no NULL. */
   private int nullWordCount;
 
-  private boolean isReadWhole;
+  private final boolean packsStrings;
+private boolean isReadWhole;
+
+public PageEncoder() { this(/* packsStrings= */ true); }
+
+/** Unless {@code packsStrings}, strings with a regular form are copied, which is faster. */
+public PageEncoder(boolean packsStrings) { this.packsStrings = packsStrings; }
 
   /**
    * Appends the rows {@code [start, start + rowCount)} of {@code columns} to {@code output} as one
@@ -194,7 +200,7 @@ public final class PageEncoder {
 
   private int encodeStrings(StringVector vector, int start, int count, ByteOutput output) {
     if (!(vector instanceof DictionaryVector encoded)) {
-      return encodeContiguousStrings((BytesVector) vector, start, count, true, output);
+      return encodeContiguousStrings((BytesVector) vector, start, count, packsStrings, output);
     }
     if (2 * encoded.entryCount() > count) {
       return encodeGatheredStrings(encoded, start, count, output);
@@ -241,7 +247,7 @@ public final class PageEncoder {
     }
     replaceNullValues(0);
     BitPacking.packValues(scratchValues, 0, count, isReadWhole, output);
-    if (stringPacking.tryPackStrings(
+    if (packsStrings && stringPacking.tryPackStrings(
         vector.data(), stringStarts, scratchValues, count, isReadWhole, output)) {
       return ColumnFlags.HAS_PACKED_STRINGS;
     }

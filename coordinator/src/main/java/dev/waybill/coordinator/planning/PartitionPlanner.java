@@ -1,4 +1,7 @@
 package dev.waybill.coordinator.planning;
+import java.util.function.IntToLongFunction;
+import java.util.Comparator;
+import java.util.BitSet;
 
 import dev.waybill.coordinator.record.PartitionRanges;
 import dev.waybill.plan.bucket.FileGroup;
@@ -30,18 +33,28 @@ public final class PartitionPlanner {
   private static final long MIN_FILE_COST = 32L << 20;
   private static final long SLICE_COST = 2L << 20;
 
-  /** Hash tables and sorts, with the doubling of their arrays, need this multiple of the cost. */
+  /** Above this cost of a slice, cache misses cost more than a local copy (journal/page-groups.md). */
+private static final long MAX_SLICE_COST = 16L << 20;
+
+/** Tasks grow up to this factor so that each reads whole groups. */
+private static final int MAX_GROUPED_TASK_FACTOR = 2;
+
+/** A task of larger partitions needs several chunks per source, which would divide their pages. */
+private static final long MAX_GROUPED_PARTITION_COST = 4L << 20;
+
+/** Hash tables and sorts, with the doubling of their arrays, need this multiple of the cost. */
   private static final int MEMORY_PER_COST = 4;
 
   /**
    * One read of a sealed shuffle.
    *
    * @param isDivisible whether a task can subdivide its partitions by their hash keys
-   */
+ * @param pageGroupEnds the partitions at which tasks should end; see {@link PageGroupPlanner}
+ */
   public record Input(
-      ShuffleRead.Mode mode, int mapCount, PartitionTotals totals, boolean isDivisible) {
+      ShuffleRead.Mode mode, int mapCount, PartitionTotals totals, boolean isDivisible, List<Integer> pageGroupEnds) {
     public Input(ShuffleRead.Mode mode, int mapCount, PartitionTotals totals) {
-      this(mode, mapCount, totals, /* isDivisible= */ false);
+      this(mode, mapCount, totals, /* isDivisible= */ false, List.of());
     }
   }
 
@@ -49,6 +62,7 @@ public final class PartitionPlanner {
   private final long[] costs;
   private final long[] splittableCosts;
   private final boolean isDivisible;
+private final List<Integer> pageGroupEnds;
   private int splittableMapCount = 1;
   private long largestTaskCost;
   private long minSplitCost;
@@ -57,6 +71,7 @@ public final class PartitionPlanner {
     costs = new long[inputs.isEmpty() ? 0 : inputs.getFirst().totals().rowCounts().length];
     splittableCosts = new long[costs.length];
     isDivisible = !inputs.isEmpty() && inputs.stream().allMatch(Input::isDivisible);
+pageGroupEnds = inputs.stream().max(Comparator.comparingLong(input -> Arrays.stream(input.totals().byteCounts()).sum())).map(Input::pageGroupEnds).orElse(List.of());
     for (Input input : inputs) {
       PartitionTotals totals = input.totals();
       if (totals.rowCounts().length != costs.length) {
@@ -151,15 +166,22 @@ public final class PartitionPlanner {
       boolean coalescesPartitions, int sourceCount, ClusterShape shape, int minTaskCount) {
     long totalCost = Arrays.stream(costs).sum();
     long taskCount = Math.max(minTaskCount, chooseTaskCount(totalCost, sourceCount, shape));
+if (!pageGroupEnds.isEmpty() && taskCount <= (long) MAX_GROUPED_TASK_FACTOR * pageGroupEnds.size()) {
+  taskCount = Math.min(taskCount, pageGroupEnds.size());
+}
     long targetCost = Math.max(1, Math.ceilDiv(totalCost, taskCount));
     largestTaskCost = 2 * targetCost;
     ranges.setPartitionsPerSlice(
         Math.clamp(
             SLICE_COST * costs.length / Math.max(1, totalCost), 1, Math.max(1, costs.length)));
-    ranges.setSlicesPerPartition(isDivisible ? chooseSlicesPerPartition(shape) : 0);
-    if (coalescesPartitions || costs.length == 0) {
-      ranges.setTasksPerLaunch(1);
-      addCoalescedTasks(targetCost);
+    // A task within a group divides its pages anyway.
+boolean readsGroups = coalescesPartitions && !pageGroupEnds.isEmpty() && taskCount <= pageGroupEnds.size();
+if (isDivisible) {
+  chooseSubdivision(shape, readsGroups, Math.ceilDiv(costs.length, taskCount));
+}
+if (coalescesPartitions || costs.length == 0) {
+  ranges.setTasksPerLaunch(1);
+  addCoalescedTasks(targetCost, readsGroups ? pageGroupEnds : List.of());
     } else {
       ranges.setTasksPerLaunch(
           Math.clamp(
@@ -173,21 +195,27 @@ public final class PartitionPlanner {
   }
 
   /**
-   * Subdivides if the rows that a typical partition keeps in memory exceed a slot's share. The
-   * median ignores hot keys, which no hash divides.
-   */
-  private int chooseSlicesPerPartition(ClusterShape shape) {
-    long[] residentCosts =
-        IntStream.range(0, costs.length)
-            .mapToLong(index -> costs[index] - splittableCosts[index])
-            .sorted()
-            .toArray();
-    long medianCost = residentCosts[costs.length / 2];
-    long slotBytes = shape.workerMemoryBytes() * shape.workerCount() / shape.slotCount();
-    return medianCost > slotBytes / MEMORY_PER_COST && slotBytes > 0
-        ? Math.clamp(medianCost / SLICE_COST, 0, Short.MAX_VALUE)
-        : 0;
+   * Subdivides if the rows that a typical partition keeps in memory far exceed the processor cache or a
+ * slot's memory, or if reading slices from the sources would divide the pages of groups. The median ignores hot keys, which no hash divides.
+ */
+private void chooseSubdivision(ClusterShape shape, boolean readsGroups, long taskWidth) {
+  long residentCost = computeMedian(index -> costs[index] - splittableCosts[index]);
+  long slotBytes = shape.workerMemoryBytes() * shape.workerCount() / shape.slotCount();
+  long maxCost = slotBytes > 0 ? Math.min(MAX_SLICE_COST, slotBytes / MEMORY_PER_COST) : MAX_SLICE_COST;
+  if (readsGroups && computeMedian(index -> costs[index]) > MAX_GROUPED_PARTITION_COST) {
+    if (residentCost * taskWidth <= maxCost) {
+      ranges.setPartitionsPerSlice(costs.length);
+    } else {
+      ranges.setSlicesPerPartition(Math.clamp(residentCost / SLICE_COST, 2, Short.MAX_VALUE));
+    }
+  } else if (residentCost > maxCost) {
+    ranges.setSlicesPerPartition(Math.clamp(residentCost / SLICE_COST, 0, Short.MAX_VALUE));
   }
+}
+
+private long computeMedian(IntToLongFunction costOfPartition) {
+  return IntStream.range(0, costs.length).mapToLong(costOfPartition).sorted().toArray()[costs.length / 2];
+}
 
   private static long chooseTaskCount(long totalCost, int sourceCount, ClusterShape shape) {
     int slotCount = shape.slotCount();
@@ -209,7 +237,9 @@ public final class PartitionPlanner {
     return slotCount * Math.max(2, Math.ceilDiv(totalCost, slotCount * MAX_TASK_COST));
   }
 
-  private void addCoalescedTasks(long targetCost) {
+  /** A task ends only at one of {@code groupEnds}, if there are any, or beside a large partition. */
+private void addCoalescedTasks(long targetCost, List<Integer> groupEnds) {
+long[] groupCosts = sumGroupCosts(groupEnds, targetCost);
     int rangeStart = 0;
     long rangeCost = 0;
     // Each range compensates for the rounding of its predecessor, which keeps the task count.
@@ -217,7 +247,7 @@ public final class PartitionPlanner {
     for (int partitionIndex = 0; partitionIndex < costs.length; partitionIndex++) {
       int splitCount = chooseSplitCount(partitionIndex, targetCost);
       boolean isRangeFull =
-          rangeCost > 0 && rangeCost + costs[partitionIndex] / 2 > rangeTargetCost;
+          rangeCost > 0 && groupCosts[partitionIndex] >= 0 && rangeCost + groupCosts[partitionIndex] / 2 > rangeTargetCost;
       if (partitionIndex > rangeStart && (splitCount > 1 || isRangeFull)) {
         addTask(rangeStart, partitionIndex, rangeCost);
         rangeTargetCost =
@@ -237,7 +267,25 @@ public final class PartitionPlanner {
     }
   }
 
-  /** Every split reads the other inputs again, so a split is never smaller than they are. */
+  /**
+ * Returns the cost of each group at its first partition, and -1 at its others. A group that would
+ * make an oversized task, because it has a hot key, counts as separate partitions.
+ */
+private long[] sumGroupCosts(List<Integer> groupEnds, long targetCost) {
+  long[] groupCosts = costs.clone();
+  int start = 0;
+  for (int end : groupEnds) {
+    long cost = Arrays.stream(costs, start, end).sum();
+    if (2 * cost <= 3 * targetCost) {
+      Arrays.fill(groupCosts, start, end, -1);
+      groupCosts[start] = cost;
+    }
+    start = end;
+  }
+  return groupCosts;
+}
+
+/** Every split reads the other inputs again, so a split is never smaller than they are. */
   private int chooseSplitCount(int partitionIndex, long targetCost) {
     long repeatedCost = costs[partitionIndex] - splittableCosts[partitionIndex];
     return Math.clamp(

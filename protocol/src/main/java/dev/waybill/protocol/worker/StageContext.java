@@ -1,4 +1,5 @@
 package dev.waybill.protocol.worker;
+import java.util.List;
 
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.metadata.StageId;
@@ -13,6 +14,7 @@ import java.util.Map;
  *
  * @param stageId the cluster-wide id of the stage and its shuffle, unlike {@code stage.id()}
  * @param inputBytes the total encoded bytes of each {@code ShuffleRead.stageId()} of the stage
+ * @param pageGroupEnds the partitions of the output at which its readers are expected to end
  */
 public record StageContext(
     StageId stageId,
@@ -21,13 +23,13 @@ public record StageContext(
     QuerySettings settings,
     Map<PlanStageId, Long> inputBytes,
     Subdivision subdivision,
-    int taskCount) {
+    int taskCount, List<Integer> pageGroupEnds) {
   public StageContext(
       StageId stageId,
       String queryId,
       Stage stage,
       QuerySettings settings,
       Map<PlanStageId, Long> inputBytes) {
-    this(stageId, queryId, stage, settings, inputBytes, Subdivision.NONE, 1);
+    this(stageId, queryId, stage, settings, inputBytes, Subdivision.NONE, 1, List.of());
   }
 }

@@ -74,7 +74,7 @@ final class TaskCommandHandler implements AutoCloseable {
                             input -> new PlanStageId(input.getPlanStageId()),
                             StageDefinition.Input::getTotalBytes)),
                 decodeSubdivision(),
-                definition.getTaskCount());
+                definition.getTaskCount(), definition.getPageGroupEndsList());
       }
       return context;
     }

@@ -1,4 +1,5 @@
 package dev.waybill.shuffle.output;
+import dev.waybill.shuffle.page.PageGroups;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.metadata.StageId;
@@ -91,6 +92,11 @@ public final class OutputStore implements AutoCloseable {
 
   /** Returns the outputs of a shuffle, which is created if absent. */
   public ShuffleOutputs openShuffle(StageId shuffleId, List<Type> types, int partitionCount) {
+  return openShuffle(shuffleId, types, partitionCount, PageGroups.NONE);
+}
+
+/** The same for a shuffle whose readers are expected to fetch whole {@code groups}. */
+public ShuffleOutputs openShuffle(StageId shuffleId, List<Type> types, int partitionCount, PageGroups groups) {
     return shuffles.computeIfAbsent(
         shuffleId,
         _ ->
@@ -98,10 +104,7 @@ public final class OutputStore implements AutoCloseable {
                 shuffleId,
                 types,
                 partitionCount,
-                storageFactory,
-                writerFactory,
-                merger,
-                segmentBuffer));
+                storageFactory, writerFactory.withGroups(groups), merger, segmentBuffer));
   }
 
   /**

@@ -1,4 +1,6 @@
 package dev.waybill.shuffle.output;
+import java.util.function.LongSupplier;
+import dev.waybill.shuffle.page.PageGroups;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -69,14 +71,18 @@ public final class RunMerger {
   /** A disk reads blocks of this size about as fast as larger ones. */
   private static final int LARGE_BLOCK_BYTES = 64 * 1024;
 
-  /** The shuffle whose runs are merged. {@code releaseCheck} throws once it is released. */
+  /** Several shuffles are read at a time, so each may use this part of the page cache. */
+private static final int PAGE_CACHE_SHARE_DIVISOR = 2;
+
+/** The shuffle whose runs are merged. {@code releaseCheck} throws once it is released. */
   record Target(List<Type> types, int partitionCount, RunStorage storage, Runnable releaseCheck) {}
 
   private final WriterFactory writerFactory;
   private final ReaderFactory readerFactory;
   private final Executor executor;
   private final long thresholdBytes;
-  private final BooleanSupplier isPageCacheFull;
+  private final LongSupplier usedFileBytes;
+private final LongSupplier cachedFileBytes;
 
   /** Creates a merger for runs that hold less than {@code thresholdBytes} of each slice. */
   public RunMerger(
@@ -84,16 +90,21 @@ public final class RunMerger {
       ReaderFactory readerFactory,
       Executor executor,
       long thresholdBytes,
-      BooleanSupplier isPageCacheFull) {
+      LongSupplier usedFileBytes, LongSupplier cachedFileBytes) {
     this.writerFactory = writerFactory;
     this.readerFactory = readerFactory;
     this.executor = executor;
     this.thresholdBytes = thresholdBytes;
-    this.isPageCacheFull = isPageCacheFull;
+    this.usedFileBytes = usedFileBytes;
+this.cachedFileBytes = cachedFileBytes;
   }
 
   /** Returns whether merging costs less than reading each run with {@code pattern}. */
-  boolean isMergeBeneficial(RunSet runs, int partitionCount, ReadPattern pattern, int chunkBytes) {
+  boolean isMergeBeneficial(RunSet runs, int partitionCount, PageGroups groups, ReadPattern pattern, int chunkBytes) {
+int runCount = runs.getRuns().size();
+if (runCount > 0 && groups.alignsRun(runs.getRowCount() / runCount) && pattern.fetchWidth() >= partitionCount / groups.getCount()) {
+  return false;
+}
     return hasFragmentedFetches(runs, partitionCount, pattern.fetchWidth())
         || hasFragmentedSlices(
             runs, Math.ceilDiv(partitionCount, pattern.decodeWidth()), chunkBytes);
@@ -103,8 +114,8 @@ public final class RunMerger {
    * Returns whether readers will have {@code run} merged, because it follows {@code precedingBytes}
    * of a shuffle with many partitions. Merging it before it is stored keeps no second copy.
    */
-  static boolean isMergeExpected(EncodedRun run, long precedingBytes) {
-    return precedingBytes >= LARGE_SHUFFLE_BYTES
+  static boolean isMergeExpected(EncodedRun run, PageGroups groups, long precedingBytes) {
+return precedingBytes >= LARGE_SHUFFLE_BYTES && !groups.alignsRun(run.rowCount())
         && run.blockCount() > MAX_UNMERGED_BLOCK_COUNT
         && run.rowCount() / run.blockCount() < ShufflePage.LARGE_BLOCK_ROWS;
   }
@@ -136,22 +147,22 @@ public final class RunMerger {
 
   /**
    * Returns whether {@code run}, which cannot stay in memory, is merged before it is written: if it
-   * would otherwise be merged later, or be read from the disk instead of the page cache.
-   */
-  boolean isMergeBeforeWriteBeneficial(EncodedRun run, long storedRunCount) {
-    int blockBytes = run.getPageBytes() / run.blockCount();
-    long chunkBytesPerRun =
-        (long) LARGE_CHUNK_FACTOR
-            * readerFactory.getMaxChunkBytes(ASSUMED_SOURCE_COUNT)
-            / (storedRunCount + 1);
-    return run.blockCount() >= MIN_SLICE_COUNT
-        && blockBytes < LARGE_BLOCK_BYTES
-        && (isFragmented(blockBytes, chunkBytesPerRun) || isPageCacheFull.getAsBoolean());
-  }
+ * would otherwise be merged later, or if its shuffle is too large for the page cache. The readers
+ * of a smaller shuffle load each byte once between them, even if other files have displaced it.
+ */
+boolean isMergeBeforeWriteBeneficial(EncodedRun run, PageGroups groups, long storedRunCount, long precedingBytes) {
+  boolean isAligned = groups.alignsRun(run.rowCount());
+  int blockBytes = run.getPageBytes() / (isAligned ? Math.min(groups.getCount(), run.blockCount()) : run.blockCount());
+  long chunkBytesPerRun = (long) LARGE_CHUNK_FACTOR * readerFactory.getMaxChunkBytes(ASSUMED_SOURCE_COUNT) / (storedRunCount + 1);
+  boolean exceedsPageCache = isPageCacheFull() && precedingBytes >= cachedFileBytes.getAsLong() / PAGE_CACHE_SHARE_DIVISOR;
+  return run.blockCount() >= MIN_SLICE_COUNT
+      && blockBytes < LARGE_BLOCK_BYTES
+      && (exceedsPageCache || (!isAligned && isFragmented(blockBytes, chunkBytesPerRun)));
+}
 
-  boolean isPageCacheFull() {
-    return isPageCacheFull.getAsBoolean();
-  }
+boolean isPageCacheFull() {
+  return usedFileBytes.getAsLong() >= cachedFileBytes.getAsLong();
+}
 
   private boolean isFragmented(long sliceBytesPerRun, long chunkBytesPerRun) {
     return sliceBytesPerRun < thresholdBytes

@@ -1,4 +1,5 @@
 package dev.waybill.shuffle.write;
+import dev.waybill.shuffle.page.PageGroups;
 
 import static dev.waybill.shuffle.page.ShufflePage.LARGE_BLOCK_ROWS;
 
@@ -16,6 +17,7 @@ final class RunEncoder {
   private static final int LARGE_BLOCK_BYTES = 8 * 1024;
 
   private static final int MAX_PAGE_BYTES = 128 * 1024;
+private static final int MAX_BLOCKS_PER_PAGE = 2 * LARGE_BLOCK_ROWS;
 
   private final PageEncoder pageEncoder;
   private final Vector[] columns;
@@ -23,15 +25,16 @@ final class RunEncoder {
   private final int salt;
   private final ByteOutput output;
   private final PageIndex.Builder index = new PageIndex.Builder();
-  private final long[] pagePartitions = new long[2 * LARGE_BLOCK_ROWS];
-  private final long[] pageRowEnds = new long[2 * LARGE_BLOCK_ROWS];
+  private final PageGroups groups;
+private final long[] pagePartitions = new long[MAX_BLOCKS_PER_PAGE];
+private final long[] pageRowEnds = new long[MAX_BLOCKS_PER_PAGE];
   private int rowOffset;
 
-  RunEncoder(
-      PageEncoder pageEncoder, Vector[] columns, BlockSizes blocks, int salt, ByteOutput output) {
+  RunEncoder(PageEncoder pageEncoder, PartitionBuffer.SortedRows rows, PageGroups groups, int salt, ByteOutput output) {
     this.pageEncoder = pageEncoder;
-    this.columns = columns;
-    this.blocks = blocks;
+    columns = rows.columns();
+blocks = rows.blocks();
+this.groups = groups.alignsRun(rows.rowCount()) ? groups : PageGroups.NONE;
     this.salt = salt;
     this.output = output;
   }
@@ -44,7 +47,7 @@ final class RunEncoder {
       if (blocks.rowCounts()[blockIndex] >= largeBlockRows) {
         encodeLargeBlock(blockIndex++, maxPageRows);
       } else {
-        blockIndex += encodeSmallBlocks(blockIndex, largeBlockRows);
+        blockIndex += encodeSmallBlocks(blockIndex, largeBlockRows, maxPageRows);
       }
     }
     blocks.encodeTo(output);
@@ -62,13 +65,16 @@ final class RunEncoder {
   }
 
   /** Writes one page of consecutive small blocks and returns their number. */
-  private int encodeSmallBlocks(int blockStart, int largeBlockRows) {
+  private int encodeSmallBlocks(int blockStart, int largeBlockRows, int maxPageRows) {
+int groupEnd = groups.findEnd((int) blocks.partitions()[blockStart]);
+// The last block adds fewer than largeBlockRows.
+int fullRowCount = isGrouped() ? Math.max(1, maxPageRows - largeBlockRows) : 2 * largeBlockRows;
     long[] rowCounts = blocks.rowCounts();
     int blockEnd = blockStart;
     int rowCount = 0;
     while (blockEnd < blocks.blockCount()
         && rowCounts[blockEnd] < largeBlockRows
-        && rowCount < 2 * largeBlockRows) {
+        && blocks.partitions()[blockEnd] < groupEnd && blockEnd - blockStart < MAX_BLOCKS_PER_PAGE && rowCount < fullRowCount) {
       rowCount += (int) rowCounts[blockEnd];
       pagePartitions[blockEnd - blockStart] = blocks.partitions()[blockEnd];
       pageRowEnds[blockEnd - blockStart] = rowCount;
@@ -81,11 +87,13 @@ final class RunEncoder {
     return blockEnd - blockStart;
   }
 
-  /** Writes the next {@code rowCount} rows as one page and returns its size. */
+  private boolean isGrouped() { return groups.getCount() > 0; }
+
+/** Writes the next {@code rowCount} rows as one page and returns its size. */
   private int encodePage(int blockCount, int rowCount) {
     int pageOffset = output.getSize();
     ShufflePage.startPage(pagePartitions, pageRowEnds, blockCount, output);
-    pageEncoder.encodePage(columns, rowOffset, rowCount, blockCount == 1, output);
+    pageEncoder.encodePage(columns, rowOffset, rowCount, blockCount == 1 || isGrouped(), output);
     ShufflePage.finishPage(pageOffset, salt, output);
     index.addPage((int) pagePartitions[0], (int) pagePartitions[blockCount - 1], output.getSize());
     rowOffset += rowCount;

@@ -1,4 +1,5 @@
 package dev.waybill.shuffle.write;
+import dev.waybill.shuffle.page.PageGroups;
 
 import dev.waybill.common.encoding.PageEncoder;
 import dev.waybill.common.io.ByteOutput;
@@ -19,18 +20,20 @@ public final class ShuffleWriter implements AutoCloseable {
   private final Consumer<EncodedRun> destination;
   private final ArrayPool pool;
   private final PartitionBuffer buffer;
-  private final PageEncoder pageEncoder = new PageEncoder();
+  private final PageGroups groups;
+private final PageEncoder pageEncoder;
   private int previousRunBytes;
 
   ShuffleWriter(
       List<Type> types,
       int partitionCount,
       Consumer<EncodedRun> destination,
-      ArrayPool pool,
-      long bufferBytes) {
+      WriterFactory factory) {
+groups = factory.groups();
+pageEncoder = new PageEncoder(factory.packsStrings());
     this.destination = destination;
-    this.pool = pool;
-    buffer = new PartitionBuffer(types, partitionCount, this::encodeRun, pool, bufferBytes);
+    pool = factory.pool();
+    buffer = new PartitionBuffer(types, partitionCount, this::encodeRun, pool, factory.bufferBytes());
   }
 
   /** Adds row {@code i} of {@code batch} to the partition {@code partitionIndexes[i]}. */
@@ -54,7 +57,7 @@ public final class ShuffleWriter implements AutoCloseable {
     long meanRowBytes =
         1 + (long) rows.columns().length * Long.BYTES + rows.stringBytes() / rows.rowCount();
     PageIndex index =
-        new RunEncoder(pageEncoder, rows.columns(), rows.blocks(), salt, output)
+        new RunEncoder(pageEncoder, rows, groups, salt, output)
             .encodeRun(meanRowBytes);
     destination.accept(
         new EncodedRun(output, index, rows.blocks().blockCount(), rows.rowCount(), salt));

@@ -1,4 +1,5 @@
 package dev.waybill.shuffle.write;
+import dev.waybill.shuffle.page.PageGroups;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.shuffle.page.ArrayPool;
@@ -10,10 +11,23 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Creates writers that each buffer about {@code bufferBytes} in arrays of {@code pool}. */
-public record WriterFactory(ArrayPool pool, long bufferBytes) {
+public record WriterFactory(ArrayPool pool, long bufferBytes, PageGroups groups, boolean packsStrings) {
+  public WriterFactory(ArrayPool pool, long bufferBytes) {
+    this(pool, bufferBytes, PageGroups.NONE, /* packsStrings= */ true);
+  }
+
+  public WriterFactory withGroups(PageGroups newGroups) {
+    return new WriterFactory(pool, bufferBytes, newGroups, packsStrings);
+  }
+
+  /** Returns a factory for rows that stay on this worker, where time matters more than bytes. */
+  public WriterFactory withoutStringPacking() {
+    return new WriterFactory(pool, bufferBytes, groups, /* packsStrings= */ false);
+  }
+
   public ShuffleWriter createWriter(
       List<Type> types, int partitionCount, Consumer<EncodedRun> destination) {
-    return new ShuffleWriter(types, partitionCount, destination, pool, bufferBytes);
+    return new ShuffleWriter(types, partitionCount, destination, this);
   }
 
   /** Stores the rows that {@code producer} writes in {@code storage}, which the caller retains. */

@@ -1,4 +1,7 @@
 package dev.waybill.coordinator.scheduler.execution;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.coordinator.planning.PageGroupPlanner;
 
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.planning.PartitionLayout;
@@ -96,8 +99,7 @@ final class StageSizer {
       return StageLayout.getDefaultInstance();
     }
     if (planned.scanLayout() != null) {
-      return StageLayout.newBuilder()
-          .setScan(
+      return createLayout(planned).setScan(
               ScanParameters.newBuilder()
                   .setSplitBytes(chooseSplitBytes(planned.scanLayout(), minTaskCount))
                   .addAllCacheIds(planned.scanLayout().selectCacheIds(workers.getCacheIds()))
@@ -115,7 +117,7 @@ final class StageSizer {
               read.mode(),
               input.outputs.getTaskCount(),
               Objects.requireNonNull(input.findTotals()),
-              !input.plan.describeHashKeys().isEmpty()));
+              !input.plan.describeHashKeys().isEmpty(), input.getPageGroupEnds()));
     }
     PartitionLayout layout =
         planned.readsBuckets()
@@ -127,10 +129,23 @@ final class StageSizer {
                 workers.getClusterShape(),
                 minTaskCount,
                 planned.stage().findTableOutput() != null);
-    return StageLayout.newBuilder().setRanges(layout.ranges()).build();
+    return createLayout(planned).setRanges(layout.ranges()).build();
   }
 
-  private long chooseSplitBytes(ScanLayout layout, int minTaskCount) {
+  private StageLayout.Builder createLayout(PlannedStage planned) {
+  if (!(planned.stage().output() instanceof StageOutput.Hash output)) {
+    return StageLayout.newBuilder();
+  }
+  List<Long> ownerIds = query.getPlan().queryPlan().stages().stream()
+      .flatMap(stage -> Scan.findBucketSources(stage.root()).stream())
+      .findFirst()
+      .map(source -> context.state.getBuckets().getOwners(source.layout().bucketCount()))
+      .orElse(List.of());
+  int slotCount = workers.getWorkers().stream().mapToInt(worker -> worker.entry.slotCount()).sum();
+  return StageLayout.newBuilder().addAllPageGroupEnds(PageGroupPlanner.planGroups(output.partitionCount(), slotCount, ownerIds));
+}
+
+private long chooseSplitBytes(ScanLayout layout, int minTaskCount) {
     long splitBytes =
         query.getPlan().settings().get(QuerySettings.SCAN_COALESCE)
             ? layout.computeCoalescedSplitBytes(workers.getClusterShape().workerCount())

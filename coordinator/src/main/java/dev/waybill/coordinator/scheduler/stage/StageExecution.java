@@ -131,7 +131,9 @@ public final class StageExecution {
     return state;
   }
 
-  public long getMillisInState() {
+  public List<Integer> getPageGroupEnds() { return layoutRecord.getPageGroupEndsList(); }
+
+public long getMillisInState() {
     return context.getTickMillis() - stateStartMillis;
   }
 
@@ -461,7 +463,7 @@ public final class StageExecution {
         StageDefinition.newBuilder()
             .setStageId(id.value())
             .setQueryId(definition.queryId())
-            .setTaskCount(taskCount)
+            .setTaskCount(taskCount).addAllPageGroupEnds(definition.layout().getPageGroupEndsList())
             .setPlan(definition.plan().encodedStage())
             .setSlicesPerPartition(definition.layout().getRanges().getSlicesPerPartition())
             .putAllSettings(definition.settings().overrides());

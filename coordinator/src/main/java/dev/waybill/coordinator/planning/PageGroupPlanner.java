@@ -1,0 +1,48 @@
+package dev.waybill.coordinator.planning;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Chooses the ranges of partitions that share pages in a large cluster, where a run has only a few
+ * rows of each partition. Readers fetch whole groups and divide them locally, so the sources neither
+ * merge their runs nor send rows of other readers (journal/page-groups.md).
+ */
+public final class PageGroupPlanner {
+  /** With fewer slots, a task reads many pages of each run, so its two partial ones cost little. */
+  private static final int MIN_SLOT_COUNT = 128;
+
+  private static final int GROUPS_PER_SLOT = 2;
+
+  /** More groups would have less than a page of a full run each. */
+  private static final int MAX_GROUP_COUNT = 4096;
+
+  private PageGroupPlanner() {}
+
+  /**
+   * Returns the exclusive end of each group, or nothing if pages need no groups.
+   *
+   * @param bucketOwnerIds the owner of each bucket if the query reads buckets. A group then lies
+   *     within one owner's range
+   */
+  public static List<Integer> planGroups(int partitionCount, int slotCount, List<Long> bucketOwnerIds) {
+    int groupCount = GROUPS_PER_SLOT * slotCount;
+    if (slotCount < MIN_SLOT_COUNT || groupCount > Math.min(MAX_GROUP_COUNT, partitionCount / 2)) {
+      return List.of();
+    }
+    List<Long> ownerIds = bucketOwnerIds.isEmpty() || partitionCount % bucketOwnerIds.size() != 0 ? List.of(TaskLayout.NO_CACHE_ID) : bucketOwnerIds;
+    List<Integer> ends = new ArrayList<>();
+    int start = 0;
+    for (int bucketEnd = 1; bucketEnd <= ownerIds.size(); bucketEnd++) {
+      if (bucketEnd == ownerIds.size() || !ownerIds.get(bucketEnd).equals(ownerIds.get(bucketEnd - 1))) {
+        int width = bucketEnd * (partitionCount / ownerIds.size()) - start;
+        long count = Math.max(1, Math.round((double) width * groupCount / partitionCount));
+        for (int index = 1; index <= count; index++) {
+          ends.add(start + (int) ((long) index * width / count));
+        }
+        start += width;
+      }
+    }
+    return ends;
+  }
+}
