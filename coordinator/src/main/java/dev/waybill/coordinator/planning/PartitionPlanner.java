@@ -33,8 +33,8 @@ public final class PartitionPlanner {
   private static final long MIN_FILE_COST = 32L << 20;
   private static final long SLICE_COST = 2L << 20;
 
-  /** Above this cost of a slice, cache misses cost more than a local copy (journal/page-groups.md). */
-private static final long MAX_SLICE_COST = 16L << 20;
+  /** Above this cost of a slice, the cache misses of a sort or an aggregate cost more than a local copy. Those of a join do not (journal/page-groups.md). */
+private static final long MAX_SLICE_COST = 32L << 20;
 
 /** Tasks grow up to this factor so that each reads whole groups. */
 private static final int MAX_GROUPED_TASK_FACTOR = 2;
@@ -62,6 +62,7 @@ private static final long MAX_GROUPED_PARTITION_COST = 4L << 20;
   private final long[] costs;
   private final long[] splittableCosts;
   private final boolean isDivisible;
+private final int inputCount;
 private final List<Integer> pageGroupEnds;
   private int splittableMapCount = 1;
   private long largestTaskCost;
@@ -70,6 +71,7 @@ private final List<Integer> pageGroupEnds;
   private PartitionPlanner(List<Input> inputs) {
     costs = new long[inputs.isEmpty() ? 0 : inputs.getFirst().totals().rowCounts().length];
     splittableCosts = new long[costs.length];
+inputCount = inputs.size();
     isDivisible = !inputs.isEmpty() && inputs.stream().allMatch(Input::isDivisible);
 pageGroupEnds = inputs.stream().max(Comparator.comparingLong(input -> Arrays.stream(input.totals().byteCounts()).sum())).map(Input::pageGroupEnds).orElse(List.of());
     for (Input input : inputs) {
@@ -195,20 +197,20 @@ if (coalescesPartitions || costs.length == 0) {
   }
 
   /**
-   * Subdivides if the rows that a typical partition keeps in memory far exceed the processor cache or a
- * slot's memory, or if reading slices from the sources would divide the pages of groups. The median ignores hot keys, which no hash divides.
+   * Subdivides if the rows that a typical partition keeps in memory exceed a slot's share or, for a single input, far exceed the processor cache, or if reading slices from the sources would divide the pages of groups. The median ignores hot keys, which no hash divides.
  */
 private void chooseSubdivision(ClusterShape shape, boolean readsGroups, long taskWidth) {
   long residentCost = computeMedian(index -> costs[index] - splittableCosts[index]);
   long slotBytes = shape.workerMemoryBytes() * shape.workerCount() / shape.slotCount();
-  long maxCost = slotBytes > 0 ? Math.min(MAX_SLICE_COST, slotBytes / MEMORY_PER_COST) : MAX_SLICE_COST;
+  long memoryCost = slotBytes > 0 ? slotBytes / MEMORY_PER_COST : Long.MAX_VALUE;
+long maxCost = Math.min(MAX_SLICE_COST, memoryCost);
   if (readsGroups && computeMedian(index -> costs[index]) > MAX_GROUPED_PARTITION_COST) {
     if (residentCost * taskWidth <= maxCost) {
       ranges.setPartitionsPerSlice(costs.length);
     } else {
       ranges.setSlicesPerPartition(Math.clamp(residentCost / SLICE_COST, 2, Short.MAX_VALUE));
     }
-  } else if (residentCost > maxCost) {
+  } else if (residentCost > (inputCount == 1 ? maxCost : memoryCost)) {
     ranges.setSlicesPerPartition(Math.clamp(residentCost / SLICE_COST, 0, Short.MAX_VALUE));
   }
 }

@@ -55,7 +55,7 @@ public final class RunMerger {
   private static final int MIN_SLICE_COUNT = 16;
 
   /** A fetch from shared pages also receives, or the server trims, about one page of each run. */
-  private static final int MIN_FETCHED_ROWS_PER_RUN = 6 * ShufflePage.LARGE_BLOCK_ROWS;
+  private static final int MIN_FETCHED_ROWS_PER_RUN = 3 * ShufflePage.SHARED_PAGE_ROWS;
 
   private static final int MIN_FETCHED_RUN_COUNT = 4;
 

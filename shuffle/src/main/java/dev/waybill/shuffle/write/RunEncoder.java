@@ -1,4 +1,5 @@
 package dev.waybill.shuffle.write;
+import static dev.waybill.shuffle.page.ShufflePage.SHARED_PAGE_ROWS;
 import dev.waybill.shuffle.page.PageGroups;
 
 import static dev.waybill.shuffle.page.ShufflePage.LARGE_BLOCK_ROWS;
@@ -17,7 +18,7 @@ final class RunEncoder {
   private static final int LARGE_BLOCK_BYTES = 8 * 1024;
 
   private static final int MAX_PAGE_BYTES = 128 * 1024;
-private static final int MAX_BLOCKS_PER_PAGE = 2 * LARGE_BLOCK_ROWS;
+private static final int MAX_BLOCKS_PER_PAGE = SHARED_PAGE_ROWS;
 
   private final PageEncoder pageEncoder;
   private final Vector[] columns;
@@ -41,13 +42,15 @@ this.groups = groups.alignsRun(rows.rowCount()) ? groups : PageGroups.NONE;
 
   /** Writes the pages and the block sizes. {@code meanRowBytes} is the size before encoding. */
   PageIndex encodeRun(long meanRowBytes) {
-    int largeBlockRows = Math.clamp(LARGE_BLOCK_BYTES / meanRowBytes, 1, LARGE_BLOCK_ROWS);
+    int largeBlockRows = Math.clamp(LARGE_BLOCK_BYTES / meanRowBytes, 1, isGrouped() ? SHARED_PAGE_ROWS : LARGE_BLOCK_ROWS);
     int maxPageRows = Math.clamp(MAX_PAGE_BYTES / meanRowBytes, 1, Batch.MAX_ROW_COUNT);
-    for (int blockIndex = 0; blockIndex < blocks.blockCount(); ) {
+    // The last block of a shared page adds fewer than largeBlockRows.
+int sharedPageRows = isGrouped() ? Math.max(1, maxPageRows - largeBlockRows) : Math.clamp(2 * LARGE_BLOCK_BYTES / meanRowBytes, 2, SHARED_PAGE_ROWS);
+for (int blockIndex = 0; blockIndex < blocks.blockCount(); ) {
       if (blocks.rowCounts()[blockIndex] >= largeBlockRows) {
         encodeLargeBlock(blockIndex++, maxPageRows);
       } else {
-        blockIndex += encodeSmallBlocks(blockIndex, largeBlockRows, maxPageRows);
+        blockIndex += encodeSmallBlocks(blockIndex, largeBlockRows, sharedPageRows);
       }
     }
     blocks.encodeTo(output);
@@ -65,16 +68,15 @@ this.groups = groups.alignsRun(rows.rowCount()) ? groups : PageGroups.NONE;
   }
 
   /** Writes one page of consecutive small blocks and returns their number. */
-  private int encodeSmallBlocks(int blockStart, int largeBlockRows, int maxPageRows) {
+  private int encodeSmallBlocks(int blockStart, int largeBlockRows, int sharedPageRows) {
 int groupEnd = groups.findEnd((int) blocks.partitions()[blockStart]);
-// The last block adds fewer than largeBlockRows.
-int fullRowCount = isGrouped() ? Math.max(1, maxPageRows - largeBlockRows) : 2 * largeBlockRows;
+
     long[] rowCounts = blocks.rowCounts();
     int blockEnd = blockStart;
     int rowCount = 0;
     while (blockEnd < blocks.blockCount()
         && rowCounts[blockEnd] < largeBlockRows
-        && blocks.partitions()[blockEnd] < groupEnd && blockEnd - blockStart < MAX_BLOCKS_PER_PAGE && rowCount < fullRowCount) {
+        && blocks.partitions()[blockEnd] < groupEnd && blockEnd - blockStart < MAX_BLOCKS_PER_PAGE && rowCount < sharedPageRows) {
       rowCount += (int) rowCounts[blockEnd];
       pagePartitions[blockEnd - blockStart] = blocks.partitions()[blockEnd];
       pageRowEnds[blockEnd - blockStart] = rowCount;

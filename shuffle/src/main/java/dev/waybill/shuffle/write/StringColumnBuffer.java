@@ -83,6 +83,7 @@ final class StringColumnBuffer extends ColumnBuffer {
       return scatterStrings(positions, rowCount, sortedNulls);
     }
     int[] sortedIds = pool.acquireInts(capacity + 1);
+Arrays.fill(sortedIds, 0, rowCount, 0);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       sortedIds[positions[rowIndex]] = ids[rowIndex];
     }
@@ -138,7 +139,8 @@ final class StringColumnBuffer extends ColumnBuffer {
       pool.releaseArray(sortedBytes);
       sortedBytes = pool.acquireBytes(offsets[rowCount]);
     }
-    if (hasEqualLengths(offsets, rowCount)) {
+    Arrays.fill(sortedBytes, 0, offsets[rowCount], (byte) 0);
+if (hasEqualLengths(offsets, rowCount)) {
       int length = offsets[1];
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         copyString(
