@@ -1,21 +1,21 @@
 package dev.waybill.shuffle;
 
-import dev.waybill.shuffle.page.Chunk;
-import dev.waybill.shuffle.page.BatchAssembler;
-import dev.waybill.shuffle.page.ShufflePage;
-import dev.waybill.shuffle.run.Run;
-import dev.waybill.shuffle.run.RunStorage;
-import dev.waybill.shuffle.run.EncodedRun;
-import dev.waybill.shuffle.write.WriterFactory;
-import dev.waybill.shuffle.write.ShuffleWriter;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
-import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.LongVector;
-import java.util.List;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.shuffle.page.BatchAssembler;
+import dev.waybill.shuffle.page.Chunk;
+import dev.waybill.shuffle.page.ShufflePage;
+import dev.waybill.shuffle.run.EncodedRun;
+import dev.waybill.shuffle.run.Run;
+import dev.waybill.shuffle.run.RunStorage;
+import dev.waybill.shuffle.write.ShuffleWriter;
+import dev.waybill.shuffle.write.WriterFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +52,10 @@ final class RangeCopier implements Chunk.SegmentSink, AutoCloseable {
     assembler = new BatchAssembler(fetch.projection());
     var _ = assembler.trackPartitions();
     List<Integer> columnIndexes = fetch.projection().columnIndexes();
-    projectedIndexes = IntStream.rangeClosed(0, columnIndexes.stream().max(Integer::compare).orElse(-1)).map(columnIndexes::indexOf).toArray();
+    projectedIndexes =
+        IntStream.rangeClosed(0, columnIndexes.stream().max(Integer::compare).orElse(-1))
+            .map(columnIndexes::indexOf)
+            .toArray();
   }
 
   @Override
@@ -84,21 +87,32 @@ final class RangeCopier implements Chunk.SegmentSink, AutoCloseable {
     for (int offset = start; offset < end; offset += ShufflePage.getLength(data, offset)) {
       int firstPartition = ShufflePage.getFirstPartition(data, offset);
       // Trimming can divide a block between shared pages, which a page index cannot describe.
-      if (firstPartition == lastPartition && ShufflePage.getLastPartition(data, offset) > firstPartition) {
+      if (firstPartition == lastPartition
+          && ShufflePage.getLastPartition(data, offset) > firstPartition) {
         return false;
       }
       lastPartition = ShufflePage.getLastPartition(data, offset);
     }
-    int width = Math.min(fetch.end(), lastPartition + 1) - Math.max(fetch.start(), ShufflePage.getFirstPartition(data, start));
+    int width =
+        Math.min(fetch.end(), lastPartition + 1)
+            - Math.max(fetch.start(), ShufflePage.getFirstPartition(data, start));
     return end - start >= (long) MIN_PIECE_BYTES * Math.ceilDiv(width, sliceWidth);
   }
 
   private void writeBatch(Batch batch) {
     if (writer == null) {
-      List<Type> types = Arrays.stream(projectedIndexes).mapToObj(index -> index < 0 ? Type.BIGINT : fetch.projection().types().get(index)).toList();
-      writer = writerFactory.createWriter(types, fetch.input().partitionCount(), run -> runs.add(storage.appendRun(run)));
+      List<Type> types =
+          Arrays.stream(projectedIndexes)
+              .mapToObj(index -> index < 0 ? Type.BIGINT : fetch.projection().types().get(index))
+              .toList();
+      writer =
+          writerFactory.createWriter(
+              types, fetch.input().partitionCount(), run -> runs.add(storage.appendRun(run)));
     }
-    Vector[] columns = Arrays.stream(projectedIndexes).mapToObj(index -> index < 0 ? UNUSED_COLUMN : batch.getColumn(index)).toArray(Vector[]::new);
+    Vector[] columns =
+        Arrays.stream(projectedIndexes)
+            .mapToObj(index -> index < 0 ? UNUSED_COLUMN : batch.getColumn(index))
+            .toArray(Vector[]::new);
     writer.writeBatch(new Batch(batch.rowCount(), columns), assembler.trackPartitions());
   }
 }

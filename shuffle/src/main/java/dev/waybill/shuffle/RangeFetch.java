@@ -1,7 +1,6 @@
 package dev.waybill.shuffle;
 
 import dev.waybill.shuffle.page.Projection;
-import dev.waybill.shuffle.page.ReadPattern;
 
 /**
  * One fetch of the partitions {@code [start, end)} from every source of {@code input}.

@@ -1,6 +1,5 @@
 package dev.waybill.shuffle;
 
-import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.thread.ThreadPools;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -23,7 +22,6 @@ import dev.waybill.shuffle.read.ShuffleReader;
 import dev.waybill.shuffle.read.StagedInput;
 import dev.waybill.shuffle.run.BlockPool;
 import dev.waybill.shuffle.run.DiskSpace;
-import dev.waybill.shuffle.run.EncodedRun;
 import dev.waybill.shuffle.run.Run;
 import dev.waybill.shuffle.run.RunSet;
 import dev.waybill.shuffle.run.RunStorage;
@@ -93,7 +91,8 @@ public final class ShuffleService implements AutoCloseable {
             readerFactory,
             createExecutor("shuffle-merge", limits.threadCount()),
             limits.mergeThresholdBytes(),
-            diskSpace::getUsedBytes, limits.currentCachedFileBytes());
+            diskSpace::getUsedBytes,
+            limits.currentCachedFileBytes());
     statisticsExecutor = createExecutor("shuffle-seal", networkThreadCount);
     store = new OutputStore(storageFactory, writerFactory, merger);
     eventLoops =
@@ -195,14 +194,22 @@ public final class ShuffleService implements AutoCloseable {
   }
 
   /** Performs {@code fetch}, for readers of {@code sliceWidth} of its partitions at a time. */
-public StagedInput stagePartitions(StageId stageId, RangeFetch fetch, int sliceWidth, Runnable cancellationCheck) {
-  return stageInput(stageId, fetch, fetch.projection(), fetch.end() - fetch.start(), cancellationCheck, (reader, storage) -> {
-    try (var copier = new RangeCopier(fetch, sliceWidth, writerFactory.withoutStringPacking(), storage)) {
-      reader.copyPages(copier);
-      return copier.finishRuns();
-    }
-  });
-}
+  public StagedInput stagePartitions(
+      StageId stageId, RangeFetch fetch, int sliceWidth, Runnable cancellationCheck) {
+    return stageInput(
+        stageId,
+        fetch,
+        fetch.projection(),
+        fetch.end() - fetch.start(),
+        cancellationCheck,
+        (reader, storage) -> {
+          try (var copier =
+              new RangeCopier(fetch, sliceWidth, writerFactory.withoutStringPacking(), storage)) {
+            reader.copyPages(copier);
+            return copier.finishRuns();
+          }
+        });
+  }
 
   /**
    * Performs {@code fetch}, and stores the rows of {@code types} that {@code partitioner} writes to
@@ -222,11 +229,13 @@ public StagedInput stagePartitions(StageId stageId, RangeFetch fetch, int sliceW
         partitionCount,
         cancellationCheck,
         (reader, storage) ->
-            writerFactory.withoutStringPacking().writeRuns(
-                types,
-                partitionCount,
-                storage,
-                writer -> reader.readSlice(0, batch -> partitioner.accept(batch, writer))));
+            writerFactory
+                .withoutStringPacking()
+                .writeRuns(
+                    types,
+                    partitionCount,
+                    storage,
+                    writer -> reader.readSlice(0, batch -> partitioner.accept(batch, writer))));
   }
 
   public void setFileSource(FileSource source) {

@@ -1,9 +1,4 @@
 package dev.waybill.shuffle;
-import java.util.function.LongToIntFunction;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.waybill.common.vector.Values;
-import java.util.stream.IntStream;
-import dev.waybill.shuffle.page.PageGroups;
 
 import static dev.waybill.shuffle.TestWorker.IN_MEMORY;
 import static dev.waybill.shuffle.TestWorker.MIB;
@@ -19,11 +14,12 @@ import static dev.waybill.shuffle.TestWorker.readSlice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waybill.common.vector.Values;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.shuffle.output.OutputSet;
+import dev.waybill.shuffle.page.PageGroups;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.Projection;
-import dev.waybill.shuffle.page.ReadPattern;
 import dev.waybill.shuffle.read.ShuffleReader;
 import dev.waybill.shuffle.read.StagedInput;
 import java.nio.file.Path;
@@ -32,6 +28,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongToIntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +38,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ShuffleRoundTripTest {
@@ -143,8 +142,8 @@ class ShuffleRoundTripTest {
     try (StagedInput staged =
         reader.service.stagePartitions(
             SHUFFLE_ID,
-            new RangeFetch(
-                input, Projection.ofAllColumns(TYPES), 100, 150, 50, 0), 1,
+            new RangeFetch(input, Projection.ofAllColumns(TYPES), 100, 150, 50, 0),
+            1,
             () -> {})) {
       for (int partition = 100; partition < 150; partition++) {
         var range = PartitionRange.ofSingleSlice(partition, partition + 1);
@@ -168,7 +167,8 @@ class ShuffleRoundTripTest {
       int end = start + 1 + random.nextInt(partitionCount / 2);
       int meanWidth = iteration % 2 == 0 ? partitionCount : 1;
       var fetch = new RangeFetch(input, Projection.ofAllColumns(TYPES), start, end, meanWidth, 0);
-      try (StagedInput staged = reader.service.stagePartitions(SHUFFLE_ID, fetch, iteration < 2 ? 1 : 100, () -> {})) {
+      try (StagedInput staged =
+          reader.service.stagePartitions(SHUFFLE_ID, fetch, iteration < 2 ? 1 : 100, () -> {})) {
         int middle = start + random.nextInt(end - start);
         for (PartitionRange range :
             List.of(
@@ -183,52 +183,81 @@ class ShuffleRoundTripTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void sendsEachPageOfGroupsOnceWithoutMerging(boolean isSkewed) {
-  int partitionCount = 2000;
-  int rowCount = 160_000;
-  List<Integer> ends = IntStream.rangeClosed(1, 30).mapToObj(index -> index * partitionCount / 30).toList();
-  diskWorker.service.getStore().openShuffle(SHUFFLE_ID, TYPES, partitionCount, new PageGroups(ends));
-  LongToIntFunction partitioner = id -> isSkewed && id % 5 == 0 ? 77 : hashId(id, partitionCount);
-  long writtenBytes = IntStream.range(0, 10).mapToLong(mapIndex -> diskWorker.writeOutput(mapIndex, 0, partitionCount, createIds(rowCount / 10L * mapIndex, rowCount / 10L * (mapIndex + 1)), partitioner)).sum();
-  long storedBytes = diskWorker.diskSpace.getUsedBytes();
-  ShuffleInput input = reader.createInput(createTable(10, partitionCount, diskWorker.getEntry()));
+  @ValueSource(booleans = {false, true})
+  void sendsEachPageOfGroupsOnceWithoutMerging(boolean isSkewed) {
+    int partitionCount = 2000;
+    int rowCount = 160_000;
+    List<Integer> ends =
+        IntStream.rangeClosed(1, 30).mapToObj(index -> index * partitionCount / 30).toList();
+    diskWorker
+        .service
+        .getStore()
+        .openShuffle(SHUFFLE_ID, TYPES, partitionCount, new PageGroups(ends));
+    LongToIntFunction partitioner = id -> isSkewed && id % 5 == 0 ? 77 : hashId(id, partitionCount);
+    long writtenBytes =
+        IntStream.range(0, 10)
+            .mapToLong(mapIndex ->
+                diskWorker.writeOutput(
+                    mapIndex,
+                    0,
+                    partitionCount,
+                    createIds(rowCount / 10L * mapIndex, rowCount / 10L * (mapIndex + 1)),
+                    partitioner))
+            .sum();
+    long storedBytes = diskWorker.diskSpace.getUsedBytes();
+    ShuffleInput input = reader.createInput(createTable(10, partitionCount, diskWorker.getEntry()));
 
-  long fetchedBytes = 0;
-  for (int index = 0; index < ends.size(); index++) {
-    var range = new PartitionRange(index == 0 ? 0 : ends.get(index - 1), ends.get(index), 3);
-    var fetch = new RangeFetch(input, Projection.ofAllColumns(TYPES), range.start(), range.end(), 66, 0);
-    try (StagedInput staged = reader.service.stagePartitions(SHUFFLE_ID, fetch, 3, () -> {})) {
-      fetchedBytes += staged.getFetchedBytes();
-      assertThat(readAllSlices(staged.openReader(range, () -> {}), range)).isEqualTo(LongStream.range(0, rowCount).filter(id -> partitioner.applyAsInt(id) >= range.start() && partitioner.applyAsInt(id) < range.end()).toArray());
-    }
-  }
-
-  assertThat(fetchedBytes).isBetween(writtenBytes, writtenBytes * 105 / 100);
-  assertThat(diskWorker.diskSpace.getUsedBytes()).isEqualTo(storedBytes);
-  assertThat(reader.readIds(createTable(10, partitionCount, diskWorker.getEntry()))).as("readers that ignore the groups").isEqualTo(createIds(0, rowCount));
-}
-
-@Test
-void copiesOnlyProjectedColumnsOfSmallBlocks() {
-  ShuffleInput input = reader.createInput(writeShuffle(9, 2000, 20_000));
-  var projection = new Projection(List.of(TYPES.get(2), TYPES.get(0)), List.of(2, 0));
-  List<Long> ids = new ArrayList<>();
-
-  try (StagedInput staged = reader.service.stagePartitions(SHUFFLE_ID, new RangeFetch(input, projection, 10, 900, 2000, 0), 1, () -> {})) {
-    staged.openReader(PartitionRange.ofSingleSlice(20, 700), () -> {}).readSlice(0, batch -> {
-      for (List<Object> row : Values.getRows(projection.types(), batch)) {
-        long id = (Long) row.get(1);
-        assertThat(row.get(0)).isEqualTo(id % 11 == 0 ? null : "row-" + id);
-        ids.add(id);
+    long fetchedBytes = 0;
+    for (int index = 0; index < ends.size(); index++) {
+      var range = new PartitionRange(index == 0 ? 0 : ends.get(index - 1), ends.get(index), 3);
+      var fetch =
+          new RangeFetch(input, Projection.ofAllColumns(TYPES), range.start(), range.end(), 66, 0);
+      try (StagedInput staged = reader.service.stagePartitions(SHUFFLE_ID, fetch, 3, () -> {})) {
+        fetchedBytes += staged.getFetchedBytes();
+        assertThat(readAllSlices(staged.openReader(range, () -> {}), range))
+            .isEqualTo(
+                LongStream.range(0, rowCount)
+                    .filter(id ->
+                        partitioner.applyAsInt(id) >= range.start()
+                            && partitioner.applyAsInt(id) < range.end())
+                    .toArray());
       }
-    });
+    }
+
+    assertThat(fetchedBytes).isBetween(writtenBytes, writtenBytes * 105 / 100);
+    assertThat(diskWorker.diskSpace.getUsedBytes()).isEqualTo(storedBytes);
+    assertThat(reader.readIds(createTable(10, partitionCount, diskWorker.getEntry())))
+        .as("readers that ignore the groups")
+        .isEqualTo(createIds(0, rowCount));
   }
 
-  assertThat(ids.stream().mapToLong(Long::longValue).sorted().toArray()).isEqualTo(filterIds(20_000, 2000, 20, 700));
-}
+  @Test
+  void copiesOnlyProjectedColumnsOfSmallBlocks() {
+    ShuffleInput input = reader.createInput(writeShuffle(9, 2000, 20_000));
+    var projection = new Projection(List.of(TYPES.get(2), TYPES.get(0)), List.of(2, 0));
+    List<Long> ids = new ArrayList<>();
 
-/** Failure case 12. */
+    try (StagedInput staged =
+        reader.service.stagePartitions(
+            SHUFFLE_ID, new RangeFetch(input, projection, 10, 900, 2000, 0), 1, () -> {})) {
+      staged
+          .openReader(PartitionRange.ofSingleSlice(20, 700), () -> {})
+          .readSlice(
+              0,
+              batch -> {
+                for (List<Object> row : Values.getRows(projection.types(), batch)) {
+                  long id = (Long) row.get(1);
+                  assertThat(row.get(0)).isEqualTo(id % 11 == 0 ? null : "row-" + id);
+                  ids.add(id);
+                }
+              });
+    }
+
+    assertThat(ids.stream().mapToLong(Long::longValue).sorted().toArray())
+        .isEqualTo(filterIds(20_000, 2000, 20, 700));
+  }
+
+  /** Failure case 12. */
   @Test
   void streamsSkewedPartitionInBoundedChunks() {
     long byteCount =

@@ -1,5 +1,4 @@
 package dev.waybill.worker;
-import dev.waybill.shuffle.page.PageGroups;
 
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
@@ -14,6 +13,7 @@ import dev.waybill.protocol.worker.TaskAssignment;
 import dev.waybill.shuffle.ShuffleInput;
 import dev.waybill.shuffle.ShuffleService;
 import dev.waybill.shuffle.output.ShuffleOutputs;
+import dev.waybill.shuffle.page.PageGroups;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -45,7 +45,8 @@ final class RunningStage {
                 .openShuffle(
                     context.stageId(),
                     Column.getTypes(stage.root().outputs()),
-                    stage.output().partitionCount(), new PageGroups(context.pageGroupEnds()));
+                    stage.output().partitionCount(),
+                    new PageGroups(context.pageGroupEnds()));
     if (!context.subdivision().dividesPartitions()) {
       ShuffleRead.findPartitionedReads(stage.root())
           .forEach(read -> sharedFetches.put(read, new SharedFetches()));
@@ -84,7 +85,13 @@ final class RunningStage {
       if (!TaskInputReader.isSplit(read, task.input())) {
         LocationTable table = Objects.requireNonNull(tables.get(read.stageId()));
         ranges.compute(
-            read, (_, _) -> fetches.joinRange(task.input(), task.fetchRange(), estimateSourceBytesPerPartition(read, table), table.getWorkers().size()));
+            read,
+            (_, _) ->
+                fetches.joinRange(
+                    task.input(),
+                    task.fetchRange(),
+                    estimateSourceBytesPerPartition(read, table),
+                    table.getWorkers().size()));
       }
     });
     return ranges;

@@ -19,10 +19,10 @@ final class SharedFetches implements AutoCloseable {
   /** A response of this size amortizes its request. */
   private static final long MIN_TARGET_RESPONSE_BYTES = 256 << 10;
 
-/** With more sources, a worker's share of each run is so small that it must be fetched whole. */
-private static final long TARGET_RESPONSE_BYTES_PER_SOURCE = 4 << 10;
+  /** With more sources, a worker's share of each run is so small that it must be fetched whole. */
+  private static final long TARGET_RESPONSE_BYTES_PER_SOURCE = 4 << 10;
 
-private static final long MAX_TARGET_COPY_BYTES = 640 << 20;
+  private static final long MAX_TARGET_COPY_BYTES = 640 << 20;
 
   /** For fewer tasks, the requests that a range saves cost less than its copy. */
   private static final int MIN_TASK_COUNT = 4;
@@ -48,8 +48,13 @@ private static final long MAX_TARGET_COPY_BYTES = 640 << 20;
    */
   synchronized @Nullable Range joinRange(
       TaskInput task, FetchRange expectedRange, double bytesPerPartition, int sourceCount) {
-long targetBytes = Math.max(MIN_TARGET_RESPONSE_BYTES, Math.min(TARGET_RESPONSE_BYTES_PER_SOURCE * sourceCount, MAX_TARGET_COPY_BYTES / Math.max(1, sourceCount)));
-Range range =
+    long targetBytes =
+        Math.max(
+            MIN_TARGET_RESPONSE_BYTES,
+            Math.min(
+                TARGET_RESPONSE_BYTES_PER_SOURCE * sourceCount,
+                MAX_TARGET_COPY_BYTES / Math.max(1, sourceCount)));
+    Range range =
         openRanges.stream()
             .filter(open -> open.containsTask(task))
             .findFirst()
@@ -73,12 +78,9 @@ Range range =
     openRanges.clear();
   }
 
-  private @Nullable Range openRange(
-      TaskInput task, FetchRange expectedRange, double maxWidth) {
-int taskWidth = task.partitionEnd() - task.partitionStart();
-    long taskCount =
-        Math.clamp(
-            (long) (maxWidth / taskWidth), 0, Integer.MAX_VALUE);
+  private @Nullable Range openRange(TaskInput task, FetchRange expectedRange, double maxWidth) {
+    int taskWidth = task.partitionEnd() - task.partitionStart();
+    long taskCount = Math.clamp((long) (maxWidth / taskWidth), 0, Integer.MAX_VALUE);
     long targetWidth = taskCount * taskWidth;
     int start = Math.min(expectedRange.start(), task.partitionStart());
     int end = Math.max(expectedRange.end(), task.partitionEnd());

@@ -167,12 +167,7 @@ final class TaskInputReader implements AutoCloseable {
               getSliceCount());
       var fetch =
           new RangeFetch(
-              input,
-              assigner.getFetchedProjection(),
-              start,
-              end,
-              fetchWidth,
-              sourceBytes);
+              input, assigner.getFetchedProjection(), start, end, fetchWidth, sourceBytes);
       StagedInput slices =
           resources.addResource(
               shuffle.stageRows(
@@ -188,7 +183,7 @@ final class TaskInputReader implements AutoCloseable {
     }
     var range =
         new PartitionRange(task.partitionStart(), task.partitionEnd(), task.partitionsPerSlice());
-    
+
     if (shared == null) {
       boolean exceedsWindow = shuffle.exceedsFetchWindow(input, range);
       int sourceCount = input.sources().size();
@@ -208,7 +203,13 @@ final class TaskInputReader implements AutoCloseable {
                   pool);
       if (extraBytes > 0 || !exceedsWindow) {
         return new InputReader(
-            shuffle.openReader(input, projection, range, new ReadPattern(fetchWidth, Math.min(range.sliceWidth(), fetchWidth)), extraBytes, cancellationCheck),
+            shuffle.openReader(
+                input,
+                projection,
+                range,
+                new ReadPattern(fetchWidth, Math.min(range.sliceWidth(), fetchWidth)),
+                extraBytes,
+                cancellationCheck),
             false);
       }
     }
@@ -217,7 +218,8 @@ final class TaskInputReader implements AutoCloseable {
           StagedInput pages =
               shuffle.stagePartitions(
                   stage.getContext().stageId(),
-                  new RangeFetch(input, projection, start, end, fetchWidth, sourceBytes), Math.min(range.sliceWidth(), range.end() - range.start()),
+                  new RangeFetch(input, projection, start, end, fetchWidth, sourceBytes),
+                  Math.min(range.sliceWidth(), range.end() - range.start()),
                   cancellationCheck);
           fetchedBytes += pages.getFetchedBytes();
           return pages;

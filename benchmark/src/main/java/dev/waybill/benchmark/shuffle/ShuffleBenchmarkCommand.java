@@ -1,6 +1,4 @@
 package dev.waybill.benchmark.shuffle;
-import java.util.stream.IntStream;
-import dev.waybill.shuffle.page.PageGroups;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -16,6 +14,7 @@ import dev.waybill.shuffle.ShuffleService;
 import dev.waybill.shuffle.output.FetchListener;
 import dev.waybill.shuffle.output.OutputWriter;
 import dev.waybill.shuffle.output.ShuffleOutputs;
+import dev.waybill.shuffle.page.PageGroups;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.Projection;
 import dev.waybill.shuffle.page.ReadPattern;
@@ -35,6 +34,7 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -71,10 +71,12 @@ public final class ShuffleBenchmarkCommand implements Runnable {
   @Option(names = "--partitions-per-task")
   private int partitionsPerTask = 64;
 
-  @Option(names = "--partitions-per-group", description = "Pages end at multiples of this, unless it is 0.")
-private int partitionsPerGroup;
+  @Option(
+      names = "--partitions-per-group",
+      description = "Pages end at multiples of this, unless it is 0.")
+  private int partitionsPerGroup;
 
-@Option(names = "--staged", description = "Read each task's range through a staged input.")
+  @Option(names = "--staged", description = "Read each task's range through a staged input.")
   private boolean isStaged;
 
   @Option(names = "--output-memory-mib", description = "0 writes all outputs to files.")
@@ -162,9 +164,15 @@ private int partitionsPerGroup;
         Stream.generate(() -> random.ints(Batch.MAX_ROW_COUNT, 0, partitionCount).toArray())
             .limit(DISTINCT_PARTITIONING_COUNT)
             .toList();
-    var groups = new PageGroups(partitionsPerGroup == 0 ? List.of() : IntStream.rangeClosed(1, Math.ceilDiv(partitionCount, partitionsPerGroup)).mapToObj(index -> index * partitionsPerGroup).toList());
-long byteCount = 0;
-for (int mapIndex = 0; mapIndex < mapCount; mapIndex++) {
+    var groups =
+        new PageGroups(
+            partitionsPerGroup == 0
+                ? List.of()
+                : IntStream.rangeClosed(1, Math.ceilDiv(partitionCount, partitionsPerGroup))
+                    .mapToObj(index -> index * partitionsPerGroup)
+                    .toList());
+    long byteCount = 0;
+    for (int mapIndex = 0; mapIndex < mapCount; mapIndex++) {
       ShuffleOutputs outputs =
           services
               .get(mapIndex % services.size())
@@ -195,7 +203,9 @@ for (int mapIndex = 0; mapIndex < mapCount; mapIndex++) {
         try (StagedInput staged =
             service.stagePartitions(
                 new StageId(0),
-                new RangeFetch(input, projection, start, range.end(), partitionsPerTask, Integer.MAX_VALUE), 1,
+                new RangeFetch(
+                    input, projection, start, range.end(), partitionsPerTask, Integer.MAX_VALUE),
+                1,
                 () -> {})) {
           fetchedBytes += staged.getFetchedBytes();
           rowCount += countRows(staged.openReader(range, () -> {}), range);

@@ -38,12 +38,16 @@ public final class PageEncoder {
   private int nullWordCount;
 
   private final boolean packsStrings;
-private boolean isReadWhole;
+  private boolean isReadWhole;
 
-public PageEncoder() { this(/* packsStrings= */ true); }
+  public PageEncoder() {
+    this(/* packsStrings= */ true);
+  }
 
-/** Unless {@code packsStrings}, strings with a regular form are copied, which is faster. */
-public PageEncoder(boolean packsStrings) { this.packsStrings = packsStrings; }
+  /** Unless {@code packsStrings}, strings with a regular form are copied, which is faster. */
+  public PageEncoder(boolean packsStrings) {
+    this.packsStrings = packsStrings;
+  }
 
   /**
    * Appends the rows {@code [start, start + rowCount)} of {@code columns} to {@code output} as one
@@ -247,8 +251,9 @@ public PageEncoder(boolean packsStrings) { this.packsStrings = packsStrings; }
     }
     replaceNullValues(0);
     BitPacking.packValues(scratchValues, 0, count, isReadWhole, output);
-    if (packsStrings && stringPacking.tryPackStrings(
-        vector.data(), stringStarts, scratchValues, count, isReadWhole, output)) {
+    if (packsStrings
+        && stringPacking.tryPackStrings(
+            vector.data(), stringStarts, scratchValues, count, isReadWhole, output)) {
       return ColumnFlags.HAS_PACKED_STRINGS;
     }
     byte[] target = output.reserveBytes(maxByteCount);

@@ -5,8 +5,8 @@ import java.util.List;
 
 /**
  * Chooses the ranges of partitions that share pages in a large cluster, where a run has only a few
- * rows of each partition. Readers fetch whole groups and divide them locally, so the sources neither
- * merge their runs nor send rows of other readers (journal/page-groups.md).
+ * rows of each partition. Readers fetch whole groups and divide them locally, so the sources
+ * neither merge their runs nor send rows of other readers (journal/page-groups.md).
  */
 public final class PageGroupPlanner {
   /** With fewer slots, a task reads many pages of each run, so its two partial ones cost little. */
@@ -25,16 +25,21 @@ public final class PageGroupPlanner {
    * @param bucketOwnerIds the owner of each bucket if the query reads buckets. A group then lies
    *     within one owner's range
    */
-  public static List<Integer> planGroups(int partitionCount, int slotCount, List<Long> bucketOwnerIds) {
+  public static List<Integer> planGroups(
+      int partitionCount, int slotCount, List<Long> bucketOwnerIds) {
     int groupCount = GROUPS_PER_SLOT * slotCount;
     if (slotCount < MIN_SLOT_COUNT || groupCount > Math.min(MAX_GROUP_COUNT, partitionCount / 2)) {
       return List.of();
     }
-    List<Long> ownerIds = bucketOwnerIds.isEmpty() || partitionCount % bucketOwnerIds.size() != 0 ? List.of(TaskLayout.NO_CACHE_ID) : bucketOwnerIds;
+    List<Long> ownerIds =
+        bucketOwnerIds.isEmpty() || partitionCount % bucketOwnerIds.size() != 0
+            ? List.of(TaskLayout.NO_CACHE_ID)
+            : bucketOwnerIds;
     List<Integer> ends = new ArrayList<>();
     int start = 0;
     for (int bucketEnd = 1; bucketEnd <= ownerIds.size(); bucketEnd++) {
-      if (bucketEnd == ownerIds.size() || !ownerIds.get(bucketEnd).equals(ownerIds.get(bucketEnd - 1))) {
+      if (bucketEnd == ownerIds.size()
+          || !ownerIds.get(bucketEnd).equals(ownerIds.get(bucketEnd - 1))) {
         int width = bucketEnd * (partitionCount / ownerIds.size()) - start;
         long count = Math.max(1, Math.round((double) width * groupCount / partitionCount));
         for (int index = 1; index <= count; index++) {

@@ -1,7 +1,4 @@
 package dev.waybill.coordinator.planning;
-import java.util.function.IntToLongFunction;
-import java.util.Comparator;
-import java.util.BitSet;
 
 import dev.waybill.coordinator.record.PartitionRanges;
 import dev.waybill.plan.bucket.FileGroup;
@@ -10,7 +7,9 @@ import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.protocol.worker.PartitionTotals;
 import dev.waybill.sql.cost.ClusterShape;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -33,26 +32,35 @@ public final class PartitionPlanner {
   private static final long MIN_FILE_COST = 32L << 20;
   private static final long SLICE_COST = 2L << 20;
 
-  /** Above this cost of a slice, the cache misses of a sort or an aggregate cost more than a local copy. Those of a join do not (journal/page-groups.md). */
-private static final long MAX_SLICE_COST = 32L << 20;
+  /**
+   * Above this cost of a slice, the cache misses of a sort or an aggregate cost more than a local
+   * copy. Those of a join do not (journal/page-groups.md).
+   */
+  private static final long MAX_SLICE_COST = 32L << 20;
 
-/** Tasks grow up to this factor so that each reads whole groups. */
-private static final int MAX_GROUPED_TASK_FACTOR = 2;
+  /** Tasks grow up to this factor so that each reads whole groups. */
+  private static final int MAX_GROUPED_TASK_FACTOR = 2;
 
-/** A task of larger partitions needs several chunks per source, which would divide their pages. */
-private static final long MAX_GROUPED_PARTITION_COST = 4L << 20;
+  /**
+   * A task of larger partitions needs several chunks per source, which would divide their pages.
+   */
+  private static final long MAX_GROUPED_PARTITION_COST = 4L << 20;
 
-/** Hash tables and sorts, with the doubling of their arrays, need this multiple of the cost. */
+  /** Hash tables and sorts, with the doubling of their arrays, need this multiple of the cost. */
   private static final int MEMORY_PER_COST = 4;
 
   /**
    * One read of a sealed shuffle.
    *
    * @param isDivisible whether a task can subdivide its partitions by their hash keys
- * @param pageGroupEnds the partitions at which tasks should end; see {@link PageGroupPlanner}
- */
+   * @param pageGroupEnds the partitions at which tasks should end; see {@link PageGroupPlanner}
+   */
   public record Input(
-      ShuffleRead.Mode mode, int mapCount, PartitionTotals totals, boolean isDivisible, List<Integer> pageGroupEnds) {
+      ShuffleRead.Mode mode,
+      int mapCount,
+      PartitionTotals totals,
+      boolean isDivisible,
+      List<Integer> pageGroupEnds) {
     public Input(ShuffleRead.Mode mode, int mapCount, PartitionTotals totals) {
       this(mode, mapCount, totals, /* isDivisible= */ false, List.of());
     }
@@ -62,8 +70,8 @@ private static final long MAX_GROUPED_PARTITION_COST = 4L << 20;
   private final long[] costs;
   private final long[] splittableCosts;
   private final boolean isDivisible;
-private final int inputCount;
-private final List<Integer> pageGroupEnds;
+  private final int inputCount;
+  private final List<Integer> pageGroupEnds;
   private int splittableMapCount = 1;
   private long largestTaskCost;
   private long minSplitCost;
@@ -71,9 +79,14 @@ private final List<Integer> pageGroupEnds;
   private PartitionPlanner(List<Input> inputs) {
     costs = new long[inputs.isEmpty() ? 0 : inputs.getFirst().totals().rowCounts().length];
     splittableCosts = new long[costs.length];
-inputCount = inputs.size();
+    inputCount = inputs.size();
     isDivisible = !inputs.isEmpty() && inputs.stream().allMatch(Input::isDivisible);
-pageGroupEnds = inputs.stream().max(Comparator.comparingLong(input -> Arrays.stream(input.totals().byteCounts()).sum())).map(Input::pageGroupEnds).orElse(List.of());
+    pageGroupEnds =
+        inputs.stream()
+            .max(
+                Comparator.comparingLong(input -> Arrays.stream(input.totals().byteCounts()).sum()))
+            .map(Input::pageGroupEnds)
+            .orElse(List.of());
     for (Input input : inputs) {
       PartitionTotals totals = input.totals();
       if (totals.rowCounts().length != costs.length) {
@@ -168,22 +181,24 @@ pageGroupEnds = inputs.stream().max(Comparator.comparingLong(input -> Arrays.str
       boolean coalescesPartitions, int sourceCount, ClusterShape shape, int minTaskCount) {
     long totalCost = Arrays.stream(costs).sum();
     long taskCount = Math.max(minTaskCount, chooseTaskCount(totalCost, sourceCount, shape));
-if (!pageGroupEnds.isEmpty() && taskCount <= (long) MAX_GROUPED_TASK_FACTOR * pageGroupEnds.size()) {
-  taskCount = Math.min(taskCount, pageGroupEnds.size());
-}
+    if (!pageGroupEnds.isEmpty()
+        && taskCount <= (long) MAX_GROUPED_TASK_FACTOR * pageGroupEnds.size()) {
+      taskCount = Math.min(taskCount, pageGroupEnds.size());
+    }
     long targetCost = Math.max(1, Math.ceilDiv(totalCost, taskCount));
     largestTaskCost = 2 * targetCost;
     ranges.setPartitionsPerSlice(
         Math.clamp(
             SLICE_COST * costs.length / Math.max(1, totalCost), 1, Math.max(1, costs.length)));
     // A task within a group divides its pages anyway.
-boolean readsGroups = coalescesPartitions && !pageGroupEnds.isEmpty() && taskCount <= pageGroupEnds.size();
-if (isDivisible) {
-  chooseSubdivision(shape, readsGroups, Math.ceilDiv(costs.length, taskCount));
-}
-if (coalescesPartitions || costs.length == 0) {
-  ranges.setTasksPerLaunch(1);
-  addCoalescedTasks(targetCost, readsGroups ? pageGroupEnds : List.of());
+    boolean readsGroups =
+        coalescesPartitions && !pageGroupEnds.isEmpty() && taskCount <= pageGroupEnds.size();
+    if (isDivisible) {
+      chooseSubdivision(shape, readsGroups, Math.ceilDiv(costs.length, taskCount));
+    }
+    if (coalescesPartitions || costs.length == 0) {
+      ranges.setTasksPerLaunch(1);
+      addCoalescedTasks(targetCost, readsGroups ? pageGroupEnds : List.of());
     } else {
       ranges.setTasksPerLaunch(
           Math.clamp(
@@ -197,27 +212,32 @@ if (coalescesPartitions || costs.length == 0) {
   }
 
   /**
-   * Subdivides if the rows that a typical partition keeps in memory exceed a slot's share or, for a single input, far exceed the processor cache, or if reading slices from the sources would divide the pages of groups. The median ignores hot keys, which no hash divides.
- */
-private void chooseSubdivision(ClusterShape shape, boolean readsGroups, long taskWidth) {
-  long residentCost = computeMedian(index -> costs[index] - splittableCosts[index]);
-  long slotBytes = shape.workerMemoryBytes() * shape.workerCount() / shape.slotCount();
-  long memoryCost = slotBytes > 0 ? slotBytes / MEMORY_PER_COST : Long.MAX_VALUE;
-long maxCost = Math.min(MAX_SLICE_COST, memoryCost);
-  if (readsGroups && computeMedian(index -> costs[index]) > MAX_GROUPED_PARTITION_COST) {
-    if (residentCost * taskWidth <= maxCost) {
-      ranges.setPartitionsPerSlice(costs.length);
-    } else {
-      ranges.setSlicesPerPartition(Math.clamp(residentCost / SLICE_COST, 2, Short.MAX_VALUE));
+   * Subdivides if the rows that a typical partition keeps in memory exceed a slot's share or, for a
+   * single input, far exceed the processor cache, or if reading slices from the sources would
+   * divide the pages of groups. The median ignores hot keys, which no hash divides.
+   */
+  private void chooseSubdivision(ClusterShape shape, boolean readsGroups, long taskWidth) {
+    long residentCost = computeMedian(index -> costs[index] - splittableCosts[index]);
+    long slotBytes = shape.workerMemoryBytes() * shape.workerCount() / shape.slotCount();
+    long memoryCost = slotBytes > 0 ? slotBytes / MEMORY_PER_COST : Long.MAX_VALUE;
+    long maxCost = Math.min(MAX_SLICE_COST, memoryCost);
+    if (readsGroups && computeMedian(index -> costs[index]) > MAX_GROUPED_PARTITION_COST) {
+      if (residentCost * taskWidth <= maxCost) {
+        ranges.setPartitionsPerSlice(costs.length);
+      } else {
+        ranges.setSlicesPerPartition(Math.clamp(residentCost / SLICE_COST, 2, Short.MAX_VALUE));
+      }
+    } else if (residentCost > (inputCount == 1 ? maxCost : memoryCost)) {
+      ranges.setSlicesPerPartition(Math.clamp(residentCost / SLICE_COST, 0, Short.MAX_VALUE));
     }
-  } else if (residentCost > (inputCount == 1 ? maxCost : memoryCost)) {
-    ranges.setSlicesPerPartition(Math.clamp(residentCost / SLICE_COST, 0, Short.MAX_VALUE));
   }
-}
 
-private long computeMedian(IntToLongFunction costOfPartition) {
-  return IntStream.range(0, costs.length).mapToLong(costOfPartition).sorted().toArray()[costs.length / 2];
-}
+  private long computeMedian(IntToLongFunction costOfPartition) {
+    return IntStream.range(0, costs.length)
+        .mapToLong(costOfPartition)
+        .sorted()
+        .toArray()[costs.length / 2];
+  }
 
   private static long chooseTaskCount(long totalCost, int sourceCount, ClusterShape shape) {
     int slotCount = shape.slotCount();
@@ -239,9 +259,11 @@ private long computeMedian(IntToLongFunction costOfPartition) {
     return slotCount * Math.max(2, Math.ceilDiv(totalCost, slotCount * MAX_TASK_COST));
   }
 
-  /** A task ends only at one of {@code groupEnds}, if there are any, or beside a large partition. */
-private void addCoalescedTasks(long targetCost, List<Integer> groupEnds) {
-long[] groupCosts = sumGroupCosts(groupEnds, targetCost);
+  /**
+   * A task ends only at one of {@code groupEnds}, if there are any, or beside a large partition.
+   */
+  private void addCoalescedTasks(long targetCost, List<Integer> groupEnds) {
+    long[] groupCosts = sumGroupCosts(groupEnds, targetCost);
     int rangeStart = 0;
     long rangeCost = 0;
     // Each range compensates for the rounding of its predecessor, which keeps the task count.
@@ -249,7 +271,9 @@ long[] groupCosts = sumGroupCosts(groupEnds, targetCost);
     for (int partitionIndex = 0; partitionIndex < costs.length; partitionIndex++) {
       int splitCount = chooseSplitCount(partitionIndex, targetCost);
       boolean isRangeFull =
-          rangeCost > 0 && groupCosts[partitionIndex] >= 0 && rangeCost + groupCosts[partitionIndex] / 2 > rangeTargetCost;
+          rangeCost > 0
+              && groupCosts[partitionIndex] >= 0
+              && rangeCost + groupCosts[partitionIndex] / 2 > rangeTargetCost;
       if (partitionIndex > rangeStart && (splitCount > 1 || isRangeFull)) {
         addTask(rangeStart, partitionIndex, rangeCost);
         rangeTargetCost =
@@ -270,24 +294,24 @@ long[] groupCosts = sumGroupCosts(groupEnds, targetCost);
   }
 
   /**
- * Returns the cost of each group at its first partition, and -1 at its others. A group that would
- * make an oversized task, because it has a hot key, counts as separate partitions.
- */
-private long[] sumGroupCosts(List<Integer> groupEnds, long targetCost) {
-  long[] groupCosts = costs.clone();
-  int start = 0;
-  for (int end : groupEnds) {
-    long cost = Arrays.stream(costs, start, end).sum();
-    if (2 * cost <= 3 * targetCost) {
-      Arrays.fill(groupCosts, start, end, -1);
-      groupCosts[start] = cost;
+   * Returns the cost of each group at its first partition, and -1 at its others. A group that would
+   * make an oversized task, because it has a hot key, counts as separate partitions.
+   */
+  private long[] sumGroupCosts(List<Integer> groupEnds, long targetCost) {
+    long[] groupCosts = costs.clone();
+    int start = 0;
+    for (int end : groupEnds) {
+      long cost = Arrays.stream(costs, start, end).sum();
+      if (2 * cost <= 3 * targetCost) {
+        Arrays.fill(groupCosts, start, end, -1);
+        groupCosts[start] = cost;
+      }
+      start = end;
     }
-    start = end;
+    return groupCosts;
   }
-  return groupCosts;
-}
 
-/** Every split reads the other inputs again, so a split is never smaller than they are. */
+  /** Every split reads the other inputs again, so a split is never smaller than they are. */
   private int chooseSplitCount(int partitionIndex, long targetCost) {
     long repeatedCost = costs[partitionIndex] - splittableCosts[partitionIndex];
     return Math.clamp(

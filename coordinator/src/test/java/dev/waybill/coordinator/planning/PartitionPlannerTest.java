@@ -1,14 +1,14 @@
 package dev.waybill.coordinator.planning;
-import static org.assertj.core.api.Assertions.withinPercentage;
-import java.util.Collections;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.waybill.plan.node.ShuffleRead.Mode;
 import dev.waybill.protocol.TaskInput;
 import dev.waybill.protocol.worker.PartitionTotals;
 import dev.waybill.sql.cost.ClusterShape;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -93,56 +93,82 @@ class PartitionPlannerTest {
   }
 
   @ParameterizedTest
-@CsvSource({"1024,10,0", "20480,204,0", "102400,400,6", "204800,800,12", "512000,800,31"})
-void endsTasksAtPageGroups(long totalMebibytes, int expectedTaskCount, int expectedSlicesPerPartition) {
-  List<Integer> ends = PageGroupPlanner.planGroups(8192, 400, List.of());
+  @CsvSource({"1024,10,0", "20480,102,0", "102400,400,6", "204800,800,12", "512000,800,31"})
+  void endsTasksAtPageGroups(
+      long totalMebibytes, int expectedTaskCount, int expectedSlicesPerPartition) {
+    List<Integer> ends = PageGroupPlanner.planGroups(8192, 400, List.of());
 
-  PartitionLayout layout = planGroupedTasks(Mode.PARTITIONED, fillBytes(8192, (totalMebibytes << 20) / 8192), ends);
+    PartitionLayout layout =
+        planGroupedTasks(Mode.PARTITIONED, fillBytes(8192, (totalMebibytes << 20) / 8192), ends);
 
-  assertThat(layout.getTaskCount()).isCloseTo(expectedTaskCount, withinPercentage(2));
-  assertThat(IntStream.range(0, layout.getTaskCount()).map(index -> layout.getInput(index).partitionEnd())).isSubsetOf(ends);
-  assertThat(layout.ranges().getSlicesPerPartition()).isEqualTo(expectedSlicesPerPartition);
-}
-
-@Test
-void streamsGroupsWithoutStateAndSplitsTheirHotPartition() {
-  long[] byteCounts = fillBytes(8192, 16 << 20);
-  byteCounts[75] = 4L << 30;
-
-  PartitionLayout layout = planGroupedTasks(Mode.SPLITTABLE, byteCounts, PageGroupPlanner.planGroups(8192, 400, List.of()));
-
-  assertThat(layout.ranges().getSlicesPerPartition()).isZero();
-  List<TaskInput> tasks = IntStream.range(0, layout.getTaskCount()).mapToObj(layout::getInput).toList();
-  assertThat(tasks).extracting(TaskInput::getSliceCount).containsOnly(1);
-  assertThat(tasks).filteredOn(TaskInput::hasMapRange).hasSizeGreaterThan(8).extracting(TaskInput::partitionStart).containsOnly(75);
-}
-
-@Test
-void endsPageGroupsAtBucketOwners() {
-  var random = new SplittableRandom(5);
-  List<Long> ownerIds = new ArrayList<>();
-  List<Integer> ownerEnds = new ArrayList<>();
-  while (ownerIds.size() < 4096) {
-    ownerIds.addAll(Collections.nCopies(Math.min(random.nextInt(1, 20), 4096 - ownerIds.size()), (long) ownerIds.size()));
-    ownerEnds.add(2 * ownerIds.size());
+    assertThat(layout.getTaskCount()).isCloseTo(expectedTaskCount, withinPercentage(2));
+    assertThat(
+            IntStream.range(0, layout.getTaskCount())
+                .map(index -> layout.getInput(index).partitionEnd()))
+        .isSubsetOf(ends);
+    assertThat(layout.ranges().getSlicesPerPartition()).isEqualTo(expectedSlicesPerPartition);
   }
 
-  assertThat(PageGroupPlanner.planGroups(8192, 400, ownerIds)).isSorted().doesNotHaveDuplicates().containsAll(ownerEnds).endsWith(8192).hasSizeBetween(700, 900);
-  assertThat(PageGroupPlanner.planGroups(8192, 32, ownerIds)).isEmpty();
-}
+  @Test
+  void streamsGroupsWithoutStateAndSplitsTheirHotPartition() {
+    long[] byteCounts = fillBytes(8192, 16 << 20);
+    byteCounts[75] = 4L << 30;
 
-@Test
-void plansOneTaskWithoutPartitionedInput() {
+    PartitionLayout layout =
+        planGroupedTasks(
+            Mode.SPLITTABLE, byteCounts, PageGroupPlanner.planGroups(8192, 400, List.of()));
+
+    assertThat(layout.ranges().getSlicesPerPartition()).isZero();
+    List<TaskInput> tasks =
+        IntStream.range(0, layout.getTaskCount()).mapToObj(layout::getInput).toList();
+    assertThat(tasks).extracting(TaskInput::getSliceCount).containsOnly(1);
+    assertThat(tasks)
+        .filteredOn(TaskInput::hasMapRange)
+        .hasSizeGreaterThan(8)
+        .extracting(TaskInput::partitionStart)
+        .containsOnly(75);
+  }
+
+  @Test
+  void endsPageGroupsAtBucketOwners() {
+    var random = new SplittableRandom(5);
+    List<Long> ownerIds = new ArrayList<>();
+    List<Integer> ownerEnds = new ArrayList<>();
+    while (ownerIds.size() < 4096) {
+      ownerIds.addAll(
+          Collections.nCopies(
+              Math.min(random.nextInt(1, 20), 4096 - ownerIds.size()), (long) ownerIds.size()));
+      ownerEnds.add(2 * ownerIds.size());
+    }
+
+    assertThat(PageGroupPlanner.planGroups(8192, 400, ownerIds))
+        .isSorted()
+        .doesNotHaveDuplicates()
+        .containsAll(ownerEnds)
+        .endsWith(8192)
+        .hasSizeBetween(700, 900);
+    assertThat(PageGroupPlanner.planGroups(8192, 32, ownerIds)).isEmpty();
+  }
+
+  @Test
+  void plansOneTaskWithoutPartitionedInput() {
     assertThat(planTasks(false, 8, createInput(Mode.BROADCAST, 4, fillBytes(10, 1 << 30))))
         .containsExactly(TaskInput.ofSplits(List.of()));
   }
 
-  private static PartitionLayout planGroupedTasks(Mode mode, long[] byteCounts, List<Integer> groupEnds) {
-  var input = new PartitionPlanner.Input(mode, 800, new PartitionTotals(new long[byteCounts.length], byteCounts), /* isDivisible= */ true, groupEnds);
-  return PartitionPlanner.planTasks(List.of(input), true, new ClusterShape(400, 400, 640 << 20));
-}
+  private static PartitionLayout planGroupedTasks(
+      Mode mode, long[] byteCounts, List<Integer> groupEnds) {
+    var input =
+        new PartitionPlanner.Input(
+            mode,
+            800,
+            new PartitionTotals(new long[byteCounts.length], byteCounts),
+            /* isDivisible= */ true,
+            groupEnds);
+    return PartitionPlanner.planTasks(List.of(input), true, new ClusterShape(400, 400, 640 << 20));
+  }
 
-private static List<TaskInput> planTasks(
+  private static List<TaskInput> planTasks(
       boolean coalescesPartitions, int slotCount, PartitionPlanner.Input input) {
     PartitionLayout layout =
         PartitionPlanner.planTasks(

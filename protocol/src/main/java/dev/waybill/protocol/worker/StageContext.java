@@ -1,11 +1,11 @@
 package dev.waybill.protocol.worker;
-import java.util.List;
 
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.metadata.StageId;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.Subdivision;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -23,7 +23,8 @@ public record StageContext(
     QuerySettings settings,
     Map<PlanStageId, Long> inputBytes,
     Subdivision subdivision,
-    int taskCount, List<Integer> pageGroupEnds) {
+    int taskCount,
+    List<Integer> pageGroupEnds) {
   public StageContext(
       StageId stageId,
       String queryId,

@@ -74,7 +74,8 @@ final class TaskCommandHandler implements AutoCloseable {
                             input -> new PlanStageId(input.getPlanStageId()),
                             StageDefinition.Input::getTotalBytes)),
                 decodeSubdivision(),
-                definition.getTaskCount(), definition.getPageGroupEndsList());
+                definition.getTaskCount(),
+                definition.getPageGroupEndsList());
       }
       return context;
     }

@@ -1,9 +1,9 @@
 package dev.waybill.shuffle.output;
-import dev.waybill.shuffle.page.PageGroups;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.metadata.StageId;
 import dev.waybill.shuffle.page.ChunkRequest;
+import dev.waybill.shuffle.page.PageGroups;
 import dev.waybill.shuffle.page.ReadPattern;
 import dev.waybill.shuffle.run.ChunkPlan;
 import dev.waybill.shuffle.run.RunSet;
@@ -92,11 +92,12 @@ public final class OutputStore implements AutoCloseable {
 
   /** Returns the outputs of a shuffle, which is created if absent. */
   public ShuffleOutputs openShuffle(StageId shuffleId, List<Type> types, int partitionCount) {
-  return openShuffle(shuffleId, types, partitionCount, PageGroups.NONE);
-}
+    return openShuffle(shuffleId, types, partitionCount, PageGroups.NONE);
+  }
 
-/** The same for a shuffle whose readers are expected to fetch whole {@code groups}. */
-public ShuffleOutputs openShuffle(StageId shuffleId, List<Type> types, int partitionCount, PageGroups groups) {
+  /** The same for a shuffle whose readers are expected to fetch whole {@code groups}. */
+  public ShuffleOutputs openShuffle(
+      StageId shuffleId, List<Type> types, int partitionCount, PageGroups groups) {
     return shuffles.computeIfAbsent(
         shuffleId,
         _ ->
@@ -104,7 +105,10 @@ public ShuffleOutputs openShuffle(StageId shuffleId, List<Type> types, int parti
                 shuffleId,
                 types,
                 partitionCount,
-                storageFactory, writerFactory.withGroups(groups), merger, segmentBuffer));
+                storageFactory,
+                writerFactory.withGroups(groups),
+                merger,
+                segmentBuffer));
   }
 
   /**

@@ -1,6 +1,4 @@
 package dev.waybill.shuffle.output;
-import java.util.function.LongSupplier;
-import dev.waybill.shuffle.page.PageGroups;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -11,6 +9,7 @@ import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.shuffle.page.BatchAssembler;
+import dev.waybill.shuffle.page.PageGroups;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.Projection;
 import dev.waybill.shuffle.page.ReadPattern;
@@ -30,7 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Rewrites many runs with small blocks as runs that cover disjoint partition ranges. The ranges are
@@ -72,9 +71,9 @@ public final class RunMerger {
   private static final int LARGE_BLOCK_BYTES = 64 * 1024;
 
   /** Several shuffles are read at a time, so each may use this part of the page cache. */
-private static final int PAGE_CACHE_SHARE_DIVISOR = 2;
+  private static final int PAGE_CACHE_SHARE_DIVISOR = 2;
 
-/** The shuffle whose runs are merged. {@code releaseCheck} throws once it is released. */
+  /** The shuffle whose runs are merged. {@code releaseCheck} throws once it is released. */
   record Target(List<Type> types, int partitionCount, RunStorage storage, Runnable releaseCheck) {}
 
   private final WriterFactory writerFactory;
@@ -82,7 +81,7 @@ private static final int PAGE_CACHE_SHARE_DIVISOR = 2;
   private final Executor executor;
   private final long thresholdBytes;
   private final LongSupplier usedFileBytes;
-private final LongSupplier cachedFileBytes;
+  private final LongSupplier cachedFileBytes;
 
   /** Creates a merger for runs that hold less than {@code thresholdBytes} of each slice. */
   public RunMerger(
@@ -90,21 +89,25 @@ private final LongSupplier cachedFileBytes;
       ReaderFactory readerFactory,
       Executor executor,
       long thresholdBytes,
-      LongSupplier usedFileBytes, LongSupplier cachedFileBytes) {
+      LongSupplier usedFileBytes,
+      LongSupplier cachedFileBytes) {
     this.writerFactory = writerFactory;
     this.readerFactory = readerFactory;
     this.executor = executor;
     this.thresholdBytes = thresholdBytes;
     this.usedFileBytes = usedFileBytes;
-this.cachedFileBytes = cachedFileBytes;
+    this.cachedFileBytes = cachedFileBytes;
   }
 
   /** Returns whether merging costs less than reading each run with {@code pattern}. */
-  boolean isMergeBeneficial(RunSet runs, int partitionCount, PageGroups groups, ReadPattern pattern, int chunkBytes) {
-int runCount = runs.getRuns().size();
-if (runCount > 0 && groups.alignsRun(runs.getRowCount() / runCount) && pattern.fetchWidth() >= partitionCount / groups.getCount()) {
-  return false;
-}
+  boolean isMergeBeneficial(
+      RunSet runs, int partitionCount, PageGroups groups, ReadPattern pattern, int chunkBytes) {
+    int runCount = runs.getRuns().size();
+    if (runCount > 0
+        && groups.alignsRun(runs.getRowCount() / runCount)
+        && pattern.fetchWidth() >= partitionCount / groups.getCount()) {
+      return false;
+    }
     return hasFragmentedFetches(runs, partitionCount, pattern.fetchWidth())
         || hasFragmentedSlices(
             runs, Math.ceilDiv(partitionCount, pattern.decodeWidth()), chunkBytes);
@@ -115,7 +118,8 @@ if (runCount > 0 && groups.alignsRun(runs.getRowCount() / runCount) && pattern.f
    * of a shuffle with many partitions. Merging it before it is stored keeps no second copy.
    */
   static boolean isMergeExpected(EncodedRun run, PageGroups groups, long precedingBytes) {
-return precedingBytes >= LARGE_SHUFFLE_BYTES && !groups.alignsRun(run.rowCount())
+    return precedingBytes >= LARGE_SHUFFLE_BYTES
+        && !groups.alignsRun(run.rowCount())
         && run.blockCount() > MAX_UNMERGED_BLOCK_COUNT
         && run.rowCount() / run.blockCount() < ShufflePage.LARGE_BLOCK_ROWS;
   }
@@ -147,22 +151,30 @@ return precedingBytes >= LARGE_SHUFFLE_BYTES && !groups.alignsRun(run.rowCount()
 
   /**
    * Returns whether {@code run}, which cannot stay in memory, is merged before it is written: if it
- * would otherwise be merged later, or if its shuffle is too large for the page cache. The readers
- * of a smaller shuffle load each byte once between them, even if other files have displaced it.
- */
-boolean isMergeBeforeWriteBeneficial(EncodedRun run, PageGroups groups, long storedRunCount, long precedingBytes) {
-  boolean isAligned = groups.alignsRun(run.rowCount());
-  int blockBytes = run.getPageBytes() / (isAligned ? Math.min(groups.getCount(), run.blockCount()) : run.blockCount());
-  long chunkBytesPerRun = (long) LARGE_CHUNK_FACTOR * readerFactory.getMaxChunkBytes(ASSUMED_SOURCE_COUNT) / (storedRunCount + 1);
-  boolean exceedsPageCache = isPageCacheFull() && precedingBytes >= cachedFileBytes.getAsLong() / PAGE_CACHE_SHARE_DIVISOR;
-  return run.blockCount() >= MIN_SLICE_COUNT
-      && blockBytes < LARGE_BLOCK_BYTES
-      && (exceedsPageCache || (!isAligned && isFragmented(blockBytes, chunkBytesPerRun)));
-}
+   * would otherwise be merged later, or if its shuffle is too large for the page cache. The readers
+   * of a smaller shuffle load each byte once between them, even if other files have displaced it.
+   */
+  boolean isMergeBeforeWriteBeneficial(
+      EncodedRun run, PageGroups groups, long storedRunCount, long precedingBytes) {
+    boolean isAligned = groups.alignsRun(run.rowCount());
+    int blockBytes =
+        run.getPageBytes()
+            / (isAligned ? Math.min(groups.getCount(), run.blockCount()) : run.blockCount());
+    long chunkBytesPerRun =
+        (long) LARGE_CHUNK_FACTOR
+            * readerFactory.getMaxChunkBytes(ASSUMED_SOURCE_COUNT)
+            / (storedRunCount + 1);
+    boolean exceedsPageCache =
+        isPageCacheFull()
+            && precedingBytes >= cachedFileBytes.getAsLong() / PAGE_CACHE_SHARE_DIVISOR;
+    return run.blockCount() >= MIN_SLICE_COUNT
+        && blockBytes < LARGE_BLOCK_BYTES
+        && (exceedsPageCache || (!isAligned && isFragmented(blockBytes, chunkBytesPerRun)));
+  }
 
-boolean isPageCacheFull() {
-  return usedFileBytes.getAsLong() >= cachedFileBytes.getAsLong();
-}
+  boolean isPageCacheFull() {
+    return usedFileBytes.getAsLong() >= cachedFileBytes.getAsLong();
+  }
 
   private boolean isFragmented(long sliceBytesPerRun, long chunkBytesPerRun) {
     return sliceBytesPerRun < thresholdBytes

@@ -1,5 +1,4 @@
 package dev.waybill.shuffle.output;
-import dev.waybill.shuffle.page.PageGroups;
 
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
@@ -124,14 +123,17 @@ public final class ShuffleOutputs {
   /** Returns the segment that has taken {@code run}, or null after adding it to {@code ownRuns}. */
   @Nullable MergedSegment storeRun(int writerId, EncodedRun run, List<Run> ownRuns) {
     long precedingBytes = writtenBytes.getAndAdd(run.getPageBytes());
-boolean isMergeExpected = RunMerger.isMergeExpected(run, writerFactory.groups(), precedingBytes);
+    boolean isMergeExpected =
+        RunMerger.isMergeExpected(run, writerFactory.groups(), precedingBytes);
     Run memoryRun = isMergeExpected ? null : storage.tryAppendToMemory(run);
     if (memoryRun != null) {
       ownRuns.add(memoryRun);
       return null;
     }
     MergedSegment segment =
-        isMergeExpected || merger.isMergeBeforeWriteBeneficial(run, writerFactory.groups(), storage.getRunCount(), precedingBytes)
+        isMergeExpected
+                || merger.isMergeBeforeWriteBeneficial(
+                    run, writerFactory.groups(), storage.getRunCount(), precedingBytes)
             ? tryAddToSegment(writerId, run)
             : null;
     if (segment == null) {
@@ -185,7 +187,9 @@ boolean isMergeExpected = RunMerger.isMergeExpected(run, writerFactory.groups(),
       OutputSet outputs, ReadPattern pattern, int chunkBytes) {
     ResolvedSet set = resolveSet(outputs);
     Predicate<RunSet> isMergeBeneficial =
-        runs -> merger.isMergeBeneficial(runs, partitionCount, writerFactory.groups(), pattern, chunkBytes);
+        runs ->
+            merger.isMergeBeneficial(
+                runs, partitionCount, writerFactory.groups(), pattern, chunkBytes);
     if (isMergeBeneficial.test(set.ownRuns)) {
       if (set.mergedRuns == null) {
         set.mergedRuns =

@@ -17,10 +17,10 @@ import dev.waybill.common.io.LittleEndian;
  */
 public final class ShufflePage {
   /** A block with this many rows has its own pages, unless it belongs to a page group. */
-public static final int LARGE_BLOCK_ROWS = 64;
+  public static final int LARGE_BLOCK_ROWS = 64;
 
-/** Smaller blocks share a page of about this many rows. */
-public static final int SHARED_PAGE_ROWS = 256;
+  /** Smaller blocks share a page of about this many rows. */
+  public static final int SHARED_PAGE_ROWS = 256;
 
   private static final int LENGTH_OFFSET = 4;
   private static final int FIRST_PARTITION_OFFSET = 8;

@@ -84,9 +84,9 @@ abstract class ColumnBuffer {
       return source;
     }
     long[] target = pool.acquireLongs(capacity);
-// Sequential stores load the target into the processor cache faster than scattered ones do.
-Arrays.fill(target, 0, rowCount, 0);
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+    // Sequential stores load the target into the processor cache faster than scattered ones do.
+    Arrays.fill(target, 0, rowCount, 0);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       target[positions[rowIndex]] = source[rowIndex];
     }
     pool.releaseArray(source);

@@ -66,9 +66,9 @@ public final class PartitionBuffer implements AutoCloseable {
   static int computeCapacity(List<Type> types, int partitionCount, long bufferBytes) {
     long rowBytes = getFixedRowBytes(types);
     // Most string columns have a dictionary. Further plain ones end the run earlier.
-if (types.stream().anyMatch(type -> type.getPhysicalType() == PhysicalType.BYTES)) {
-  rowBytes += STRING_COPY_COUNT * ASSUMED_STRING_BYTES;
-}
+    if (types.stream().anyMatch(type -> type.getPhysicalType() == PhysicalType.BYTES)) {
+      rowBytes += STRING_COPY_COUNT * ASSUMED_STRING_BYTES;
+    }
     int preferredRows =
         Math.clamp(
             (long) partitionCount * TARGET_BLOCK_ROWS, CACHE_RESIDENT_RUN_ROWS, MAX_RUN_ROWS);

@@ -1,13 +1,13 @@
 package dev.waybill.shuffle.write;
-import static dev.waybill.shuffle.page.ShufflePage.SHARED_PAGE_ROWS;
-import dev.waybill.shuffle.page.PageGroups;
 
 import static dev.waybill.shuffle.page.ShufflePage.LARGE_BLOCK_ROWS;
+import static dev.waybill.shuffle.page.ShufflePage.SHARED_PAGE_ROWS;
 
 import dev.waybill.common.encoding.PageEncoder;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Vector;
+import dev.waybill.shuffle.page.PageGroups;
 import dev.waybill.shuffle.page.ShufflePage;
 import dev.waybill.shuffle.run.BlockSizes;
 import dev.waybill.shuffle.run.PageIndex;
@@ -18,7 +18,7 @@ final class RunEncoder {
   private static final int LARGE_BLOCK_BYTES = 8 * 1024;
 
   private static final int MAX_PAGE_BYTES = 128 * 1024;
-private static final int MAX_BLOCKS_PER_PAGE = SHARED_PAGE_ROWS;
+  private static final int MAX_BLOCKS_PER_PAGE = SHARED_PAGE_ROWS;
 
   private final PageEncoder pageEncoder;
   private final Vector[] columns;
@@ -27,26 +27,36 @@ private static final int MAX_BLOCKS_PER_PAGE = SHARED_PAGE_ROWS;
   private final ByteOutput output;
   private final PageIndex.Builder index = new PageIndex.Builder();
   private final PageGroups groups;
-private final long[] pagePartitions = new long[MAX_BLOCKS_PER_PAGE];
-private final long[] pageRowEnds = new long[MAX_BLOCKS_PER_PAGE];
+  private final long[] pagePartitions = new long[MAX_BLOCKS_PER_PAGE];
+  private final long[] pageRowEnds = new long[MAX_BLOCKS_PER_PAGE];
   private int rowOffset;
 
-  RunEncoder(PageEncoder pageEncoder, PartitionBuffer.SortedRows rows, PageGroups groups, int salt, ByteOutput output) {
+  RunEncoder(
+      PageEncoder pageEncoder,
+      PartitionBuffer.SortedRows rows,
+      PageGroups groups,
+      int salt,
+      ByteOutput output) {
     this.pageEncoder = pageEncoder;
     columns = rows.columns();
-blocks = rows.blocks();
-this.groups = groups.alignsRun(rows.rowCount()) ? groups : PageGroups.NONE;
+    blocks = rows.blocks();
+    this.groups = groups.alignsRun(rows.rowCount()) ? groups : PageGroups.NONE;
     this.salt = salt;
     this.output = output;
   }
 
   /** Writes the pages and the block sizes. {@code meanRowBytes} is the size before encoding. */
   PageIndex encodeRun(long meanRowBytes) {
-    int largeBlockRows = Math.clamp(LARGE_BLOCK_BYTES / meanRowBytes, 1, isGrouped() ? SHARED_PAGE_ROWS : LARGE_BLOCK_ROWS);
+    int largeBlockRows =
+        Math.clamp(
+            LARGE_BLOCK_BYTES / meanRowBytes, 1, isGrouped() ? SHARED_PAGE_ROWS : LARGE_BLOCK_ROWS);
     int maxPageRows = Math.clamp(MAX_PAGE_BYTES / meanRowBytes, 1, Batch.MAX_ROW_COUNT);
     // The last block of a shared page adds fewer than largeBlockRows.
-int sharedPageRows = isGrouped() ? Math.max(1, maxPageRows - largeBlockRows) : Math.clamp(2 * LARGE_BLOCK_BYTES / meanRowBytes, 2, SHARED_PAGE_ROWS);
-for (int blockIndex = 0; blockIndex < blocks.blockCount(); ) {
+    int sharedPageRows =
+        isGrouped()
+            ? Math.max(1, maxPageRows - largeBlockRows)
+            : Math.clamp(2 * LARGE_BLOCK_BYTES / meanRowBytes, 2, SHARED_PAGE_ROWS);
+    for (int blockIndex = 0; blockIndex < blocks.blockCount(); ) {
       if (blocks.rowCounts()[blockIndex] >= largeBlockRows) {
         encodeLargeBlock(blockIndex++, maxPageRows);
       } else {
@@ -69,14 +79,16 @@ for (int blockIndex = 0; blockIndex < blocks.blockCount(); ) {
 
   /** Writes one page of consecutive small blocks and returns their number. */
   private int encodeSmallBlocks(int blockStart, int largeBlockRows, int sharedPageRows) {
-int groupEnd = groups.findEnd((int) blocks.partitions()[blockStart]);
+    int groupEnd = groups.findEnd((int) blocks.partitions()[blockStart]);
 
     long[] rowCounts = blocks.rowCounts();
     int blockEnd = blockStart;
     int rowCount = 0;
     while (blockEnd < blocks.blockCount()
         && rowCounts[blockEnd] < largeBlockRows
-        && blocks.partitions()[blockEnd] < groupEnd && blockEnd - blockStart < MAX_BLOCKS_PER_PAGE && rowCount < sharedPageRows) {
+        && blocks.partitions()[blockEnd] < groupEnd
+        && blockEnd - blockStart < MAX_BLOCKS_PER_PAGE
+        && rowCount < sharedPageRows) {
       rowCount += (int) rowCounts[blockEnd];
       pagePartitions[blockEnd - blockStart] = blocks.partitions()[blockEnd];
       pageRowEnds[blockEnd - blockStart] = rowCount;
@@ -89,9 +101,11 @@ int groupEnd = groups.findEnd((int) blocks.partitions()[blockStart]);
     return blockEnd - blockStart;
   }
 
-  private boolean isGrouped() { return groups.getCount() > 0; }
+  private boolean isGrouped() {
+    return groups.getCount() > 0;
+  }
 
-/** Writes the next {@code rowCount} rows as one page and returns its size. */
+  /** Writes the next {@code rowCount} rows as one page and returns its size. */
   private int encodePage(int blockCount, int rowCount) {
     int pageOffset = output.getSize();
     ShufflePage.startPage(pagePartitions, pageRowEnds, blockCount, output);

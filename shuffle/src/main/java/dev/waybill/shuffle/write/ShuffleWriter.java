@@ -1,11 +1,11 @@
 package dev.waybill.shuffle.write;
-import dev.waybill.shuffle.page.PageGroups;
 
 import dev.waybill.common.encoding.PageEncoder;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.shuffle.page.ArrayPool;
+import dev.waybill.shuffle.page.PageGroups;
 import dev.waybill.shuffle.run.EncodedRun;
 import dev.waybill.shuffle.run.PageIndex;
 import java.util.List;
@@ -21,7 +21,7 @@ public final class ShuffleWriter implements AutoCloseable {
   private final ArrayPool pool;
   private final PartitionBuffer buffer;
   private final PageGroups groups;
-private final PageEncoder pageEncoder;
+  private final PageEncoder pageEncoder;
   private int previousRunBytes;
 
   ShuffleWriter(
@@ -29,11 +29,12 @@ private final PageEncoder pageEncoder;
       int partitionCount,
       Consumer<EncodedRun> destination,
       WriterFactory factory) {
-groups = factory.groups();
-pageEncoder = new PageEncoder(factory.packsStrings());
+    groups = factory.groups();
+    pageEncoder = new PageEncoder(factory.packsStrings());
     this.destination = destination;
     pool = factory.pool();
-    buffer = new PartitionBuffer(types, partitionCount, this::encodeRun, pool, factory.bufferBytes());
+    buffer =
+        new PartitionBuffer(types, partitionCount, this::encodeRun, pool, factory.bufferBytes());
   }
 
   /** Adds row {@code i} of {@code batch} to the partition {@code partitionIndexes[i]}. */
@@ -57,8 +58,7 @@ pageEncoder = new PageEncoder(factory.packsStrings());
     long meanRowBytes =
         1 + (long) rows.columns().length * Long.BYTES + rows.stringBytes() / rows.rowCount();
     PageIndex index =
-        new RunEncoder(pageEncoder, rows, groups, salt, output)
-            .encodeRun(meanRowBytes);
+        new RunEncoder(pageEncoder, rows, groups, salt, output).encodeRun(meanRowBytes);
     destination.accept(
         new EncodedRun(output, index, rows.blocks().blockCount(), rows.rowCount(), salt));
     previousRunBytes = output.getSize();

@@ -83,7 +83,7 @@ final class StringColumnBuffer extends ColumnBuffer {
       return scatterStrings(positions, rowCount, sortedNulls);
     }
     int[] sortedIds = pool.acquireInts(capacity + 1);
-Arrays.fill(sortedIds, 0, rowCount, 0);
+    Arrays.fill(sortedIds, 0, rowCount, 0);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       sortedIds[positions[rowIndex]] = ids[rowIndex];
     }
@@ -140,7 +140,7 @@ Arrays.fill(sortedIds, 0, rowCount, 0);
       sortedBytes = pool.acquireBytes(offsets[rowCount]);
     }
     Arrays.fill(sortedBytes, 0, offsets[rowCount], (byte) 0);
-if (hasEqualLengths(offsets, rowCount)) {
+    if (hasEqualLengths(offsets, rowCount)) {
       int length = offsets[1];
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         copyString(

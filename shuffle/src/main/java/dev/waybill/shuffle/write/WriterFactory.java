@@ -1,8 +1,8 @@
 package dev.waybill.shuffle.write;
-import dev.waybill.shuffle.page.PageGroups;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.shuffle.page.ArrayPool;
+import dev.waybill.shuffle.page.PageGroups;
 import dev.waybill.shuffle.run.EncodedRun;
 import dev.waybill.shuffle.run.Run;
 import dev.waybill.shuffle.run.RunStorage;
@@ -11,7 +11,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Creates writers that each buffer about {@code bufferBytes} in arrays of {@code pool}. */
-public record WriterFactory(ArrayPool pool, long bufferBytes, PageGroups groups, boolean packsStrings) {
+public record WriterFactory(
+    ArrayPool pool, long bufferBytes, PageGroups groups, boolean packsStrings) {
   public WriterFactory(ArrayPool pool, long bufferBytes) {
     this(pool, bufferBytes, PageGroups.NONE, /* packsStrings= */ true);
   }

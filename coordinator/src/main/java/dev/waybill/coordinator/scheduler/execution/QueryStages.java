@@ -50,7 +50,7 @@ final class QueryStages {
     this.context = context;
     this.workers = workers;
     this.scheduler = scheduler;
-    sizer = new StageSizer(query, context, workers, this::getStage);
+    sizer = new StageSizer(query, context, workers, scheduler.launcher.placement, this::getStage);
   }
 
   Collection<StageConsumer> getConsumers() {

@@ -43,7 +43,7 @@ public final class StageScheduler {
 
   private final SchedulerContext context;
   private final WorkerRegistry workers;
-  private final TaskLauncher launcher;
+  final TaskLauncher launcher;
   private final Map<StageId, StageExecution> stagesById = new LinkedHashMap<>();
   private final Map<ContentKey, StageExecution> stagesByKey = new HashMap<>();
   private final Set<QueryExecution> queries = new LinkedHashSet<>();

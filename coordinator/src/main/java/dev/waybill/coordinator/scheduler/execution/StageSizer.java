@@ -1,9 +1,8 @@
 package dev.waybill.coordinator.scheduler.execution;
-import dev.waybill.plan.node.Scan;
-import dev.waybill.plan.stage.StageOutput;
-import dev.waybill.coordinator.planning.PageGroupPlanner;
 
+import com.google.common.primitives.Longs;
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.planning.PageGroupPlanner;
 import dev.waybill.coordinator.planning.PartitionLayout;
 import dev.waybill.coordinator.planning.PartitionPlanner;
 import dev.waybill.coordinator.planning.PlannedStage;
@@ -12,9 +11,11 @@ import dev.waybill.coordinator.record.ScanParameters;
 import dev.waybill.coordinator.record.StageLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
+import dev.waybill.coordinator.scheduler.worker.BucketPlacement;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.plan.node.PlanStageId;
+import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.StageOutput;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ final class StageSizer {
   private final QueryExecution query;
   private final SchedulerContext context;
   private final WorkerRegistry workers;
+  private final BucketPlacement placement;
   private final Function<PlanStageId, StageExecution> inputFinder;
   private final Set<PlanStageId> reconsideredStageIds = new HashSet<>();
 
@@ -44,10 +46,12 @@ final class StageSizer {
       QueryExecution query,
       SchedulerContext context,
       WorkerRegistry workers,
+      BucketPlacement placement,
       Function<PlanStageId, StageExecution> inputFinder) {
     this.query = query;
     this.context = context;
     this.workers = workers;
+    this.placement = placement;
     this.inputFinder = inputFinder;
   }
 
@@ -99,7 +103,8 @@ final class StageSizer {
       return StageLayout.getDefaultInstance();
     }
     if (planned.scanLayout() != null) {
-      return createLayout(planned).setScan(
+      return createLayout(planned)
+          .setScan(
               ScanParameters.newBuilder()
                   .setSplitBytes(chooseSplitBytes(planned.scanLayout(), minTaskCount))
                   .addAllCacheIds(planned.scanLayout().selectCacheIds(workers.getCacheIds()))
@@ -117,7 +122,8 @@ final class StageSizer {
               read.mode(),
               input.outputs.getTaskCount(),
               Objects.requireNonNull(input.findTotals()),
-              !input.plan.describeHashKeys().isEmpty(), input.getPageGroupEnds()));
+              !input.plan.describeHashKeys().isEmpty(),
+              input.getPageGroupEnds()));
     }
     PartitionLayout layout =
         planned.readsBuckets()
@@ -133,19 +139,24 @@ final class StageSizer {
   }
 
   private StageLayout.Builder createLayout(PlannedStage planned) {
-  if (!(planned.stage().output() instanceof StageOutput.Hash output)) {
-    return StageLayout.newBuilder();
+    if (!(planned.stage().output() instanceof StageOutput.Hash output)) {
+      return StageLayout.newBuilder();
+    }
+    List<Long> ownerIds =
+        query.getPlan().queryPlan().stages().stream()
+            .flatMap(stage -> Scan.findBucketSources(stage.root()).stream())
+            .findFirst()
+            .map(source ->
+                Longs.asList(placement.getOwners(source.layout().bucketCount()).toArray()))
+            .orElse(List.of());
+    int slotCount =
+        workers.getWorkers().stream().mapToInt(worker -> worker.entry.slotCount()).sum();
+    return StageLayout.newBuilder()
+        .addAllPageGroupEnds(
+            PageGroupPlanner.planGroups(output.partitionCount(), slotCount, ownerIds));
   }
-  List<Long> ownerIds = query.getPlan().queryPlan().stages().stream()
-      .flatMap(stage -> Scan.findBucketSources(stage.root()).stream())
-      .findFirst()
-      .map(source -> context.state.getBuckets().getOwners(source.layout().bucketCount()))
-      .orElse(List.of());
-  int slotCount = workers.getWorkers().stream().mapToInt(worker -> worker.entry.slotCount()).sum();
-  return StageLayout.newBuilder().addAllPageGroupEnds(PageGroupPlanner.planGroups(output.partitionCount(), slotCount, ownerIds));
-}
 
-private long chooseSplitBytes(ScanLayout layout, int minTaskCount) {
+  private long chooseSplitBytes(ScanLayout layout, int minTaskCount) {
     long splitBytes =
         query.getPlan().settings().get(QuerySettings.SCAN_COALESCE)
             ? layout.computeCoalescedSplitBytes(workers.getClusterShape().workerCount())

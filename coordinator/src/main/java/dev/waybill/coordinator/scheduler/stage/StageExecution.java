@@ -131,9 +131,11 @@ public final class StageExecution {
     return state;
   }
 
-  public List<Integer> getPageGroupEnds() { return layoutRecord.getPageGroupEndsList(); }
+  public List<Integer> getPageGroupEnds() {
+    return layoutRecord.getPageGroupEndsList();
+  }
 
-public long getMillisInState() {
+  public long getMillisInState() {
     return context.getTickMillis() - stateStartMillis;
   }
 
@@ -463,7 +465,8 @@ public long getMillisInState() {
         StageDefinition.newBuilder()
             .setStageId(id.value())
             .setQueryId(definition.queryId())
-            .setTaskCount(taskCount).addAllPageGroupEnds(definition.layout().getPageGroupEndsList())
+            .setTaskCount(taskCount)
+            .addAllPageGroupEnds(definition.layout().getPageGroupEndsList())
             .setPlan(definition.plan().encodedStage())
             .setSlicesPerPartition(definition.layout().getRanges().getSlicesPerPartition())
             .putAllSettings(definition.settings().overrides());
