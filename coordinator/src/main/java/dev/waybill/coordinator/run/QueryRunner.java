@@ -9,7 +9,6 @@ import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.sql.cost.ClusterShape;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -54,11 +53,11 @@ public interface QueryRunner {
 
   String getClusterId();
 
-  /**
-   * Extrapolates the size of a running query's own shuffles, once it has read some of all its
-   * buckets.
-   */
-  OptionalDouble extrapolateShuffledBytes(QueryId queryId);
+  /** Returns the space of all workers for shuffles, spills and caches. */
+  long getDiskCapacityBytes();
+
+  /** Returns whether the query runs, and all of its stages that read buckets are complete. */
+  boolean hasReadBuckets(QueryId queryId);
 
   /** Returns the ids of the file groups that the running queries read as buckets. */
   Map<BucketLayout, Set<String>> getReadGroupIds();

@@ -1,17 +1,22 @@
 package dev.waybill.coordinator.run;
 
+import com.google.common.collect.Sets;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.record.PassMember;
 import dev.waybill.coordinator.record.Submission;
+import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.sql.bucket.LayoutSelection;
-import dev.waybill.sql.cost.ClusterShape;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /**
  * Admits the statements of one run that gain from its shared shuffles. They are not limited by the
@@ -27,46 +32,88 @@ final class SharedPass {
   private static final double MAX_BROADCAST_SHARE = 0.5;
 
   /**
-   * Caps an estimate, which can be far too large and is replaced after the member's first tasks.
+   * The share of the disks for the layouts of the running members. With more, few of their shuffles
+   * would fit at a time, and each group of them would read the buckets again.
    */
-  private static final double MAX_ESTIMATED_DISK_SHARE = 0.25;
+  private static final double MAX_LAYOUT_DISK_SHARE = 0.6;
 
-  /** The resources that a statement holds until it ends, and its gain from sharing. */
+  /** The share of {@code cache-size} for those layouts, whose sizes are estimates. */
+  private static final double MAX_LAYOUT_CACHE_SHARE = 0.9;
+
+  /**
+   * A statement and its gain from sharing.
+   *
+   * @param broadcastBytes the memory that it holds on each worker until it ends
+   * @param readLayouts the layouts that it holds until it has read them
+   * @param excludedLayouts the layouts that only other passes have
+   */
   record Member(
-      ActiveStatement statement, double broadcastBytes, double shuffledBytes, double saving) {}
+      ActiveStatement statement,
+      double broadcastBytes,
+      double saving,
+      int passIndex,
+      Set<BucketLayout> readLayouts,
+      Set<BucketLayout> excludedLayouts) {}
 
-  /** The memory of one worker and the disk space of all that further members may use. */
+  /**
+   * The memory of one worker and the disk space for layouts that further members may use. The
+   * scheduler reserves the space for their shuffles.
+   */
   static final class Budget {
-    private final double maxEstimatedBytes;
+    private final ToDoubleFunction<BucketLayout> layoutSize;
+    private final Set<BucketLayout> heldLayouts = new HashSet<>();
     private double freeMemoryBytes;
     private double freeDiskBytes;
     private boolean hasRunningMember;
 
-    Budget(double memoryBytes, double diskBytes) {
+    Budget(double memoryBytes, double diskBytes, ToDoubleFunction<BucketLayout> layoutSize) {
       freeMemoryBytes = memoryBytes;
       freeDiskBytes = diskBytes;
-      maxEstimatedBytes = Math.max(0, diskBytes) * MAX_ESTIMATED_DISK_SHARE;
+      this.layoutSize = layoutSize;
     }
 
     boolean allowsMember(Member member) {
-      return !hasRunningMember
-          || (member.broadcastBytes() <= freeMemoryBytes && estimateBytes(member) <= freeDiskBytes);
+      double addedBytes = sumAddedBytes(member);
+      return (!hasRunningMember || member.broadcastBytes() <= freeMemoryBytes)
+          && (heldLayouts.isEmpty() || addedBytes == 0 || addedBytes <= freeDiskBytes);
     }
 
-    void chargeMember(Member member, OptionalDouble measuredBytes) {
+    void chargeMember(Member member, boolean holdsLayouts) {
       hasRunningMember = true;
       freeMemoryBytes -= member.broadcastBytes();
-      freeDiskBytes -= measuredBytes.orElse(estimateBytes(member));
+      if (holdsLayouts) {
+        freeDiskBytes -= sumAddedBytes(member);
+        heldLayouts.addAll(member.readLayouts());
+      }
     }
 
-    private double estimateBytes(Member member) {
-      return Math.min(maxEstimatedBytes, member.shuffledBytes());
+    private double sumAddedBytes(Member member) {
+      return Sets.difference(member.readLayouts(), heldLayouts).stream()
+          .mapToDouble(layoutSize)
+          .sum();
     }
   }
 
   private final Map<ActiveStatement, Member> members = new LinkedHashMap<>();
 
   LayoutSelection layouts = LayoutSelection.EMPTY;
+
+  /** Returns the disk space for the layouts of one pass. */
+  static double computeLayoutCapacity(QueryRunner queries) {
+    return Math.min(
+        MAX_LAYOUT_DISK_SHARE * (double) queries.getDiskCapacityBytes(),
+        MAX_LAYOUT_CACHE_SHARE * (double) queries.getClusterShape().cacheBytes());
+  }
+
+  /** Returns whether the member {@code statement} may read {@code layout}. */
+  boolean allowsLayout(ActiveStatement statement, BucketLayout layout) {
+    return !Objects.requireNonNull(members.get(statement)).excludedLayouts().contains(layout);
+  }
+
+  /** Returns whether an unfinished member reads {@code layout}. */
+  boolean hasReader(BucketLayout layout) {
+    return members.values().stream().anyMatch(member -> member.readLayouts().contains(layout));
+  }
 
   void addMember(Member member) {
     members.put(member.statement(), member);
@@ -77,7 +124,6 @@ final class SharedPass {
         .map(member ->
             PassMember.newBuilder()
                 .setBroadcastBytes(member.broadcastBytes())
-                .setShuffledBytes(member.shuffledBytes())
                 .setSaving(member.saving())
                 .build());
   }
@@ -88,10 +134,7 @@ final class SharedPass {
       PassMember logged = submission.getPassMember();
       addMember(
           new Member(
-              statement,
-              logged.getBroadcastBytes(),
-              logged.getShuffledBytes(),
-              logged.getSaving()));
+              statement, logged.getBroadcastBytes(), logged.getSaving(), 0, Set.of(), Set.of()));
     }
   }
 
@@ -109,19 +152,26 @@ final class SharedPass {
 
   /** Returns the resources that the running members leave for one round of admissions. */
   Budget computeBudget(QueryRunner queries) {
-    ClusterShape shape = queries.getClusterShape();
+    Map<BucketLayout, Double> bytesByLayout =
+        layouts.choices().stream()
+            .collect(
+                Collectors.toMap(
+                    choice -> choice.offer().layout(), LayoutSelection.Choice::bucketBytes));
     var budget =
         new Budget(
-            MAX_BROADCAST_SHARE * (double) shape.workerMemoryBytes(),
-            (double) shape.cacheBytes() - layouts.sumBucketBytes());
-    listRunningMembers()
-        .forEach(member -> budget.chargeMember(member, extrapolateBytes(queries, member)));
+            MAX_BROADCAST_SHARE * (double) queries.getClusterShape().workerMemoryBytes(),
+            computeLayoutCapacity(queries),
+            layout -> bytesByLayout.getOrDefault(layout, 0.0));
+    for (Member member : listRunningMembers()) {
+      QueryId queryId = member.statement().queryId;
+      budget.chargeMember(member, queryId == null || !queries.hasReadBuckets(queryId));
+    }
     return budget;
   }
 
   /**
-   * Returns a waiting member that fits in {@code budget}, and charges it: one with dependents, or
-   * the largest.
+   * Returns a waiting member that fits in {@code budget}, and charges it: of the earliest pass, one
+   * with dependents or the largest.
    */
   Optional<ActiveStatement> reserveMember(Budget budget, Predicate<ActiveStatement> isEligible) {
     Optional<Member> selected =
@@ -131,19 +181,15 @@ final class SharedPass {
                     && isEligible.test(member.statement())
                     && budget.allowsMember(member))
             .max(
-                Comparator.comparing((Member member) -> !member.statement().dependents.isEmpty())
+                Comparator.comparingInt((Member member) -> -member.passIndex())
+                    .thenComparing(member -> !member.statement().dependents.isEmpty())
                     .thenComparingDouble(Member::saving));
-    selected.ifPresent(member -> budget.chargeMember(member, OptionalDouble.empty()));
+    selected.ifPresent(member -> budget.chargeMember(member, /* holdsLayouts= */ true));
     return selected.map(Member::statement);
   }
 
   boolean hasWaitingMember() {
     return members.size() > getRunningCount();
-  }
-
-  private static OptionalDouble extrapolateBytes(QueryRunner queries, Member member) {
-    QueryId queryId = member.statement().queryId;
-    return queryId == null ? OptionalDouble.empty() : queries.extrapolateShuffledBytes(queryId);
   }
 
   private List<Member> listRunningMembers() {

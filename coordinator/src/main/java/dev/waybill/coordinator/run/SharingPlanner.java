@@ -8,6 +8,7 @@ import dev.waybill.sql.bucket.BucketDemand;
 import dev.waybill.sql.bucket.BucketOffer;
 import dev.waybill.sql.bucket.LayoutSelection;
 import dev.waybill.sql.bucket.LayoutSelector;
+import dev.waybill.sql.bucket.PassPlanner;
 import dev.waybill.sql.bucket.QueryDemands;
 import dev.waybill.sql.cost.ClusterShape;
 import java.util.HashMap;
@@ -138,7 +139,7 @@ final class SharingPlanner {
     PassSelection selection =
         PassSelection.assignStatements(
             Map.of(statement, query),
-            LayoutSelector.selectCachedLayouts(query.demands(), offers, settings, shape));
+            List.of(LayoutSelector.selectCachedLayouts(query.demands(), offers, settings, shape)));
     double maxSaving = query.demands().stream().mapToDouble(BucketDemand::saving).sum();
     return new Analysis(
         query,
@@ -148,15 +149,17 @@ final class SharingPlanner {
   }
 
   private void applySelection(PassSelection selection) {
-    for (BucketOffer offer : selection.layouts().listOffers()) {
+    for (LayoutSelection.Choice choice : selection.layouts().choices()) {
+      BucketOffer offer = choice.offer();
       if (run.pass.layouts.listOffers().stream()
           .noneMatch(known -> known.layout().equals(offer.layout()))) {
         LOGGER.info(
-            "Run {} shares the columns {} of {} by {}, and shuffles {} rows",
+            "Run {} shares the columns {} of {} by {}, in about {} bytes, and shuffles {} rows",
             run.logged.getId(),
             offer.layout().columns().stream().map(Field::name).toList(),
             offer.layout().tableUri(),
             offer.layout().getKeys().stream().map(Field::name).toList(),
+            (long) choice.bucketBytes(),
             FileGroup.sumRowCounts(offer.shuffledGroups()));
       }
     }
@@ -179,7 +182,15 @@ final class SharingPlanner {
     isSelecting = true;
     List<BucketOffer> offers = run.planner.offers.listOffers();
     ClusterShape shape = queries.getClusterShape();
-    LayoutSelection current = run.pass.layouts;
+    // An evicted layout is chosen again only if that is worth another fill.
+    LayoutSelection current =
+        run.pass.layouts.filterChoices(choice ->
+            run.pass.hasReader(choice.offer().layout())
+                || offers.stream()
+                    .anyMatch(offer ->
+                        offer.layout().equals(choice.offer().layout())
+                            && !offer.cachedGroupIds().isEmpty()));
+    double layoutCapacity = SharedPass.computeLayoutCapacity(queries);
     List<BucketDemand> allDemands =
         demands.values().stream().flatMap(query -> query.demands().stream()).toList();
     Consumer<PassSelection> onSelected =
@@ -193,7 +204,10 @@ final class SharingPlanner {
             () ->
                 PassSelection.assignStatements(
                     demands,
-                    LayoutSelector.selectLayouts(current, allDemands, offers, settings, shape)),
+                    PassPlanner.planPasses(
+                        LayoutSelector.selectLayouts(current, allDemands, offers, settings, shape),
+                        List.copyOf(demands.values()),
+                        layoutCapacity)),
             context.plannerPool()),
         onSelected,
         error -> {

@@ -11,6 +11,7 @@ import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.sql.bucket.BucketOffer;
 import dev.waybill.sql.bucket.LayoutSelector;
 import dev.waybill.sql.cost.ClusterShape;
+import dev.waybill.sql.rewrite.Lists;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,7 +154,11 @@ final class StatementPlanner {
       return startPlanning(
           statement,
           LayoutSelector.restrictPassOffers(
-              offers.listOffers(), statement.run.pass.layouts, queries.getClusterShape()));
+              Lists.filter(
+                  offers.listOffers(),
+                  offer -> statement.run.pass.allowsLayout(statement, offer.layout())),
+              statement.run.pass.layouts,
+              queries.getClusterShape()));
     }
     boolean usesBuckets =
         allowsBuckets()

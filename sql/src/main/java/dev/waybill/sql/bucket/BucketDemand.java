@@ -11,14 +11,12 @@ import java.util.Map;
  * @param candidateKeys the keys by which buckets would serve the query
  * @param estimates the estimate of each column of {@code request} in the whole table
  * @param saving the cost that reading buckets avoids
- * @param shuffledBytes the disk space of the avoided shuffle
  */
 public record BucketDemand(
     ScanRequest request,
     List<List<Field>> candidateKeys,
     Map<Field, ColumnEstimate> estimates,
-    double saving,
-    double shuffledBytes) {
+    double saving) {
   public boolean isServedBy(BucketOffer offer) {
     return candidateKeys.contains(offer.layout().getKeys()) && offer.canServe(request);
   }

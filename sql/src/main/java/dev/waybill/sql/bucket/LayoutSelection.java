@@ -1,12 +1,12 @@
 package dev.waybill.sql.bucket;
 
 import dev.waybill.plan.bucket.BucketLayout;
-import dev.waybill.sql.cost.ClusterShape;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The chosen layouts of a run. Sizes are estimates of disk space. */
@@ -40,8 +40,15 @@ public record LayoutSelection(List<Choice> choices) {
     return choices.stream().mapToDouble(Choice::bucketBytes).sum();
   }
 
-  /** Returns the fraction of the disks that the buckets occupy. */
-  public double computeDiskShare(ClusterShape shape) {
-    return sumBucketBytes() / (double) shape.cacheBytes();
+  /** Returns what {@code query} saves with these layouts. */
+  public double sumSavings(QueryDemands query) {
+    return query.demands().stream()
+        .filter(demand -> findOffer(demand).isPresent())
+        .mapToDouble(BucketDemand::saving)
+        .sum();
+  }
+
+  public LayoutSelection filterChoices(Predicate<Choice> filter) {
+    return new LayoutSelection(Lists.filter(choices, filter));
   }
 }

@@ -26,8 +26,10 @@ public final class LayoutSelector {
    */
   private static final int MAX_BUCKET_COUNT_RATIO = 16;
 
-  /** Leaves room for the shuffles of single queries. */
-  private static final double MAX_DISK_SHARE = 0.8;
+  /**
+   * The limit of one layout. Layouts that do not fit together take turns; see {@link PassPlanner}.
+   */
+  private static final double MAX_DISK_SHARE = 0.75;
 
   private static final double MAX_MISSING_SHARE = 0.25;
 
@@ -203,7 +205,7 @@ public final class LayoutSelector {
       List<LayoutSelection.Choice> choices =
           candidate.computeGain(costs) > 0 ? List.of(createChoice(candidate)) : List.of();
       if (!choices.isEmpty()
-          && selection.withChoices(choices).computeDiskShare(shape) <= MAX_DISK_SHARE) {
+          && choices.getFirst().bucketBytes() <= MAX_DISK_SHARE * (double) shape.cacheBytes()) {
         selection = selection.withChoices(choices);
         BucketOffer offer = choices.getFirst().offer();
         demandsByKey.forEach((tableKey, demands) -> {

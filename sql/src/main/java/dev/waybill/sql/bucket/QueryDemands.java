@@ -29,11 +29,9 @@ import org.jspecify.annotations.Nullable;
  * What the planning of a run needs to know about one query's plan.
  *
  * @param broadcastBytes the size of its broadcast hash tables on each worker
- * @param shuffledBytes the disk space of all its hash shuffles
  */
-public record QueryDemands(
-    List<BucketDemand> demands, double broadcastBytes, double shuffledBytes) {
-  public static final QueryDemands NONE = new QueryDemands(List.of(), 0, 0);
+public record QueryDemands(List<BucketDemand> demands, double broadcastBytes) {
+  public static final QueryDemands NONE = new QueryDemands(List.of(), 0);
 
   public static QueryDemands analyzePlan(
       QueryPlan plan,
@@ -49,7 +47,7 @@ public record QueryDemands(
     var costs = new BucketCosts(settings, shape);
     List<BucketDemand> demands = new ArrayList<>();
     double broadcastBytes = 0;
-    double shuffledBytes = 0;
+
     for (Stage stage : plan.stages()) {
       for (ShuffleRead read : stage.findNodes(ShuffleRead.class)) {
         if (read.mode() == ShuffleRead.Mode.BROADCAST) {
@@ -58,9 +56,6 @@ public record QueryDemands(
         }
       }
       if (stage.output() instanceof StageOutput.Hash hash) {
-        double stageBytes =
-            BucketCosts.estimateEncodedBytes(estimator.estimateNode(stage.root()).getByteCount());
-        shuffledBytes += stageBytes;
         for (Scan scan : Scan.findFileScans(stage.root())) {
           List<List<Field>> keys =
               findCandidateKeys(stage, scan, hash.keys(), estimator.estimateNode(scan), costs);
@@ -82,13 +77,12 @@ public record QueryDemands(
                     Lists.zipToMap(
                         scan.getFields(),
                         Lists.map(scan.outputs(), estimator.estimateNode(scan)::getColumn)),
-                    saving,
-                    stageBytes));
+                    saving));
           }
         }
       }
     }
-    return new QueryDemands(List.copyOf(demands), broadcastBytes, shuffledBytes);
+    return new QueryDemands(List.copyOf(demands), broadcastBytes);
   }
 
   /**

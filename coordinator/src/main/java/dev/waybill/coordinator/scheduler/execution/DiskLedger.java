@@ -39,7 +39,7 @@ public final class DiskLedger {
   private static final double USABLE_SHARE = 0.85;
 
   /** The rest is for the shuffles of the queries that read the layouts. */
-  public static final double MAX_LAYOUT_SHARE = 0.75;
+  private static final double MAX_LAYOUT_SHARE = 0.75;
 
   /** A query within this fraction of the space may overtake one that waits. */
   private static final int SMALL_QUERY_DIVISOR = 64;
@@ -49,6 +49,12 @@ public final class DiskLedger {
 
   /** An unmeasured stage reserves its input size, up to this fraction of the space. */
   private static final int UNMEASURED_STAGE_DIVISOR = 3;
+
+  /** So does an unmeasured task, up to this fraction of its slot's space. */
+  private static final int UNMEASURED_TASK_DIVISOR = 16;
+
+  /** The share of a worker's space that the outputs of tasks leave for their spills and errors. */
+  private static final double WORKER_MARGIN_SHARE = 0.05;
 
   private final SchedulerContext context;
   private final WorkerRegistry workers;
@@ -227,7 +233,9 @@ public final class DiskLedger {
     long maxUnmeasuredBytes =
         Math.max(0, getUsableBytes() - layouts.sumReservedBytes()) / UNMEASURED_STAGE_DIVISOR;
     long maxUnmeasuredTaskBytes =
-        capacityBytes / Math.max(1, workers.getClusterShape().slotCount()) / SMALL_QUERY_DIVISOR;
+        capacityBytes
+            / Math.max(1, workers.getClusterShape().slotCount())
+            / UNMEASURED_TASK_DIVISOR;
     Set<StageExecution> reservedStages = new HashSet<>();
     Set<StageExecution> unrestrictedStages = new HashSet<>();
     boolean hasFirstQuery = false;
@@ -283,7 +291,9 @@ public final class DiskLedger {
     DiskStatus previous = lastStatuses.put(disk.worker(), disk.status());
     if (previous != disk.status()) {
       launcher.disks.resetWorker(
-          disk.worker(), disk.getAvailableBytes(), launcher.getAttempts(disk.worker()).values());
+          disk.worker(),
+          disk.getAvailableBytes() - (long) (WORKER_MARGIN_SHARE * (double) disk.capacityBytes()),
+          launcher.getAttempts(disk.worker()).values());
       context.addToCounter(
           Metric.OFFLOADED_BYTES,
           previous == null

@@ -1,9 +1,9 @@
 package dev.waybill.coordinator.scheduler.execution;
 
+import dev.waybill.common.type.Field;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.InputTable;
-import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.worker.WorkerChannel;
@@ -36,9 +36,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The disk space of shared tables. Every layout that is logged as cached, or that a running query
- * reads, is pinned on the workers. A layout that a query reads is <em>reserved</em> at its final
- * size. The others are <em>idle</em>: they count as free space, and are evicted whole, least
- * recently used first, when that space is really needed.
+ * reads, is pinned on the workers. A layout that a query has yet to read is <em>reserved</em> at
+ * its final size. The others are <em>idle</em>: they count as free space, and are evicted whole,
+ * least recently used first, when that space is really needed.
  */
 final class LayoutReservations {
   private static final Logger LOGGER = LoggerFactory.getLogger(LayoutReservations.class);
@@ -74,8 +74,15 @@ final class LayoutReservations {
       Collection<QueryExecution> queries,
       Collection<StageExecution> stages,
       List<WorkerDisk> disks) {
+    Set<BucketLayout> previousLayouts = Set.copyOf(reservations.keySet());
     reservations.clear();
-    queries.forEach(query -> reserveLayouts(query.getPlan()));
+    queries.forEach(query ->
+        addReservations(query.listUnfinishedBucketSources(), query.getPlan(), reservations));
+    for (QueryExecution query : queries) {
+      if (query.getPlan().stages().getLast().stage().output() instanceof StageOutput.Cache wave) {
+        reservations.putIfAbsent(wave.layout(), new Reservation(new HashSet<>(), 0));
+      }
+    }
     cachedBytesByLayoutId.clear();
     for (WorkerDisk disk : disks) {
       disk.status()
@@ -97,6 +104,14 @@ final class LayoutReservations {
     reservations
         .keySet()
         .forEach(layout -> lastUseMillisByLayoutId.put(layout.id(), context.getTickMillis()));
+    idleLayouts.stream()
+        .filter(previousLayouts::contains)
+        .forEach(layout ->
+            LOGGER.info(
+                "No query reads the {} bytes of buckets of {} by {}",
+                getCachedBytes(layout),
+                layout.tableUri(),
+                Lists.map(layout.getKeys(), Field::name)));
     evictIdleLayout(idleLayouts, disks);
     pinLayouts(
         Stream.concat(reservations.keySet().stream(), idleLayouts.stream())
@@ -114,7 +129,7 @@ final class LayoutReservations {
   /** Returns by how much {@link #reserveLayouts} would raise {@link #sumReservedBytes}. */
   long computeAddedBytes(ExecutablePlan plan) {
     Map<BucketLayout, Reservation> added = new HashMap<>();
-    addReservations(plan, added);
+    addReservations(listSources(plan), plan, added);
     long byteCount = 0;
     for (Map.Entry<BucketLayout, Reservation> entry : added.entrySet()) {
       Reservation existing = reservations.get(entry.getKey());
@@ -128,25 +143,28 @@ final class LayoutReservations {
   }
 
   void reserveLayouts(ExecutablePlan plan) {
-    addReservations(plan, reservations);
+    addReservations(listSources(plan), plan, reservations);
   }
 
-  private void addReservations(ExecutablePlan plan, Map<BucketLayout, Reservation> target) {
-    for (PlannedStage stage : plan.stages()) {
-      for (BucketSource source : stage.bucketSources()) {
-        Set<String> cachedIds =
-            Set.copyOf(
-                context
-                    .state
-                    .getBuckets()
-                    .getCachedGroupIds(source.layout(), context.environment.buildId()));
-        target
-            .computeIfAbsent(
-                source.layout(),
-                layout -> new Reservation(new HashSet<>(), estimateRowBytes(layout, plan)))
-            .missingGroups()
-            .addAll(Lists.filter(source.groups(), group -> !cachedIds.contains(group.id())));
-      }
+  private static List<BucketSource> listSources(ExecutablePlan plan) {
+    return plan.stages().stream().flatMap(stage -> stage.bucketSources().stream()).toList();
+  }
+
+  private void addReservations(
+      List<BucketSource> sources, ExecutablePlan plan, Map<BucketLayout, Reservation> target) {
+    for (BucketSource source : sources) {
+      Set<String> cachedIds =
+          Set.copyOf(
+              context
+                  .state
+                  .getBuckets()
+                  .getCachedGroupIds(source.layout(), context.environment.buildId()));
+      target
+          .computeIfAbsent(
+              source.layout(),
+              layout -> new Reservation(new HashSet<>(), estimateRowBytes(layout, plan)))
+          .missingGroups()
+          .addAll(Lists.filter(source.groups(), group -> !cachedIds.contains(group.id())));
     }
   }
 

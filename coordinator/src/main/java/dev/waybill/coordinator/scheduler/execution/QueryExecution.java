@@ -19,8 +19,10 @@ import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.stage.ConsumingQuery;
 import dev.waybill.coordinator.scheduler.stage.StageConsumer;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
+import dev.waybill.coordinator.scheduler.stage.StageState;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.state.QueryRecords;
+import dev.waybill.plan.node.BucketSource;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.stage.StageStatistics;
 import dev.waybill.sql.cost.ClusterShape;
@@ -31,7 +33,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -154,8 +155,15 @@ public final class QueryExecution implements ConsumingQuery {
     return poolName;
   }
 
-  public OptionalDouble extrapolateShuffledBytes() {
-    return stages.extrapolateShuffledBytes();
+  /** Returns the buckets that the stages read which have not started or lack outputs. */
+  public List<BucketSource> listUnfinishedBucketSources() {
+    return plan.stages().stream()
+        .filter(planned -> {
+          StageExecution stage = stages.findStage(planned.getId());
+          return stage == null || stage.getState() == StageState.RUNNING;
+        })
+        .flatMap(planned -> planned.bucketSources().stream())
+        .toList();
   }
 
   @Override

@@ -21,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -69,23 +68,6 @@ final class QueryStages {
 
   StageExecution getStage(PlanStageId stageId) {
     return Objects.requireNonNull(findStage(stageId));
-  }
-
-  /**
-   * Returns the final size of the started shuffles, if every stage that reads a table has outputs.
-   */
-  OptionalDouble extrapolateShuffledBytes() {
-    double byteCount = 0;
-    for (PlannedStage planned : query.getPlan().stages()) {
-      StageExecution stage = findStage(planned.getId());
-      OptionalDouble stageBytes =
-          stage == null ? OptionalDouble.empty() : stage.counters.extrapolateOutputBytes();
-      if (stageBytes.isEmpty() && (planned.readsBuckets() || planned.scanLayout() != null)) {
-        return stageBytes;
-      }
-      byteCount += planned.writesResult() ? 0 : stageBytes.orElse(0);
-    }
-    return OptionalDouble.of(byteCount);
   }
 
   /** Starts {@code planned}, whose inputs are sealed. */

@@ -74,6 +74,7 @@ public final class StageScheduler {
     String id = IdDigests.deriveId(List.of("unlogged", context.allocateStageId().toString()));
     QueryExecution query = addQuery(new QueryId(id), plan);
     query.isLogged = false;
+    disks.requestLayoutRefresh();
     return query;
   }
 

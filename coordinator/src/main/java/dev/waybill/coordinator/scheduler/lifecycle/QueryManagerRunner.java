@@ -15,7 +15,6 @@ import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.sql.cost.ClusterShape;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -84,11 +83,16 @@ record QueryManagerRunner(
   }
 
   @Override
-  public OptionalDouble extrapolateShuffledBytes(QueryId queryId) {
+  public long getDiskCapacityBytes() {
+    return stages.disks.getCapacityBytes();
+  }
+
+  @Override
+  public boolean hasReadBuckets(QueryId queryId) {
     ActiveQuery query = queries.findQuery(queryId);
-    return query == null || query.execution == null
-        ? OptionalDouble.empty()
-        : query.execution.extrapolateShuffledBytes();
+    return query != null
+        && query.execution != null
+        && query.execution.listUnfinishedBucketSources().isEmpty();
   }
 
   @Override
