@@ -11,9 +11,14 @@ repairs three: the commit alone, with its plan, and with its submission. One rec
 |---|---|---|
 | Up to 12 adjacent records, releases after their run, both runs archived | 850 | 0 |
 | The same with immediate releases, and the second run unarchived | 954 | 0 |
+| The same, and the tables that the second night replaced are not yet deleted | 906 | 72 before the fix, 0 after |
 
-So the one reported failure of `neitherDropsNorRepeatsAReadableCommit`, on a commit that was discarded, is not reproduced. The enumeration
-found another defect: 51 repetitions took over 9 s, typically 45 s. The log had lost the `DROP` of a staging table whose files were
+The last row is the intermittent failure of `neitherDropsNorRepeatsAReadableCommit`. Waiting for an idle coordinator had hidden it, and I first
+concluded that it could not be reproduced. If the commit of a `CREATE` that reads its table was lost before the earlier version was deleted, the
+repair kept the new version under a recovered name, and the repetition was refused until the user swapped the tables. The earlier version is
+still current then, so the statement now runs again.
+
+The first row found another defect: 51 repetitions took over 9 s, typically 45 s. The log had lost the `DROP` of a staging table whose files were
 deleted, so the repair kept a table without metadata, and each statement that compared it retried ten times. The repair now restores such a `DROP`.
 
 `StoreCompatibilityTest` failed while JUnit deleted its directory. The probable cause, from reading: `CoordinatorServer.close` interrupted the planner

@@ -19,6 +19,7 @@ import dev.waybill.storage.store.BackgroundReads;
 import dev.waybill.storage.store.MountGuard;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.storage.store.StoreLink;
 import dev.waybill.storage.table.FileCatalog;
 import dev.waybill.storage.table.FileIndex;
 import java.net.InetSocketAddress;
@@ -154,6 +155,7 @@ public final class CoordinatorServer implements AutoCloseable {
         ;
         delayMillis = Math.min(2 * delayMillis, MAX_STORE_RETRY_MILLIS)) {
       try {
+        verifyStoreIsNotRenamed(store);
         ObjectStores.verifyConditionalWrites(store);
         FencedLog.checkFormatVersion(store);
         return initializeClusterId(store, newClusterId);
@@ -189,7 +191,15 @@ public final class CoordinatorServer implements AutoCloseable {
                 .exceptionally(_ -> Optional.empty()));
   }
 
+  private static void verifyStoreIsNotRenamed(ObjectStore store) {
+    Optional<String> message = new StoreLink(store, StoreKeys.CLUSTER_ID).describeRenamedStore();
+    if (message.isPresent()) {
+      throw new WaybillException(ErrorCode.STORE_UNAVAILABLE, message.get());
+    }
+  }
+
   private static String initializeClusterId(ObjectStore store, String newClusterId) {
+    verifyStoreIsNotRenamed(store);
     boolean _ = store.putIfAbsent(StoreKeys.CLUSTER_ID, newClusterId.getBytes(UTF_8));
     return new String(store.readObject(StoreKeys.CLUSTER_ID).orElseThrow(), UTF_8);
   }

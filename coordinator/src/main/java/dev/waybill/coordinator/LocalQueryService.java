@@ -1,5 +1,6 @@
 package dev.waybill.coordinator;
 
+import com.google.common.collect.Maps;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.Principal;
@@ -39,7 +40,6 @@ import dev.waybill.sql.frontend.StatementDescription;
 import dev.waybill.storage.store.BackgroundReads;
 import dev.waybill.storage.store.ObjectStore;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,7 +47,6 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.apache.iceberg.TableMetadata;
 
 /** Serves one principal from the scheduler of this process. */
@@ -273,9 +272,22 @@ final class LocalQueryService implements QueryService {
 
   @Override
   public Map<Metric, Long> getMetrics() {
-    return readIfLeading(Scheduler::getMetrics)
-        .orElseGet(() ->
-            Arrays.stream(Metric.values()).collect(Collectors.toMap(Function.identity(), _ -> 0L)));
+    return readIfLeading(Scheduler::getMetrics).orElseGet(this::readCountersOfUnavailableLeader);
+  }
+
+  /** A leader that refuses clients may keep its epoch, and then its counters continue. */
+  private Map<Metric, Long> readCountersOfUnavailableLeader() {
+    LeaderTerm term = leadership.findTerm();
+    Map<Metric, Long> values =
+        term == null || !term.isServing()
+            ? Map.of()
+            : term.callScheduler(
+                    scheduler -> CompletableFuture.completedFuture(scheduler.getMetrics()))
+                .exceptionally(_ -> Map.of())
+                .join();
+    return Maps.toMap(
+        List.of(Metric.values()),
+        metric -> metric.isCounter() ? values.getOrDefault(metric, 0L) : 0L);
   }
 
   @Override

@@ -98,6 +98,11 @@ public final class WorkerServer implements AutoCloseable {
     return shuffle.getStore().getIncarnation();
   }
 
+  /** Also follows the coordinator at {@code address} whenever it leads. */
+  public void addCoordinator(InetSocketAddress address) {
+    coordinator.addCoordinator(address);
+  }
+
   /** Completes at the first accepted registration. */
   public CompletableFuture<Void> getRegistration() {
     return coordinator.getRegistration();

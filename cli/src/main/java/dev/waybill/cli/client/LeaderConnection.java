@@ -22,6 +22,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +53,8 @@ public final class LeaderConnection {
           ErrorCode.STORE_UNAVAILABLE,
           ErrorCode.QUEUE_FULL);
 
-  private final List<URI> urls;
+  private final CopyOnWriteArrayList<URI> urls;
+  private final Supplier<List<URI>> urlFinder;
   private final String secret;
   private final @Nullable SSLSocketFactory socketFactory;
   private final Duration retryTimeout;
@@ -80,6 +83,7 @@ public final class LeaderConnection {
       List<URI> urls, String secret, @Nullable Path trustFile, Duration retryTimeout) {
     this(
         urls,
+        List::of,
         secret,
         retryTimeout,
         trustFile == null ? null : TlsFiles.createClientContext(trustFile).getSocketFactory());
@@ -87,10 +91,12 @@ public final class LeaderConnection {
 
   private LeaderConnection(
       List<URI> urls,
+      Supplier<List<URI>> urlFinder,
       String secret,
       Duration retryTimeout,
       @Nullable SSLSocketFactory socketFactory) {
-    this.urls = List.copyOf(urls);
+    this.urls = new CopyOnWriteArrayList<>(urls);
+    this.urlFinder = urlFinder;
     this.secret = secret;
     this.retryTimeout = retryTimeout;
     this.socketFactory = socketFactory;
@@ -98,7 +104,14 @@ public final class LeaderConnection {
 
   /** Returns a connection to {@code url} that shares the TLS context of this one. */
   public LeaderConnection withTarget(URI url, String credential) {
-    return new LeaderConnection(List.of(url), credential, retryTimeout, socketFactory);
+    return new LeaderConnection(List.of(url), List::of, credential, retryTimeout, socketFactory);
+  }
+
+  /**
+   * Returns a connection that adds the URLs of {@code finder} whenever no known one has answered.
+   */
+  public LeaderConnection withUrlFinder(Supplier<List<URI>> finder) {
+    return new LeaderConnection(urls, finder, secret, retryTimeout, socketFactory);
   }
 
   <T> T sendRequest(Request request, BodyReader<T> reader) {
@@ -180,6 +193,7 @@ public final class LeaderConnection {
       }
       leaderIndex.compareAndSet(urlIndex, (urlIndex + 1) % urls.size());
       if (attemptCount % urls.size() == 0) {
+        urls.addAllAbsent(urlFinder.get());
         LockSupport.parkNanos(RETRY_DELAY.toNanos());
       }
     }

@@ -43,6 +43,7 @@ public final class LocalCluster {
   private static final String COORDINATOR = "coordinator";
   private static final String WORKER = "worker";
   private static final String CONFIG_FILE = "cluster.json";
+  private static final String COORDINATORS_FILE = "coordinators.txt";
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(45);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
@@ -87,6 +88,9 @@ public final class LocalCluster {
         file ->
             Files.writeString(
                 LocalFiles.createPrivateFile(file), ApiJson.formatIndented(cluster.config) + "\n"));
+    LocalFiles.writeTextAtomically(
+        directory.resolve(COORDINATORS_FILE),
+        String.join("\n", cluster.listControlAddresses()) + "\n");
     Path defaultStore = directory.resolve(DEFAULT_STORE);
     if (Files.isDirectory(defaultStore) && config.storeUri().endsWith("/" + DEFAULT_STORE)) {
       LocalFiles.runAction("restrict", defaultStore, PrivateFiles::restrictDirectory);
@@ -121,7 +125,9 @@ public final class LocalCluster {
   }
 
   public WaybillClient createClient(Duration retryTimeout) {
-    return createClient(config.coordinatorPorts(), retryTimeout);
+    return new WaybillClient(
+        createConnection(config.coordinatorPorts(), retryTimeout)
+            .withUrlFinder(this::findCurrentUrls));
   }
 
   /** Starts only the coordinators, and waits until one leads. It then cannot run any statement. */
@@ -282,19 +288,29 @@ public final class LocalCluster {
 
   private Optional<ClusterStatus> requestStatus(CoordinatorPorts ports) {
     try {
-      return Optional.of(createClient(List.of(ports), Duration.ZERO).getClusterInfo().status());
+      return Optional.of(
+          new WaybillClient(createConnection(List.of(ports), Duration.ZERO))
+              .getClusterInfo()
+              .status());
     } catch (WaybillException _) {
       return Optional.empty();
     }
   }
 
-  private WaybillClient createClient(List<CoordinatorPorts> coordinators, Duration retryTimeout) {
-    return new WaybillClient(
-        new LeaderConnection(
-            coordinators.stream().map(LocalCluster::getUrl).toList(),
-            LocalFiles.readSecret(getClientSecretFile()),
-            null,
-            retryTimeout));
+  private LeaderConnection createConnection(
+      List<CoordinatorPorts> coordinators, Duration retryTimeout) {
+    return new LeaderConnection(
+        coordinators.stream().map(LocalCluster::getUrl).toList(),
+        LocalFiles.readSecret(getClientSecretFile()),
+        null,
+        retryTimeout);
+  }
+
+  /** Includes the coordinators that were added since this object was created. */
+  private List<URI> findCurrentUrls() {
+    return exists(directory)
+        ? open(directory).config.coordinatorPorts().stream().map(LocalCluster::getUrl).toList()
+        : List.of();
   }
 
   private void waitUntil(String state, Duration timeout, BooleanSupplier condition) {
@@ -365,9 +381,10 @@ public final class LocalCluster {
             "--directory=" + getWorkerDataDirectory(index),
             "--threads=" + shape.threadCount(),
             "--memory=" + shape.memoryBytes()));
-    config
-        .coordinatorPorts()
-        .forEach(ports -> arguments.add("--coordinator=127.0.0.1:" + ports.controlPort()));
+    listControlAddresses().forEach(address -> arguments.add("--coordinator=" + address));
+    if (!isTemporary) {
+      arguments.add("--coordinator-file=" + directory.resolve(COORDINATORS_FILE));
+    }
     config.dataRoots().stream()
         .filter(ObjectStores::isRemote)
         .forEach(root -> arguments.add("--preload=" + root));
@@ -375,6 +392,12 @@ public final class LocalCluster {
         CrashReporter.addWorkerOptions(JvmOptions.forWorker(shape), config.storeUri()),
         arguments,
         isTemporary);
+  }
+
+  private List<String> listControlAddresses() {
+    return config.coordinatorPorts().stream()
+        .map(ports -> "127.0.0.1:" + ports.controlPort())
+        .toList();
   }
 
   private List<String> createArguments(String role) {

@@ -9,6 +9,8 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.math.ContentDigest;
 import dev.waybill.protocol.StoreKeys;
 import dev.waybill.server.api.ApiJson;
+import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.storage.store.StoreLink;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +47,10 @@ record StoreMountRecord(Path store, Path file, Path mountTable) {
         Path.of("/proc/self/mountinfo"));
   }
 
-  /** Returns a message if the recorded mount is absent. A store below it may be a stale copy. */
+  /**
+   * Returns a message if the recorded mount is absent, or the store is renamed. A store below it
+   * may be a stale copy.
+   */
   Optional<String> describeMissingMount() {
     try {
       Content content =
@@ -53,7 +58,7 @@ record StoreMountRecord(Path store, Path file, Path mountTable) {
       // This access triggers an automount.
       boolean _ = Files.exists(store.resolve(StoreKeys.CLUSTER_ID));
       if (content == null || listMountPoints().contains(content.mountPoint())) {
-        return Optional.empty();
+        return openLink().describeRenamedStore();
       }
       return Optional.of(
           "The store %s was on %s, which is not mounted. Mount it, or delete %s to use another store at this path"
@@ -67,6 +72,7 @@ record StoreMountRecord(Path store, Path file, Path mountTable) {
 
   /** Records the mount of the initialized store. A host without a writable home has no record. */
   void saveMount() {
+    openLink().saveLink();
     try {
       Path realStore = store.toRealPath();
       Optional<String> mountPoint =
@@ -87,6 +93,10 @@ record StoreMountRecord(Path store, Path file, Path mountTable) {
           store,
           e.toString());
     }
+  }
+
+  private StoreLink openLink() {
+    return new StoreLink(ObjectStores.open(store.toString()), StoreKeys.CLUSTER_ID);
   }
 
   private List<String> listMountPoints() throws IOException {

@@ -41,6 +41,12 @@ public final class WorkerCommand implements Callable<Integer> {
   List<InetSocketAddress> coordinatorAddresses = new ArrayList<>();
 
   @Option(
+      names = "--coordinator-file",
+      paramLabel = "FILE",
+      description = "Further coordinators, one HOST:PORT per line. It is read every second")
+  @Nullable Path coordinatorFile;
+
+  @Option(
       names = "--directory",
       required = true,
       paramLabel = "DIRECTORY",
@@ -137,6 +143,9 @@ public final class WorkerCommand implements Callable<Integer> {
                     : null));
     if (options.temporaryClusterDirectory == null) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> drainAndClose(worker)));
+    }
+    if (coordinatorFile != null) {
+      CoordinatorFile.watchFile(coordinatorFile, worker::addCoordinator, worker.getRefusal());
     }
     throw new WaybillException(
         ErrorCode.INVALID_ARGUMENT,

@@ -187,6 +187,12 @@ final class RepetitionRules {
         || (hasOnlyRecoveredTable(attempted) && canRepeat(attempted))) {
       return repeatWrite(attempted);
     } else if (LogRepair.isRecoveredCreation(attempted) && target.lacksCreation(attempted)) {
+      if (record.getWrite().getKind() == TableWrite.Kind.MODIFY
+          && target.exists()
+          && !target.hasLaterWrite()) {
+        // The version that it read is still current.
+        return decideFirstWrite(attempt.hasRepeatedWrite() ? attempt.getRepeatedWrite() : null);
+      }
       return target.isRemovedByStatement() && !target.exists() && canRepeat(attempted)
           ? repeatWrite(attempted)
           : new Refuse(

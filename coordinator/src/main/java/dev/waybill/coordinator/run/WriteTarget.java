@@ -202,6 +202,10 @@ final class WriteTarget {
         .findFirst();
   }
 
+  boolean hasLaterWrite() {
+    return streamLaterWrites().findAny().isPresent();
+  }
+
   /** Returns whether a later committed modification has read this table. */
   boolean hasLaterRowChange() {
     return streamLaterWrites().anyMatch(WriteTarget::readsOwnTable);

@@ -50,6 +50,7 @@ public final class DurableState {
       Submission submission, @Nullable PlanRecord plan, Map<Integer, SealRecord> sealedStages) {}
 
   private static final int MAX_CLUSTER_EVENT_COUNT = 2000;
+  private static final int MAX_DELETED_TABLE_COUNT = 1000;
 
   private final WorkerDirectory directory;
   private final Map<QueryId, LoggedQuery> unfinishedQueries = new LinkedHashMap<>();
@@ -58,6 +59,7 @@ public final class DurableState {
 
   private final Set<QueryId> droppedTableQueryIds;
   private final Map<QueryId, CatalogEntry> droppedTables = new LinkedHashMap<>();
+  private final Queue<QueryId> deletedTableQueryIds = EvictingQueue.create(MAX_DELETED_TABLE_COUNT);
   private final Map<QueryId, CommitAttempt> commitAttempts = new LinkedHashMap<>();
   private final LoggedRuns runs = new LoggedRuns();
   private final LoggedBuckets buckets = new LoggedBuckets();
@@ -73,6 +75,9 @@ public final class DurableState {
     accessPolicy = new AccessPolicy(snapshot);
     auditLog = new AuditLog(snapshot);
     clusterEvents.addAll(snapshot.getClusterEventsList());
+    snapshot.getDeletedTableQueryIdsList().stream()
+        .map(QueryId::new)
+        .forEach(deletedTableQueryIds::add);
     directory =
         new WorkerDirectory(
             snapshot.getDirectoryVersion(),
@@ -209,6 +214,7 @@ public final class DurableState {
             .addAllClusterEvents(clusterEvents)
             .addAllCatalogEntries(catalog.entries().values())
             .addAllDroppedTables(droppedTables.values())
+            .addAllDeletedTableQueryIds(deletedTableQueryIds.stream().map(QueryId::value).toList())
             .addAllDroppedTableQueryIds(droppedTableQueryIds.stream().map(QueryId::value).toList());
     directory.getEntries().forEach(entry -> snapshot.addWorkers(encodeWorker(entry)));
     finishedQueries
@@ -310,6 +316,11 @@ public final class DurableState {
     return Collections.unmodifiableSet(droppedTableQueryIds);
   }
 
+  /** Returns the creators of the latest tables whose files were deleted after a durable release. */
+  public Collection<QueryId> getDeletedTableQueryIds() {
+    return Collections.unmodifiableCollection(deletedTableQueryIds);
+  }
+
   /** Returns the current or dropped table {@code name} that the query {@code queryId} created. */
   public CatalogEntry getTableVersion(String name, QueryId queryId) {
     CatalogEntry current = catalog.entries().get(name);
@@ -336,6 +347,7 @@ public final class DurableState {
   private void removeDroppedTable(QueryId queryId) {
     droppedTableQueryIds.remove(queryId);
     droppedTables.remove(queryId);
+    deletedTableQueryIds.add(queryId);
   }
 
   private static WorkerEntry decodeWorker(WorkerRecord worker) {

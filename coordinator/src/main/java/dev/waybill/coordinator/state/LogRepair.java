@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -167,7 +168,7 @@ public final class LogRepair {
           && record.hasQueryFinished()
           && !record.getQueryFinished().getIsDeleted()) {
         restoreBaseWrite(record.getQueryFinished().getCatalogChange());
-        commitSummary(record.getQueryFinished());
+        salvageSummary(record.getQueryFinished());
       } else if (!PROGRESS_RECORDS.contains(record.getBodyCase())) {
         state.applyRecord(record);
       }
@@ -175,6 +176,21 @@ public final class LogRepair {
       findings.add(
           "A record of type %s is skipped, because it depends on a lost one: %s"
               .formatted(record.getBodyCase(), e.getMessage()));
+    }
+  }
+
+  /** A view has no files to restore it from, so its run must repeat the CREATE and the RENAME. */
+  private void salvageSummary(QuerySummary summary) {
+    CatalogChange change = summary.getCatalogChange();
+    if (change.getIsView()
+        && !change.getSourceName().isEmpty()
+        && state.getCatalog().findEntryCreatedBy(new QueryId(change.getBaseQueryId())).isEmpty()) {
+      findings.add(
+          "%s renamed a view whose definition is lost, and fails. Repeat its run, or create %s again"
+              .formatted(describeQuery(summary.getSubmission()), change.getName()));
+      commitFailure(summary.getSubmission());
+    } else {
+      commitSummary(summary);
     }
   }
 
@@ -356,26 +372,38 @@ public final class LogRepair {
 
   /** A successful write whose input has since changed cannot repeat, so its files are kept. */
   private void restoreModification(UnresolvedQueries.Query query) {
-    CatalogEntry entry = state.getCatalog().entries().get(query.submission().getWrite().getName());
-    if (entry != null
-        && query.hasSucceeded()
-        && query.inputNames().stream().anyMatch(this::isChanged)
-        && !hasPrecedingReader(query.submission())) {
-      tables
-          .findWrittenState(entry, query.submission().getQueryId())
-          .ifPresent(written ->
-              applyVersion("-- The lost modifications of " + entry.getName(), entry, written));
+    if (query.inputNames().stream().anyMatch(this::isChanged)
+        && isRestorable(query, new HashSet<>())) {
+      String name = query.submission().getWrite().getName();
+      CatalogEntry entry = Objects.requireNonNull(state.getCatalog().entries().get(name));
+      applyVersion(
+          "-- The lost modifications of " + name, entry, findWrittenState(query).orElseThrow());
     }
   }
 
-  /** Returns whether another lost write may need the version that precedes {@code write}. */
-  private boolean hasPrecedingReader(Submission write) {
-    return unresolvedQueries.values().stream()
-        .filter(query -> query.inputNames().contains(write.getWrite().getName()))
-        .map(UnresolvedQueries.Query::submission)
-        .anyMatch(reader ->
-            !reader.getSubmissionId().equals(write.getSubmissionId())
-                || reader.getStatementIndex() < write.getStatementIndex());
+  /**
+   * A lost write that precedes {@code query} in its run and reads its table can then no longer
+   * repeat, so it must be restorable too.
+   */
+  private boolean isRestorable(UnresolvedQueries.Query query, Set<String> visitedIds) {
+    Submission write = query.submission();
+    if (!visitedIds.add(write.getQueryId())) {
+      return true;
+    }
+    return findWrittenState(query).isPresent()
+        && unresolvedQueries.values().stream()
+            .filter(reader -> reader.inputNames().contains(write.getWrite().getName()))
+            .allMatch(reader ->
+                reader.submission().getSubmissionId().equals(write.getSubmissionId())
+                    && (reader.submission().getStatementIndex() >= write.getStatementIndex()
+                        || isRestorable(reader, visitedIds)));
+  }
+
+  private Optional<TableState> findWrittenState(UnresolvedQueries.Query query) {
+    return Optional.ofNullable(
+            state.getCatalog().entries().get(query.submission().getWrite().getName()))
+        .filter(_ -> query.hasSucceeded())
+        .flatMap(entry -> tables.findWrittenState(entry, query.submission().getQueryId()));
   }
 
   private boolean isChanged(String name) {

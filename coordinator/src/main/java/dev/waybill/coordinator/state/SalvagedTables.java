@@ -136,19 +136,20 @@ record SalvagedTables(ObjectStore store) {
 
   /**
    * Returns the version after {@code entry} that the successful {@code writeId} committed, or empty
-   * if it added no rows or several of its attempts have left one.
+   * if it added no rows. An attempt follows only a failed one, so that is the last complete
+   * version.
    */
   Optional<TableState> findWrittenState(CatalogEntry entry, String writeId) {
-    List<TableState> states =
-        streamVersions(entry.getQueryId())
-            .filter(version -> version.getLastWrite().getQueryId().equals(writeId))
-            .filter(version -> version.isAfter(entry.getState()) && version.addsRows())
-            .map(version -> describeState(version.path(), version.metadata()))
-            .toList();
-    if (states.stream().map(TableState::getSnapshotId).distinct().count() > 1) {
-      return Optional.empty();
-    }
-    return states.stream()
+    return streamVersions(entry.getQueryId())
+        .filter(version -> version.getLastWrite().getQueryId().equals(writeId))
+        .filter(version -> version.isAfter(entry.getState()) && version.addsRows())
+        .sorted(
+            Comparator.<Version>comparingLong(
+                    version -> version.metadata().currentSnapshot().sequenceNumber())
+                .thenComparingLong(
+                    version -> version.metadata().currentSnapshot().timestampMillis())
+                .reversed())
+        .map(version -> describeState(version.path(), version.metadata()))
         .filter(state -> countMissingSnapshots(entry.toBuilder().setState(state).build()) == 0)
         .findFirst()
         .map(state -> describeSuccessor(entry, state));

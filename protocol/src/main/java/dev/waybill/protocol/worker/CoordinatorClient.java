@@ -8,7 +8,9 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +30,8 @@ public final class CoordinatorClient implements AutoCloseable {
   private final ExecutorService storeThread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store-check").daemon().factory());
   private final WorkerSession session;
-  private final List<ControlConnector> connectors;
+  private final TransportSecurity security;
+  private final Map<InetSocketAddress, ControlConnector> connectors = new ConcurrentHashMap<>();
 
   /** Starts connecting, and follows the leader until closed. */
   public CoordinatorClient(
@@ -36,18 +39,25 @@ public final class CoordinatorClient implements AutoCloseable {
       TransportSecurity security,
       WorkerProperties properties,
       WorkerBackend backend) {
-    session =
-        new WorkerSession(properties, backend, eventLoop, storeThread, coordinatorAddresses.size());
-    connectors =
-        coordinatorAddresses.stream()
-            .map(address -> new ControlConnector(eventLoop, address, security, session))
-            .toList();
+    this.security = security;
+    session = new WorkerSession(properties, backend, eventLoop, storeThread, 0);
+    coordinatorAddresses.forEach(this::addCoordinator);
     var _ =
         eventLoop.scheduleWithFixedDelay(
             session::sendHeartbeat,
             0,
             WorkerSession.HEARTBEAT_INTERVAL_MILLIS,
             TimeUnit.MILLISECONDS);
+  }
+
+  /** Keeps a connection to {@code address} open, unless this client already does. */
+  public void addCoordinator(InetSocketAddress address) {
+    connectors.computeIfAbsent(
+        address,
+        _ -> {
+          eventLoop.execute(session::addCoordinator);
+          return new ControlConnector(eventLoop, address, security, session);
+        });
   }
 
   /** Completes at the first accepted registration. */
@@ -69,7 +79,7 @@ public final class CoordinatorClient implements AutoCloseable {
   @Override
   public void close() {
     if (!eventLoop.isShuttingDown()) {
-      connectors.forEach(ControlConnector::close);
+      connectors.values().forEach(ControlConnector::close);
       eventLoop.parent().shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
       storeThread.shutdownNow();
     }

@@ -82,7 +82,6 @@ public final class WorkerSession implements ConnectionListener {
   private final WorkerBackend backend;
   private final Executor controlThread;
   private final Executor storeThread;
-  private final int coordinatorCount;
   private final Map<Connection, CompletableFuture<StoreCheck>> pendingChecks = new HashMap<>();
   private final MetadataCache metadata = new MetadataCache();
   private final Set<StageId> heldStageIds = new LinkedHashSet<>();
@@ -91,6 +90,7 @@ public final class WorkerSession implements ConnectionListener {
   private final CompletableFuture<Void> drainCompletion = new CompletableFuture<>();
   private @Nullable LeaderConnection leader;
   private @Nullable TaskCommandHandler taskCommands;
+  private int coordinatorCount;
   private long highestEpoch;
   private int workerId;
   private @Nullable StoreCheck passedCheck;
@@ -116,6 +116,10 @@ public final class WorkerSession implements ConnectionListener {
     this.properties = properties;
     this.backend = backend;
     this.controlThread = controlThread;
+  }
+
+  void addCoordinator() {
+    coordinatorCount++;
   }
 
   public CompletableFuture<Void> getRegistration() {

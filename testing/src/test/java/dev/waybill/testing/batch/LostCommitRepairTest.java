@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repairs a log that has lost a commit which later commits follow. */
 class LostCommitRepairTest extends RepairFixture {
@@ -65,6 +66,23 @@ class LostCommitRepairTest extends RepairFixture {
           assertThat(runKeepingWrites("monday", "load: " + script).state())
               .isEqualTo(QueryState.SUCCEEDED);
           assertThat(readRows("FROM history ORDER BY v")).isEqualTo(expectedRows);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "CREATE VIEW fresh AS SELECT 0 AS v"})
+  void publishesAViewWhoseCreationIsLostBeforeItsRename(String earlierSql) {
+    String script =
+        "load: CREATE OR REPLACE VIEW fresh AS SELECT 1 AS v; ALTER VIEW fresh RENAME TO published";
+    executeSql(earlierSql);
+    RunInfo run = runForDay("monday", 1, script);
+    stopAndRecordLog();
+
+    verifyRepairs(
+        selectCommits(run.statements().subList(0, 1)),
+        _ -> {
+          assertThat(runKeepingWrites("monday", script).state()).isEqualTo(QueryState.SUCCEEDED);
+          assertThat(readRows("FROM published")).isEqualTo("[[1]]");
         });
   }
 

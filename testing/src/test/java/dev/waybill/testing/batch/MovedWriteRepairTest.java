@@ -2,9 +2,12 @@ package dev.waybill.testing.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
-import dev.waybill.testing.ExpectedFailure;
+import dev.waybill.storage.store.ObjectInfo;
+import dev.waybill.storage.store.ObjectStore;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,10 +66,33 @@ class MovedWriteRepairTest extends RepairFixture {
     verifyRepairs(
         selectCommits(run.statements().subList(0, 2)),
         _ -> {
-          runKeepingWrites("monday", script);
-
-          ExpectedFailure.verifyOutcome(
-              readRows("FROM history ORDER BY v"), "[[0], [42]]", "[[0]]");
+          assertThat(runKeepingWrites("monday", script).state()).isEqualTo(QueryState.SUCCEEDED);
+          assertThat(readRows("FROM history ORDER BY v")).isEqualTo("[[0], [42]]");
+          assertThat(readRows("FROM copied")).isEqualTo("[[0]]");
         });
+  }
+
+  @Test
+  void keepsMovedRowsIfAnEarlierAttemptLeftMetadata() {
+    String script = "load: INSERT INTO history FROM inbox; DROP TABLE inbox";
+    QueryId tableId = service.listQueries().getFirst().queryId();
+    executeSql("CREATE TABLE inbox AS SELECT 42 AS v");
+    RunInfo run = runForDay("monday", 1, script);
+    stopAndRecordLog();
+    ObjectStore store = openStore();
+    for (ObjectInfo object : store.listObjects("results/" + tableId + "/metadata")) {
+      String json =
+          new String(store.readObject(object.key()).orElseThrow(), StandardCharsets.UTF_8);
+      if (object.key().endsWith("metadata.json") && json.contains("monday/load")) {
+        String snapshotId = json.replaceFirst(".*\"current-snapshot-id\":(\\d+).*", "$1");
+        store.putObject(
+            object.key().replace(".metadata", "-attempt.metadata"),
+            json.replace(snapshotId, "7").getBytes(StandardCharsets.UTF_8));
+      }
+    }
+
+    verifyRepairs(
+        selectCommits(run.statements().subList(0, 1)),
+        _ -> assertThat(readRows("FROM history ORDER BY v")).isEqualTo("[[0], [42]]"));
   }
 }

@@ -2,17 +2,22 @@ package dev.waybill.testing.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
+import dev.waybill.coordinator.query.StatementInfo;
+import dev.waybill.testing.TestFiles;
 import dev.waybill.testing.TestRuns;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,7 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * range instead of a fixed sample.
  */
 class PipelineRepairTest extends RepairFixture {
-  private static final int CASE_COUNT = Integer.getInteger("repair.cases", 6);
+  private static final int CASE_COUNT = Integer.getInteger("repair.cases", 4);
   private static final int MAX_LOST_COUNT = 12;
   private static final String[] NIGHT = {
     "a: CREATE TABLE IF NOT EXISTS orders (day INTEGER, v INTEGER)",
@@ -36,17 +41,32 @@ class PipelineRepairTest extends RepairFixture {
     "e: CREATE TABLE staging AS SELECT CAST(:day AS INTEGER) AS v; INSERT INTO days FROM staging; DROP TABLE staging"
   };
 
-  /** {@code isArchived} tells whether the leader had the time to archive the second night. */
+  /**
+   * Unless {@code isCleanedUp}, the leader has yet to archive the second night, and to delete the
+   * tables that it replaced.
+   */
   @ParameterizedTest
-  @CsvSource({"false, true", "true, false"})
+  @CsvSource({"false, true", "true, true", "true, false"})
   @Timeout(3600)
-  void neitherDropsNorRepeatsAReadableCommit(boolean releasesEarly, boolean isArchived) {
+  void neitherDropsNorRepeatsAReadableCommit(boolean releasesEarly, boolean isCleanedUp) {
     executeSql("CREATE TABLE days (v INTEGER)");
-    List<RunInfo> nights = List.of(runForDay("night-1", 1, NIGHT), runForDay("night-2", 2, NIGHT));
+    RunInfo firstNight = runForDay("night-1", 1, NIGHT);
+    cluster.awaitIdle();
+    Path firstResults = directory.resolve("first-results");
+    TestFiles.copyDirectory(getStoreDirectory().resolve("results"), firstResults);
+    List<RunInfo> nights = List.of(firstNight, runForDay("night-2", 2, NIGHT));
     assertThat(nights).allMatch(night -> night.state() == QueryState.SUCCEEDED);
     String expectedRows = readTables();
     stopAndRecordLog(releasesEarly);
-    if (!isArchived) {
+    if (!isCleanedUp) {
+      for (StatementInfo creation : firstNight.statements()) {
+        if (Set.of("c", "d#1").contains(creation.name())) {
+          Path table = getStoreDirectory().resolve("results/" + creation.queryId());
+          LocalFiles.deleteRecursively(table);
+          TestFiles.copyDirectory(firstResults.resolve(creation.queryId().value()), table);
+          log.removeRelease(creation.queryId());
+        }
+      }
       log.removeArchivedRun(openStore(), nights.getLast().submissionId());
     }
     int endIndex =

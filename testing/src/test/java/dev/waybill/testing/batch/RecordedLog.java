@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * The records of an idle cluster's log. Timing decides which records share an entry, and when
  * background work is logged. This class removes both dependencies: each background record follows
  * the run that caused it, and {@link #writeLog} ends an entry exactly where a loss starts or ends.
+ * The periodic measurements of runs are omitted.
  */
 final class RecordedLog {
   /** The first record of a query that is lost together with its commit. */
@@ -44,7 +45,10 @@ final class RecordedLog {
     assertThat(log.getSnapshot()).as("the snapshot of the recorded log").isEmpty();
     DurableState state = DurableState.replayLog(new byte[0], List.of());
     List<LogRecord> stored =
-        log.getRecordsBeforeLoss().stream().map(RecordedLog::parseRecord).toList();
+        log.getRecordsBeforeLoss().stream()
+            .map(RecordedLog::parseRecord)
+            .filter(record -> !record.hasRunMeasured())
+            .toList();
     List<LogRecord> background =
         new ArrayList<>(stored.stream().filter(RecordedLog::isBackground).toList());
     for (LogRecord record : Iterables.filter(stored, record -> !isBackground(record))) {
@@ -77,6 +81,11 @@ final class RecordedLog {
         .map(ObjectInfo::key)
         .filter(key -> key.endsWith(submissionId.value()))
         .forEach(store::deleteObject);
+  }
+
+  /** Makes this log that of a leader that has yet to release the table of {@code tableId}. */
+  void removeRelease(QueryId tableId) {
+    records.removeIf(record -> removesTable(record, tableId));
   }
 
   List<LogRecord> getRecords() {

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.opentest4j.TestAbortedException;
 
 /** Records a history once, and repairs one copy of its store for each set of lost records. */
 abstract class RepairFixture extends RunFixture {
@@ -81,8 +80,6 @@ abstract class RepairFixture extends RunFixture {
       log.writeLog(openStore(), lostIndexes);
       try {
         action.run();
-      } catch (TestAbortedException e) {
-        throw e;
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError(
             "After the loss of %s %s: %s"

@@ -2,13 +2,16 @@ package dev.waybill.testing.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.testing.TestFiles;
 import dev.waybill.testing.batch.RecordedLog.Extent;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +69,26 @@ class ReplacedTableRepairTest extends RepairFixture {
 
     verifyRepairs(
         selectCommits(run.statements()), _ -> assertThat(countHistoryRows()).isEqualTo(3L));
+  }
+
+  @Test
+  void repeatsALostRewriteWhoseEarlierVersionIsNotYetDeleted() {
+    QueryId replacedId = runForDay("sunday", 1, APPEND).statements().getFirst().queryId();
+    cluster.awaitIdle();
+    Path table = getStoreDirectory().resolve("results/" + replacedId);
+    TestFiles.copyDirectory(table, directory.resolve("replaced"));
+    RunInfo run = runForDay("monday", 1, APPEND);
+    stopAndRecordLog();
+    LocalFiles.deleteRecursively(table);
+    TestFiles.copyDirectory(directory.resolve("replaced"), table);
+    log.removeRelease(replacedId);
+
+    verifyRepairs(
+        selectCommits(run.statements()),
+        _ -> {
+          assertThat(repeatKeepingWrites(APPEND)).containsExactly("append executed");
+          assertThat(countHistoryRows()).isEqualTo(3L);
+        });
   }
 
   @ParameterizedTest

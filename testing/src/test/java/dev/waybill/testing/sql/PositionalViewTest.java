@@ -96,12 +96,13 @@ class PositionalViewTest {
         "VARCHAR");
   }
 
-  @Test
-  void followsAColumnAfterAStructThatGainedAField() {
-    ExpectedFailure.verifyOutcome(
-        resolveColumnType("SELECT * FROM (SELECT s.*, day FROM nested) AS v(a,b)").toString(),
-        "DATE",
-        "VARCHAR");
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT s.*, day FROM nested", "FROM (SELECT s.*, day FROM nested)"})
+  void refusesAColumnAfterAStructThatCanHaveGainedAField(String query) {
+    assertThatThrownBy(() -> resolveColumnType("SELECT * FROM (%s) AS v(a,b)".formatted(query)))
+        .hasMessageContainingAll("the field note was added", "create the view again");
+    assertThat(resolveColumnType("SELECT * FROM (%s) AS v(a,c,b)".formatted(query)))
+        .isEqualTo(Type.DATE);
   }
 
   private static Type resolveColumnType(String storedText) {

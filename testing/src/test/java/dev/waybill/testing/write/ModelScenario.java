@@ -217,7 +217,7 @@ final class ModelScenario {
           .isTrue();
       checkRefusals(outcomes);
     }
-    checkNamedFiles(outcomes, options);
+    checkNamedFiles(outcomes, options, fault);
     outcomes.forEach((index, outcome) -> {
       if (outcome.error() == null) {
         recordSuccess(index, outcome, indexes, options);
@@ -234,7 +234,8 @@ final class ModelScenario {
     return isSuccess;
   }
 
-  private void checkNamedFiles(Map<Integer, StatementInfo> outcomes, Repetition options) {
+  private void checkNamedFiles(
+      Map<Integer, StatementInfo> outcomes, Repetition options, Fault fault) {
     List<List<Integer>> namedFiles =
         outcomes.keySet().stream()
             .collect(Collectors.groupingBy(index -> statements.get(index).fileIndex()))
@@ -243,7 +244,9 @@ final class ModelScenario {
             .filter(
                 file -> file.stream().map(this::getName).anyMatch(options.rerunNames()::contains))
             .toList();
-    model.startSubmission(namedFiles.stream().flatMap(List::stream).collect(Collectors.toSet()));
+    model.startSubmission(
+        namedFiles.stream().flatMap(List::stream).collect(Collectors.toSet()),
+        fault == Fault.MISSING_FEED);
     for (List<Integer> file : namedFiles) {
       if (file.stream().allMatch(index -> outcomes.get(index).error() == null)) {
         model.checkNamedFile(file, Maps.filterValues(outcomes, StatementInfo::isReused).keySet());

@@ -60,6 +60,9 @@ final class RepetitionModel {
   /** The statements of the files that the current submission names. */
   private Set<Integer> namedIndexes = Set.of();
 
+  /** Whether the current submission cannot compare a feed, which then repeats no write. */
+  private boolean hasMissingFeed;
+
   private int sequence;
   private boolean hasForcedWrite;
 
@@ -121,7 +124,8 @@ final class RepetitionModel {
     }
   }
 
-  void startSubmission(Set<Integer> newNamedIndexes) {
+  void startSubmission(Set<Integer> newNamedIndexes, boolean lacksFeed) {
+    hasMissingFeed = lacksFeed;
     namedIndexes = newNamedIndexes;
   }
 
@@ -210,7 +214,7 @@ final class RepetitionModel {
                 .filter(input -> input.creation.equals(commit.input.creation))
                 .filter(input -> !Set.copyOf(input.rows).equals(Set.copyOf(commit.input.rows)))
                 .isPresent();
-    boolean acceptsChange = keepsWrites && !namedIndexes.contains(index);
+    boolean acceptsChange = keepsWrites && (hasMissingFeed || !namedIndexes.contains(index));
     assertThat(
             !acceptsChange && (hasChangedRows || !commit.statement.equals(statements.get(index))))
         .as("statement %d was reused without --keep-writes, but has changed", index)

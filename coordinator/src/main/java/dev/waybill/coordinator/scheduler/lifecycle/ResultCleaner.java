@@ -59,6 +59,9 @@ public final class ResultCleaner {
   private final Map<QueryId, CompletableFuture<Void>> deletions = new HashMap<>();
   private final Set<QueryId> releasedTableQueryIds = new HashSet<>();
 
+  /** The deleted tables that a sweep has selected. Later ones find them only in rotation. */
+  private final Set<QueryId> sweptTableQueryIds = new HashSet<>();
+
   /** The deleted queries whose files may still exist. */
   private final Set<QueryId> deletingQueryIds = new HashSet<>();
 
@@ -112,6 +115,10 @@ public final class ResultCleaner {
     }
     QueryId queryId = QueryRecords.getQueryId(summary);
     var _ = deleteExcludedFiles(summary, 0);
+    scheduleSecondCleanup(queryId);
+  }
+
+  private void scheduleSecondCleanup(QueryId queryId) {
     delayedCleanups.add(
         new Cleanup(
             () -> cleanQuery(queryId, 0, () -> {}),
@@ -241,6 +248,7 @@ public final class ResultCleaner {
         _ -> {
           releasedTableQueryIds.remove(queryId);
           context.appendRecord(LogRecord.newBuilder().setDeletedTableQueryId(queryId.value()));
+          scheduleSecondCleanup(queryId);
         },
         onFailure);
   }
@@ -264,6 +272,12 @@ public final class ResultCleaner {
             .collect(Collectors.toCollection(LinkedHashSet::new));
     endMillisByDeletedId.values().removeIf(endMillis -> endMillis < recentMillis);
     listedIds.stream().filter(endMillisByDeletedId::containsKey).forEach(queryIds::add);
+    // The store may apply a retried upload after the deletion of its table.
+    context.state.getDeletedTableQueryIds().stream()
+        .filter(listed::contains)
+        .filter(sweptTableQueryIds::add)
+        .forEach(queryIds::add);
+    sweptTableQueryIds.retainAll(Set.copyOf(context.state.getDeletedTableQueryIds()));
     queryIds.addAll(sweepCursor.selectNextBatch(listedIds));
     return queryIds;
   }
@@ -333,6 +347,7 @@ public final class ResultCleaner {
             && !summary.hasResult()
             && (summary.getHasTableFiles()
                 || context.state.getDroppedTableQueryIds().contains(queryId));
+    boolean isTableDeleted = context.state.getDeletedTableQueryIds().contains(queryId);
     boolean isExternal = !summary.getWriteDirectories().getExternalTableName().isEmpty();
     if (isExternal) {
       cleanExternalTable(summary);
@@ -343,6 +358,8 @@ public final class ResultCleaner {
         () -> {
           if (table.isPresent()) {
             context.environment.archive().deleteExcludedFiles(summary, table.get().getTable());
+          } else if (isTableDeleted) {
+            context.environment.archive().deleteTableFiles(queryId, summary.getResult());
           } else if (!awaitsRelease) {
             context.environment.archive().deleteExcludedFiles(summary);
           }

@@ -1,6 +1,10 @@
 package dev.waybill.sql.frontend.binder;
 
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.CoreFunction;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.DerivedTableContext;
@@ -12,8 +16,10 @@ import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.storage.table.TableSchema;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -73,9 +79,12 @@ final class PositionalViews {
     return SqlException.attachPosition(syntax, () -> source.withNames("v", names));
   }
 
-  /** Returns the last stored column of each table, if {@code source} has a column after it. */
+  /**
+   * Returns the last stored column of each table and the last field of each struct, if {@code
+   * source} has a column after it.
+   */
   private static List<String> findInsertedColumns(Relation source, BindingState state) {
-    IdentityHashMap<Column, String> namesByLastColumn = new IdentityHashMap<>();
+    IdentityHashMap<Expression, String> namesByLastColumn = new IdentityHashMap<>();
     for (Scan scan : source.plan().findNodes(Scan.class)) {
       TableSchema schema =
           Objects.requireNonNull(state.getScannedTables().get(scan.tableName())).schema();
@@ -88,14 +97,30 @@ final class PositionalViews {
                   scan.outputs().get(index),
                   scan.tableName() + "." + schema.getField(index).name()));
     }
+    Map<Expression, Expression> definitions = new HashMap<>();
+    for (Project project : source.plan().findNodes(Project.class)) {
+      definitions.putAll(Lists.zipToMap(project.outputs(), project.expressions()));
+    }
     return Lists.filter(source.columns(), NamedColumn::isReadable).reversed().stream()
         .skip(1)
         .map(NamedColumn::getValue)
-        .filter(Column.class::isInstance)
-        .map(value -> namesByLastColumn.get(state.getLineage().findOrigin((Column) value)))
+        .map(
+            value -> value instanceof Column column ? state.getLineage().findOrigin(column) : value)
+        .map(value ->
+            findLastFieldName(definitions.getOrDefault(value, value))
+                .orElse(namesByLastColumn.get(value)))
         .filter(Objects::nonNull)
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /** Returns nothing unless {@code value} is the last of several fields of a struct. */
+  private static Optional<String> findLastFieldName(Expression value) {
+    return Optional.of(value)
+        .filter(_ -> Expressions.isCall(value, CoreFunction.STRUCT_FIELD))
+        .map(call -> NestedValueBinder.listFields(call.arguments().getFirst()))
+        .filter(fields -> fields.size() > 1 && fields.getLast().getValue().equals(value))
+        .map(fields -> "the field " + fields.getLast().name());
   }
 }

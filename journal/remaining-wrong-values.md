@@ -1,0 +1,35 @@
+# The wrong values that remain, and why
+
+A case has no fix if two histories that require different answers give the server the same inputs. Refusing both is possible,
+but then refuses the ordinary one, which the second column names.
+
+| Known issue | The ordinary case with equal inputs | Details |
+|---|---|---|
+| A first start on an empty mount point, which no worker reveals | The first start of a cluster. Only an explicit initialization command would separate them, and every documented deployment would then fail to start | [Record of the mount](bug-coordinator-restarts-before-mount.md) |
+| JDBC numbers | `setDouble(0.1)`, `setInt(2)`. The driver has converted the value before it sends it | [Converters](bug-jdbc-parameters-change-silently.md) |
+| An empty JDBC batch | A second batch with an equal row | [Requests](bug-jdbc-empty-batch-repeats-row.md) |
+| An earlier release's view over a replaced source | A view that was created after the replacement. Its text has no source columns. Recording them at the upgrade would cover only later replacements | [Column lists](bug-view-column-list-shifts-after-add-columns.md) |
+| An expired append of `9b8502f` | A new run id. The tombstone has no run key | [Tombstone](bug-expired-version-1-append-repeats.md) |
+| A dropped fence table | A valid request for the new table. The catalog, not Waybill, applies the delayed request | [Tombstones](bug-dropped-tombstone-admits-a-delayed-rename.md) |
+| A lost run id after a restore | A new run id. Neither the store nor the table has the lost ones, so whatever event lets new ids write again admits them too. That event is now any write; a stricter one would only delay it | [History gaps](bug-idle-backup-repeats-later-runs.md) |
+| A restored `CREATE` of a dropped REST table | The same statement after a failover | [Rejected designs](bug-restore-recreates-dropped-table.md) |
+
+One is narrowed, but not shown to be impossible. `repair` restores a write whose source is gone from its files, now also if it had
+several attempts, or if the lost writes that read the table before it can be restored too. If such a reader cannot, as when it only deleted rows,
+the table must have the earlier version for the reader and the later one for the write. The repair keeps the earlier one, and reports the write as
+lost. A fix would need a repeated statement that reads a version which no record names.
+
+## Fixed
+
+- **A coordinator that restarted while its directory store was renamed** created a new cluster and acknowledged writes. The record of the mount
+  did not apply, because the mount was present. Recording the cluster id had been rejected, because it refuses a store that was deleted on purpose.
+  A hard link to `cluster-id` separates the two: after a deletion its link count is 1. Cost: one hidden file beside the store. A store that is
+  copied to another file system and then deleted counts as deleted. `ClusterRestartTest`.
+- **An added standby got no workers,** because each worker had its coordinators only on its command line. Workers now read a file every second, and
+  `--cluster` clients read `cluster.json` when no coordinator answers. Discovery through the store was rejected: an advertised address need not
+  equal the configured one, so a worker could connect to one leader twice, or bypass a proxy. `ClusterRestartTest`.
+- **A late upload outlived its dropped table.** The sweep could not delete the subdirectories of a table that is merely absent from the catalog,
+  because a paused former leader lacks live tables too. The log now keeps the last 1,000 deleted tables, and a second cleanup and each leader's next sweep
+  cover them. `StoreOutageTest`.
+- **Counters dropped to 0** while a leader refused clients, although it kept its epoch. Only the gauges do now. `StoreOutageTest`.
+- **A view was missing or stale** after a repair that had its `RENAME` but not its `CREATE`. The rename now fails too, so the run repeats both. `LostCommitRepairTest`.
