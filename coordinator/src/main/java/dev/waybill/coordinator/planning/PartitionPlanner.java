@@ -42,9 +42,14 @@ public final class PartitionPlanner {
   private static final int MAX_GROUPED_TASK_FACTOR = 2;
 
   /**
-   * A task of larger partitions needs several chunks per source, which would divide their pages.
+   * A task of larger page groups needs several chunks per source, which would divide their pages.
    */
-  private static final long MAX_GROUPED_PARTITION_COST = 4L << 20;
+  private static final long MAX_UNDIVIDED_GROUP_COST = 48L << 20;
+
+  /**
+   * Each slice decodes a piece of every page of its group, and smaller pieces cost more per row.
+   */
+  private static final int MAX_SLICES_PER_GROUP = 4;
 
   /** Hash tables and sorts, with the doubling of their arrays, need this multiple of the cost. */
   private static final int MEMORY_PER_COST = 4;
@@ -193,8 +198,11 @@ public final class PartitionPlanner {
     // A task within a group divides its pages anyway.
     boolean readsGroups =
         coalescesPartitions && !pageGroupEnds.isEmpty() && taskCount <= pageGroupEnds.size();
+    int groupWidth = readsGroups ? Math.ceilDiv(costs.length, pageGroupEnds.size()) : 0;
+    ranges.setPartitionsPerSlice(
+        Math.max(ranges.getPartitionsPerSlice(), Math.ceilDiv(groupWidth, MAX_SLICES_PER_GROUP)));
     if (isDivisible) {
-      chooseSubdivision(shape, readsGroups, Math.ceilDiv(costs.length, taskCount));
+      chooseSubdivision(shape, groupWidth, Math.ceilDiv(costs.length, taskCount));
     }
     if (coalescesPartitions || costs.length == 0) {
       ranges.setTasksPerLaunch(1);
@@ -216,12 +224,12 @@ public final class PartitionPlanner {
    * single input, far exceed the processor cache, or if reading slices from the sources would
    * divide the pages of groups. The median ignores hot keys, which no hash divides.
    */
-  private void chooseSubdivision(ClusterShape shape, boolean readsGroups, long taskWidth) {
+  private void chooseSubdivision(ClusterShape shape, int groupWidth, long taskWidth) {
     long residentCost = computeMedian(index -> costs[index] - splittableCosts[index]);
     long slotBytes = shape.workerMemoryBytes() * shape.workerCount() / shape.slotCount();
     long memoryCost = slotBytes > 0 ? slotBytes / MEMORY_PER_COST : Long.MAX_VALUE;
     long maxCost = Math.min(MAX_SLICE_COST, memoryCost);
-    if (readsGroups && computeMedian(index -> costs[index]) > MAX_GROUPED_PARTITION_COST) {
+    if (groupWidth * computeMedian(index -> costs[index]) > MAX_UNDIVIDED_GROUP_COST) {
       if (residentCost * taskWidth <= maxCost) {
         ranges.setPartitionsPerSlice(costs.length);
       } else {
