@@ -33,11 +33,19 @@ The decision is not logged. Once a named write has started, a later leader finds
 - **Keep the pinned versions.** `CREATE TEMP TABLE s AS FROM feed ANTI JOIN t; INSERT INTO t FROM s` then read `t` as its
   `CREATE TABLE IF NOT EXISTS` had left it, empty, and would have duplicated every row. A reused write now passes on the current version if a rerun
   writes the table after it.
+- **Count any preceding repeated write as a change.** A retry then appended again after an unnamed overwrite of another partition, or after an
+  interrupted retry had refilled a staging table. It now counts only for a statement that reads its table, and not if that was created again.
 - The model found two errors of the first version in 150 seeds. After the rerun of `TRUNCATE t; CREATE d; DROP t; RENAME d TO t`, the
   `TRUNCATE` counted as undone by the new `d`. And `CREATE TABLE b; CREATE OR REPLACE TABLE b` failed only after a connected write had repeated.
 
 `ADD COLUMN` on the source of a staging table is the same kind of difference as another `now()`: the `CREATE` and the queries repeat, and
 the rows of the modifications' inputs are unchanged. It now uses the clock key of the content id.
+
+## Size
+
+The product lost 2,125 lines and gained 531, so it is 1,594 shorter; the target was 2,000. What remains is the guard against discarding
+another writer's rows, the comparison of inputs, the automatic repetition of staging tables and overwrites, and the recognition of earlier releases'
+commits. Each has a regression test for a loss or a duplicate. The rules take 2,543 characters of the manual.
 
 ## Cost
 

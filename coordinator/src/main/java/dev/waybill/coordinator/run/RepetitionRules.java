@@ -80,7 +80,8 @@ final class RepetitionRules {
     return statement.isInNamedFile()
         && !statement.precedesRerun(committed)
         && committed.hasCatalogChange()
-        && (isChanged(committed) || target.followsRepeatedWrite(committed));
+        && (isChanged(committed)
+            || (WriteTarget.readsOwnTable(statement) && target.followsRepeatedWrite(committed)));
   }
 
   private Decision decideQuery(List<QuerySummary> results) {

@@ -221,6 +221,7 @@ final class WriteTarget {
         .anyMatch(writer -> {
           QuerySummary repeated = Objects.requireNonNull(writer.lastCommit);
           return repeated.getSubmission().hasRepeatedWrite()
+              && !repeated.getSubmission().getRepeatedWrite().getIsTableRecreated()
               && !commutesWith(write, writer)
               && !(write.getCatalogChange().getIsBlindOverwrite()
                   && repeated.getCatalogChange().getIsBlindOverwrite());
@@ -328,7 +329,7 @@ final class WriteTarget {
         && (kind == TableWrite.Kind.CREATE || kind == TableWrite.Kind.DROP);
   }
 
-  private static boolean readsOwnTable(ActiveStatement writer) {
+  static boolean readsOwnTable(ActiveStatement writer) {
     TableWrite write = writer.record.getWrite();
     return write.getChangesSelectedRows()
         || writer.record.getReadNamesList().contains(write.getName());

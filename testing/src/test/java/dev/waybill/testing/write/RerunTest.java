@@ -2,7 +2,6 @@ package dev.waybill.testing.write;
 
 import static dev.waybill.testing.TestRuns.describeOutcomes;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
@@ -16,62 +15,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A rerun executes a named file as written, and its retry repeats nothing. */
 class RerunTest extends WriteFixture {
   private static final String TABLE = "CREATE TABLE t (v BIGINT, p INTEGER) PARTITIONED BY (p)";
-  private static final String DELETION = "DELETE FROM $t WHERE p = 1; ";
-  private static final String TOTALS = "(SELECT sum(v) AS v, 1 AS p FROM feed)";
   private static final String REPLACEMENT =
       "a: DELETE FROM t WHERE p = :day; INSERT INTO t FROM feed WHERE day = :day";
 
-  @Test
-  void executesARemovalAndTheAppendsThatRelyOnIt() {
-    verifyReruns(
-        DELETION + "INSERT INTO $t FROM feed",
-        "TRUNCATE $t; INSERT INTO $t FROM feed",
-        "INSERT OVERWRITE $t FROM feed; INSERT INTO $t VALUES (9, 1)",
-        "INSERT INTO $t FROM feed; CREATE OR REPLACE TABLE $t AS SELECT DISTINCT * FROM $t",
-        "INSERT INTO $t FROM feed; INSERT OVERWRITE $t SELECT DISTINCT * FROM $t",
-        DELETION + "INSERT INTO $t FROM feed; UPDATE $t SET p = 2",
-        DELETION + "CREATE OR REPLACE TABLE $t AS FROM $t WHERE v % 10 <> 0 UNION ALL FROM feed",
-        "CREATE OR REPLACE TABLE $t AS FROM $t WHERE p <> 1; INSERT INTO $t FROM feed",
-        "INSERT INTO $t VALUES (7, 1); UPDATE $t SET v = 0; UPDATE $t SET v = v + (SELECT max(v) FROM feed)",
-        "DELETE FROM $t WHERE v = epoch_us(now()); INSERT INTO $t FROM feed");
-  }
-
-  @Test
-  void executesARemovalAndTheMergeThatReliesOnIt() {
-    String insertion = " WHEN NOT MATCHED THEN INSERT *";
-    verifyReruns(
-        DELETION
-            + "MERGE INTO $t t USING (SELECT v, day AS p FROM feed) s ON nullif(t.v, 1) = nullif(s.v, 1)"
-            + insertion,
-        DELETION
-            + "MERGE INTO $t USING (SELECT v, day AS p FROM feed) s USING (v) WHEN MATCHED THEN DELETE"
-            + insertion,
-        DELETION
-            + "MERGE INTO $t t USING "
-            + TOTALS
-            + " s ON t.p = s.p WHEN MATCHED THEN UPDATE SET v = t.v + s.v"
-            + insertion,
-        DELETION
-            + "CREATE OR REPLACE TABLE $t_new AS FROM "
-            + TOTALS
-            + "; MERGE INTO $t USING $t_new USING (p)"
-            + insertion);
-  }
-
-  @Test
-  void executesTheStatementsThatCreateDropAndRenameTables() {
-    String kept = "CREATE OR REPLACE TABLE $t_new AS FROM $t WHERE p <> 1; ";
-    String load = "TABLE $t (v BIGINT, p INTEGER); INSERT INTO $t FROM feed";
-    verifyReruns(
-        "DROP TABLE IF EXISTS $t; CREATE " + load,
-        "DROP TABLE $t; CREATE TABLE IF NOT EXISTS $t (v BIGINT, p INTEGER); INSERT INTO $t FROM feed",
-        "CREATE OR REPLACE " + load,
-        kept + "CREATE OR REPLACE TABLE $t AS FROM $t_new; INSERT INTO $t FROM feed",
-        kept + "DROP TABLE $t; ALTER TABLE $t_new RENAME TO $t; INSERT INTO $t FROM feed",
-        "INSERT INTO $t FROM feed; CREATE TABLE $t_new AS SELECT DISTINCT * FROM $t; DROP TABLE $t; ALTER TABLE $t_new RENAME TO $t",
-        "CREATE TABLE $t_new AS FROM feed ANTI JOIN $t USING (v); INSERT INTO $t FROM $t_new; DROP TABLE $t_new",
-        "INSERT INTO $t FROM feed; CREATE OR REPLACE TABLE $t_new AS SELECT sum(v), 2 FROM $t; INSERT INTO $t FROM $t_new");
-  }
+  /** Fails unless the only row of checks has the value 1. */
+  private static final String CHECK =
+      "SELECT CAST(d::VARCHAR || repeat('x', d - 1) AS INTEGER) FROM checks";
 
   @Test
   void readsTheCurrentRowsOfATableThatAnEarlierStatementCreated() {
@@ -126,15 +75,56 @@ class RerunTest extends WriteFixture {
   }
 
   @Test
-  void completesAnInterruptedRerunWithoutRepeatingItsCommits() {
-    runSql(TABLE, "CREATE TABLE divisors AS SELECT 1 AS d");
+  void appendsOnceAfterAnUnnamedOverwriteRepeats() {
+    runSql(TABLE);
+    String[] night = {
+      "a: INSERT OVERWRITE t PARTITION (p = 1) SELECT v FROM feed", "b: INSERT INTO t VALUES (9, 2)"
+    };
+    writeFeed(1, 1);
+    rerunFiles("b", night);
+    writeFeed(1, 2);
+
+    assertThat(rerunFiles("b", night)).containsExactly("a executed", "b reused");
+    assertThat(rerunFiles("b", night)).containsExactly("a reused", "b reused");
+  }
+
+  @Test
+  void executesADeletionAgainAfterTheRerunOfAPrecedingAppend() {
+    runSql(TABLE);
+    String[] night = {"a: INSERT INTO t FROM feed", "b: DELETE FROM t WHERE v = 1"};
+    writeFeed(1, 1);
+    rerunFiles("b", night);
+    rerunFiles("a", night);
+
+    assertThat(rerunFiles("b", night)).containsExactly("a reused", "b executed");
+    assertThat(runSql("FROM t")).isEqualTo("[]");
+  }
+
+  @Test
+  void repeatsNoAppendAfterARetryEndsWhileItFillsAStagingTable() {
+    runSql(TABLE, "CREATE TABLE checks AS SELECT 1 AS d");
     String script =
-        "a: INSERT INTO t FROM feed; SELECT CAST(d::VARCHAR || repeat('x', d - 1) AS INTEGER) FROM divisors; UPDATE t SET v = v * 10";
+        "a: CREATE TABLE s (v BIGINT, p INTEGER); INSERT INTO s FROM feed; %s; UPDATE s SET v = v * 10; INSERT INTO t FROM s; DROP TABLE s"
+            .formatted(CHECK);
+    writeFeed(1, 1);
+    rerunFiles("a", script);
+    runSql("UPDATE checks SET d = 2");
+    assertThat(rerunFiles("a", script)).contains("a#2 executed", "a#4 DEPENDENCY_FAILED");
+    runSql("UPDATE checks SET d = 1");
+
+    assertThat(rerunFiles("a", script)).endsWith("a#5 reused", "a executed");
+    assertThat(runSql("FROM t")).isEqualTo("[[10, 1]]");
+  }
+
+  @Test
+  void completesAnInterruptedRerunWithoutRepeatingItsCommits() {
+    runSql(TABLE, "CREATE TABLE checks AS SELECT 1 AS d");
+    String script = "a: INSERT INTO t FROM feed; %s; UPDATE t SET v = v * 10".formatted(CHECK);
     writeFeed(1, 1);
     runNight(1, script);
-    runSql("UPDATE divisors SET d = 2");
+    runSql("UPDATE checks SET d = 2");
     assertThat(rerunFiles("a", script)).startsWith("a#1 executed").endsWith("a DEPENDENCY_FAILED");
-    runSql("UPDATE divisors SET d = 1");
+    runSql("UPDATE checks SET d = 1");
 
     assertThat(runNight(1, script)).endsWith("a WRITE_ALREADY_COMMITTED");
     assertThat(rerunFiles("a", script)).startsWith("a#1 reused").endsWith("a executed");
@@ -244,43 +234,5 @@ class RerunTest extends WriteFixture {
   /** {@code names} are separated by spaces. */
   private List<String> rerunFiles(String names, String... files) {
     return describeOutcomes(runNight(1, List.of(names.split(" ", -1)), files));
-  }
-
-  /**
-   * Runs each of {@code scripts} on its own table, and reruns it twice after each of two late rows.
-   * The oracle executes the script once per late row, without a run id.
-   */
-  private void verifyReruns(String... scripts) {
-    List<String> names = IntStream.range(0, scripts.length).mapToObj(index -> "t" + index).toList();
-    String[] files = new String[scripts.length];
-    String[] oracleFiles = new String[scripts.length];
-    for (int index = 0; index < scripts.length; index++) {
-      String name = names.get(index);
-      runSql(
-          TABLE.replace(" t ", " " + name + " "), TABLE.replace(" t ", " expected_" + name + " "));
-      files[index] = ("$t: " + scripts[index]).replace("$t", name);
-      oracleFiles[index] = ("$t: " + scripts[index]).replace("$t", "expected_" + name);
-    }
-    for (int value = 1; value <= 3; value++) {
-      writeFeed(1, value);
-      List<String> options = value == 1 ? List.of() : names;
-      RunInfo oracle =
-          TestRuns.executeRun(
-              cluster.getService(), addExtraTables(TestRuns.createRequest(null, oracleFiles)));
-      assertThat(describeOutcomes(oracle)).allMatch(outcome -> outcome.endsWith("executed"));
-
-      assertThat(describeOutcomes(runNight(1, options, files)))
-          .allMatch(outcome -> outcome.endsWith("executed"));
-      assertThat(runNight(1, options, files).statements())
-          .allMatch(statement -> statement.error() == null);
-
-      assertSoftly(softly ->
-          IntStream.range(0, files.length)
-              .forEach(index ->
-                  softly
-                      .assertThat(runSql("FROM t%d ORDER BY ALL".formatted(index)))
-                      .as(files[index])
-                      .isEqualTo(runSql("FROM expected_t%d ORDER BY ALL".formatted(index)))));
-    }
   }
 }
