@@ -86,6 +86,8 @@ final class DataDirectories implements AutoCloseable {
         .setUsedBytes(diskSpace.getUsedBytes() + cache.getUsedBytes())
         .setUnevictableBytes(diskSpace.getUsedBytes() + cache.getPinnedBytes())
         .putAllPinnedBytesByLayout(cache.getPinnedBytesByLayout())
+        .setEvictedBytes(cache.getEvictedBytes())
+        .setBypassedBytes(cache.getBypassedBytes())
         .setOffloadedBytes(diskSpace.getOffloadedBytes())
         .build();
   }

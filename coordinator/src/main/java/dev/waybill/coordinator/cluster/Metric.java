@@ -27,6 +27,9 @@ public enum Metric {
   STAGES_WIDENED(true, "Slow stages that were restarted with more tasks"),
   DISK_WAITS(true, "Times that a query began to wait for disk space, keeping its outputs"),
   OFFLOADED_BYTES(true, "Bytes of shuffle files that a full worker moved to the store"),
+  CACHE_EVICTED_BYTES(true, "Bytes that the workers' caches evicted for space"),
+  CACHE_BYPASSED_BYTES(
+      true, "Bytes that scans downloaded because the disk of their cache was slow"),
   LAYOUTS_EVICTED(true, "Shared tables whose unused buckets were deleted"),
   RESERVED_DISK_BYTES(false, "Disk space that buckets and running queries hold or have reserved"),
   DISK_CAPACITY_BYTES(false, "Disk space of all workers for shuffles, spills and caches"),

@@ -1,11 +1,13 @@
 package dev.waybill.storage.cache;
 
 import com.google.common.collect.Maps;
+import com.sun.management.OperatingSystemMXBean;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.thread.TaskState;
 import dev.waybill.common.thread.TaskTimer;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +51,12 @@ public final class ContentCache {
   private final int maxEntryCount;
   private final CachePolicy policy;
   private final long cacheId;
-  private final DiskCongestion congestion = new DiskCongestion(System.nanoTime());
+  private final DiskCongestion congestion =
+      new DiskCongestion(
+          System.nanoTime(),
+          () -> ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
+  private final LongAdder evictedBytes = new LongAdder();
+  private final LongAdder bypassedBytes = new LongAdder();
 
   /** The file size of each unpinned entry, least recently used first. */
   private final LinkedHashMap<CacheKey, Long> entries =
@@ -148,8 +156,20 @@ public final class ContentCache {
   }
 
   /** Returns whether the disk is so busy that downloading the value of {@code key} is faster. */
-  public synchronized boolean shouldBypass(CacheKey key) {
-    return !policy.isWorthReading(key);
+  public synchronized boolean shouldBypass(CacheKey key, long byteCount) {
+    boolean isBypassed = !policy.isWorthReading(key);
+    bypassedBytes.add(isBypassed ? byteCount : 0);
+    return isBypassed;
+  }
+
+  /** Returns the size of all chunks for which {@link #shouldBypass} has returned true. */
+  public long getBypassedBytes() {
+    return bypassedBytes.sum();
+  }
+
+  /** Returns the size of all entries that were evicted for space. */
+  public long getEvictedBytes() {
+    return evictedBytes.sum();
   }
 
   /** Records the duration of a read of an entry's file. */
@@ -383,6 +403,7 @@ public final class ContentCache {
       while (!entries.isEmpty()
           && (getUsedBytes() > capacityBytes || getEntryCount() > maxEntryCount)) {
         victims.add(entries.firstEntry().getKey());
+        evictedBytes.add(entries.firstEntry().getValue());
         removeFromIndex(victims.getLast());
       }
     }

@@ -191,7 +191,7 @@ final class OpenSplit {
                 file,
                 rowGroup,
                 stored.column(),
-                new ByteRange(range.offset(), range.length(), key, shouldBypassCache(key)),
+                new ByteRange(range.offset(), range.length(), key, shouldBypassCache(key, range)),
                 batchRowCount,
                 ObjectStores.isRemote(uri)));
       } else {
@@ -201,9 +201,12 @@ final class OpenSplit {
     return new SelectedRowGroup(rowGroup, rowPosition, batchRowCount, chunks, nestedRanges);
   }
 
-  private boolean shouldBypassCache(@Nullable CacheKey key) {
+  private boolean shouldBypassCache(@Nullable CacheKey key, ByteRange range) {
     ContentCache cache = options.cache();
-    return cache != null && key != null && ObjectStores.isRemote(uri) && cache.shouldBypass(key);
+    return cache != null
+        && key != null
+        && ObjectStores.isRemote(uri)
+        && cache.shouldBypass(key, range.length());
   }
 
   private @Nullable CacheKey createTranscodedKey(

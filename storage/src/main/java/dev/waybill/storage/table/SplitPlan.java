@@ -22,8 +22,8 @@ public final class SplitPlan {
 
   private static final int MAX_FILES_PER_TASK = 1024;
 
-  /** A larger file is divided between caches. */
-  private static final long MAX_PLACED_RANGE_BYTES = 256 << 20;
+  /** A larger file is divided between caches, so that a scan of few files loads them evenly. */
+  private static final long MAX_PLACED_RANGE_BYTES = 32 << 20;
 
   /** How adjacent ranges are combined into tasks. */
   public enum Grouping {

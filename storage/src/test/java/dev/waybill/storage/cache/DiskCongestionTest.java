@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 class DiskCongestionTest {
   private static final long HALF_SECOND_NANOS = 500_000_000;
 
-  private final DiskCongestion congestion = new DiskCongestion(0);
+  private double cpuLoad;
+  private final DiskCongestion congestion = new DiskCongestion(0, () -> cpuLoad);
   private long nowNanos;
 
   @Test
@@ -16,6 +17,13 @@ class DiskCongestionTest {
     assertThat(readAtRate(30, 1)).as("after one stall").isLessThan(1);
     assertThat(readAtRate(30, 10)).isGreaterThan(10);
     assertThat(readAtRate(3000, 240)).isLessThan(1);
+  }
+
+  @Test
+  void bypassesNothingWhileTheProcessorsAreBusy() {
+    cpuLoad = 0.9;
+
+    assertThat(readAtRate(30, 10)).isZero();
   }
 
   @Test

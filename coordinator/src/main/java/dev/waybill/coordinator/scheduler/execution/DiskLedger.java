@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -55,6 +56,12 @@ public final class DiskLedger {
 
   /** The share of a worker's space that the outputs of tasks leave for their spills and errors. */
   private static final double WORKER_MARGIN_SHARE = 0.05;
+
+  private static final Map<Metric, ToLongFunction<DiskStatus>> WORKER_COUNTERS =
+      Map.of(
+          Metric.OFFLOADED_BYTES, DiskStatus::getOffloadedBytes,
+          Metric.CACHE_EVICTED_BYTES, DiskStatus::getEvictedBytes,
+          Metric.CACHE_BYPASSED_BYTES, DiskStatus::getBypassedBytes);
 
   private final SchedulerContext context;
   private final WorkerRegistry workers;
@@ -294,11 +301,11 @@ public final class DiskLedger {
           disk.worker(),
           disk.getAvailableBytes() - (long) (WORKER_MARGIN_SHARE * (double) disk.capacityBytes()),
           launcher.getAttempts(disk.worker()).values());
-      context.addToCounter(
-          Metric.OFFLOADED_BYTES,
-          previous == null
-              ? 0
-              : Math.max(0, disk.status().getOffloadedBytes() - previous.getOffloadedBytes()));
+      if (previous != null) {
+        WORKER_COUNTERS.forEach((metric, counter) ->
+            context.addToCounter(
+                metric, counter.applyAsLong(disk.status()) - counter.applyAsLong(previous)));
+      }
     }
   }
 
