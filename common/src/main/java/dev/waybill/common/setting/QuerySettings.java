@@ -158,6 +158,25 @@ public record QuerySettings(Map<String, String> overrides) {
       defineSwitch(
           "optimizer.quantile_splitting",
           "Computes quantiles, mad and mode of large groups from the count of each value");
+  public static final Setting<Boolean> JOIN_SPLITTING =
+      defineSwitch(
+          "optimizer.join_splitting",
+          "Replaces a large join on alternative keys, or a skewed full join, with several joins");
+  public static final Setting<Boolean> BAND_BINNING =
+      defineSwitch(
+          "optimizer.band_binning",
+          "Adds a bin of the compared values to the keys of a large band join");
+  public static final Setting<Boolean> INEQUALITY_AGGREGATION =
+      defineSwitch(
+          "optimizer.inequality_aggregation",
+          "Computes aggregates over the pairs of an inequality join as running totals");
+  public static final Setting<Boolean> RECURSION_UNROLLING =
+      defineSwitch(
+          "optimizer.recursion_unrolling",
+          "Shuffles the first iterations of a recursion over a large table");
+  public static final Setting<Boolean> SUBPLAN_SHARING =
+      defineSwitch(
+          "optimizer.subplan_sharing", "Computes a costly subquery once for all its references");
   public static final Setting<Boolean> PROJECTION_PUSHDOWN =
       defineSwitch(
           "optimizer.projection_pushdown",

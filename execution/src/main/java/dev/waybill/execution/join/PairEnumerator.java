@@ -2,6 +2,7 @@ package dev.waybill.execution.join;
 
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.RowWidths;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,19 @@ final class PairEnumerator {
         RowWidths.computeRowLimit(table.getMaxRowBytes() + RowWidths.measureMaxRowBytes(probe));
     equalityIndex = 0;
     setCandidates(keyIds, table.getKeyOffsets(), probe.rowCount());
-    narrowCandidates(probe);
+    InequalityIndex inequalityIndex = table.getInequalityIndex();
+    if (inequalityIndex != null) {
+      if (probeWords == null) {
+        probeWords = new InequalityIndex.OperandWords(layout, false);
+      }
+      if (inequalityIndex.trySetProbeRows(probeWords, probe)) {
+        if (inequalityIndex.hasLayers()) {
+          processLayers(probe, inequalityIndex, probeWords, probeMatches, buildMatches);
+          return;
+        }
+        inequalityIndex.narrowRanges(probeWords, rows, count, starts, ends);
+      }
+    }
     DisjunctionIndex index = table.getDisjunctionIndex();
     DisjunctionIndex.Finder finder = index == null ? null : index.getFinder(disjunctionFinder);
     disjunctionFinder = finder;
@@ -115,15 +128,28 @@ final class PairEnumerator {
     return pairCount;
   }
 
-  private void narrowCandidates(Batch probe) {
-    InequalityIndex inequalityIndex = table.getInequalityIndex();
-    if (inequalityIndex != null) {
-      if (probeWords == null) {
-        probeWords = new InequalityIndex.OperandWords(layout, false);
+  /** Processes the candidates in the first layer of each key, then in the second, and so on. */
+  private void processLayers(
+      Batch probe,
+      InequalityIndex index,
+      InequalityIndex.OperandWords words,
+      MatchStates probeMatches,
+      BuildMatches buildMatches) {
+    int[] pendingRows = Arrays.copyOf(rows, count);
+    int[] layerStarts = Arrays.copyOf(starts, probe.rowCount());
+    int[] keyEnds = Arrays.copyOf(ends, probe.rowCount());
+    while (pendingRows.length > 0) {
+      count = 0;
+      for (int row : pendingRows) {
+        rows[count++] = row;
+        starts[row] = layerStarts[row];
+        ends[row] = index.getLayerEnd(starts[row], keyEnds[row]);
+        layerStarts[row] = ends[row];
       }
-      if (probeWords.trySetRows(probe)) {
-        inequalityIndex.narrowRanges(probeWords, rows, count, starts, ends);
-      }
+      index.narrowRanges(words, rows, count, starts, ends);
+      processCandidates(probe, probeMatches, buildMatches);
+      pendingRows =
+          Arrays.stream(pendingRows).filter(row -> layerStarts[row] < keyEnds[row]).toArray();
     }
   }
 

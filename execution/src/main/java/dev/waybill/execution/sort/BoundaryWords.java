@@ -27,7 +27,11 @@ final class BoundaryWords {
 
   private final List<Level> levels = new ArrayList<>();
 
-  BoundaryWords(RowOrder order, Batch boundaries) {
+  private final int[] groupEnds;
+
+  /** {@code groupEnds} ends, for each boundary, the run that is sorted by {@code order}. */
+  BoundaryWords(RowOrder order, Batch boundaries, int[] groupEnds) {
+    this.groupEnds = groupEnds;
     for (OrderKey key : order.keys()) {
       Vector vector = boundaries.getColumn(key.columnIndex());
       boolean hasWord = true;
@@ -92,7 +96,7 @@ final class BoundaryWords {
     extractWords(key, vector, wordIndex, IntStream.range(0, count).toArray(), count, words);
     int[] tieEnds = new int[count];
     for (int index = count - 1; index >= 0; index--) {
-      int previousTieEnd = levels.isEmpty() ? count : levels.getLast().tieEnds()[index];
+      int previousTieEnd = levels.isEmpty() ? groupEnds[index] : levels.getLast().tieEnds()[index];
       boolean tiesWithNext = index + 1 < previousTieEnd && words[index + 1] == words[index];
       tieEnds[index] = tiesWithNext ? tieEnds[index + 1] : index + 1;
     }

@@ -4,6 +4,8 @@ import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchBuilder;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.TaskContext;
+import dev.waybill.execution.hash.KeyFinder;
+import dev.waybill.execution.hash.KeyTable;
 import dev.waybill.function.order.RowOrder;
 import dev.waybill.function.order.ValueOrder;
 import dev.waybill.plan.expression.Column;
@@ -26,28 +28,42 @@ public final class RangeBoundaries implements AutoCloseable {
   private final long[] prefixes;
   private final BoundaryWords boundaryWords;
 
-  /** The order by the group keys, which has no keys if there are no groups. */
-  private final RowOrder groupOrder;
+  private final int rangeCount;
+  private final int groupKeyCount;
 
-  /** For each boundary, the output for range 0 of its group, or {@link RangeIndex#UNDIVIDED}. */
-  private final long[] groupOffsets;
+  /** The groups that have several boundaries, and the range of the boundaries of each. */
+  private final KeyTable groups;
+
+  private final int[] groupStarts;
+  private final int[] groupEnds;
 
   private RangeBoundaries(RangeIndex node, RowOrder order, Batch boundaries, long[] prefixes) {
-    groupOrder = new RowOrder(order.columns(), order.keys().subList(0, node.groupKeyCount()));
-    groupOffsets = new long[boundaries.rowCount()];
-    Arrays.fill(groupOffsets, RangeIndex.UNDIVIDED);
-    for (int index = 1, groupId = 0; index < groupOffsets.length; index++) {
-      if (groupOrder.compareRows(boundaries, groupId, boundaries, index) == 0) {
-        groupOffsets[groupId] = (long) groupId * node.rangeCount();
-        groupOffsets[index] = groupOffsets[groupId];
-      } else {
-        groupId = index;
+    rangeCount = node.rangeCount();
+    groupKeyCount = node.groupKeyCount();
+    groups = new KeyTable(order.getTypes().subList(0, groupKeyCount));
+    int count = boundaries.rowCount();
+    groupStarts = new int[count];
+    groupEnds = new int[count];
+    int[] tieEnds = new int[count];
+    var group = new BatchBuilder(order.getTypes());
+    for (int start = 0, end = 0; start < count; start = end) {
+      while (end < count
+          && order.countEqualKeys(boundaries, start, boundaries, end) >= groupKeyCount) {
+        end++;
+      }
+      Arrays.fill(tieEnds, start, end, end);
+      if (groupKeyCount > 0 && end - start > 1) {
+        groupStarts[groups.getKeyCount()] = start;
+        groupEnds[groups.getKeyCount()] = end;
+        group.reset();
+        group.appendRange(boundaries, start, 1);
+        groups.addKeys(Arrays.copyOf(group.build().columns(), groupKeyCount), 1, new int[1]);
       }
     }
     this.order = order;
     this.boundaries = boundaries;
     this.prefixes = prefixes;
-    boundaryWords = new BoundaryWords(order, boundaries);
+    boundaryWords = new BoundaryWords(order.skipKeys(groupKeyCount), boundaries, tieEnds);
   }
 
   /**
@@ -83,34 +99,45 @@ public final class RangeBoundaries implements AutoCloseable {
     private final int[] starts = new int[Batch.MAX_ROW_COUNT];
     private final int[] ends = new int[Batch.MAX_ROW_COUNT];
 
+    private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
+    private final KeyFinder groupFinder = groups.createFinder();
+
     /** Writes the output of the {@link RangeIndex} for each row of {@code keys}. */
     void findRanges(Batch keys, long[] rangeIndexes) {
-      order.computePrefixes(keys, rangeIndexes);
-      int tiedCount = searchPrefixes(rangeIndexes, keys.rowCount());
-      Arrays.fill(ends, 0, keys.rowCount(), boundaries.rowCount());
+      int tiedCount;
+      if (groupKeyCount == 0) {
+        order.computePrefixes(keys, rangeIndexes);
+        tiedCount = searchPrefixes(rangeIndexes, keys.rowCount());
+        Arrays.fill(ends, 0, keys.rowCount(), boundaries.rowCount());
+      } else {
+        tiedCount = searchGroups(keys);
+      }
       tiedCount =
           boundaryWords.narrowIntervals(keys, tiedRows, tiedCount, starts, ends, rangeIndexes);
       for (int index = 0; index < tiedCount; index++) {
         int row = tiedRows[index];
         starts[row] = searchTiedBoundaries(keys, row, starts[row], ends[row]);
       }
-      boolean hasGroups = !groupOrder.keys().isEmpty();
       for (int row = 0; row < keys.rowCount(); row++) {
-        rangeIndexes[row] = hasGroups ? findGroupRange(keys, row, starts[row]) : starts[row];
+        rangeIndexes[row] =
+            groupIds[row] == KeyTable.ABSENT
+                ? RangeIndex.UNDIVIDED
+                : (long) groupIds[row] * rangeCount + starts[row];
       }
     }
 
-    /** A row of a divided group shares its group with one of the two boundaries around it. */
-    private long findGroupRange(Batch keys, int row, int rangeIndex) {
-      for (int index = Math.max(0, rangeIndex - 1);
-          index <= rangeIndex && index < groupOffsets.length;
-          index++) {
-        if (groupOffsets[index] != RangeIndex.UNDIVIDED
-            && groupOrder.compareRows(boundaries, index, keys, row) == 0) {
-          return groupOffsets[index] + rangeIndex;
+    /** Collects the rows of divided groups with the boundaries of each, and returns their count. */
+    private int searchGroups(Batch keys) {
+      groupFinder.findKeys(Arrays.copyOf(keys.columns(), groupKeyCount), keys.rowCount(), groupIds);
+      int count = 0;
+      for (int row = 0; row < keys.rowCount(); row++) {
+        if (groupIds[row] != KeyTable.ABSENT) {
+          starts[row] = groupStarts[groupIds[row]];
+          ends[row] = groupEnds[groupIds[row]];
+          tiedRows[count++] = row;
         }
       }
-      return RangeIndex.UNDIVIDED;
+      return count;
     }
 
     /**

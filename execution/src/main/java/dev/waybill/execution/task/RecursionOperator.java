@@ -34,6 +34,7 @@ final class RecursionOperator implements Operator {
   private final BatchSink output;
   private final @Nullable KeyTable emittedRows;
   private final MemoryReservation reservation;
+  private final int firstIteration;
   private SpillableRows newRows;
 
   /** {@code step} evaluates one iteration over a working table. */
@@ -44,6 +45,7 @@ final class RecursionOperator implements Operator {
       BatchSink output) {
     this.context = context;
     this.step = step;
+    firstIteration = node.firstIteration();
     this.output = output;
     types = Column.getTypes(node.outputs());
     emittedRows = node.isDistinct() ? new KeyTable(types) : null;
@@ -64,7 +66,7 @@ final class RecursionOperator implements Operator {
   @Override
   public void finishSlice(boolean mustFlush) {
     int limit = context.getSettings().get(QuerySettings.MAX_ITERATIONS);
-    for (long iteration = 0; mustFlush && !newRows.isEmpty(); iteration++) {
+    for (long iteration = firstIteration; mustFlush && !newRows.isEmpty(); iteration++) {
       if (iteration > limit) {
         throw new WaybillException(
             ErrorCode.LIMIT_EXCEEDED,

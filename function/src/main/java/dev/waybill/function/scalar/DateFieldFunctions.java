@@ -66,6 +66,7 @@ final class DateFieldFunctions {
     ScalarFunction difference =
         functions
             .define(
+                CoreFunction.DATE_DIFF,
                 "date_diff datediff",
                 "`date_diff(field, start, end)` counts the unit boundaries between two values.")
             .validateOnlyArguments(0);

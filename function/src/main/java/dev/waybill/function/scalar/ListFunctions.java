@@ -227,6 +227,7 @@ public final class ListFunctions {
     ScalarFunction slice =
         functions
             .define(
+                CoreFunction.LIST_SLICE,
                 "list_slice array_slice",
                 "`list[first:last:step]`, or the same for characters. Both bounds are inclusive, and count from the end if they are negative.")
             .failOnlyIf(call -> call.arguments().size() > 3);

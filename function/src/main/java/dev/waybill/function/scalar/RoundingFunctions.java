@@ -20,6 +20,7 @@ import dev.waybill.function.kernel.Row;
 import dev.waybill.function.kernel.RowKernel;
 import dev.waybill.function.kernel.WordKernel;
 import dev.waybill.function.kernel.Words;
+import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import java.math.BigDecimal;
@@ -61,7 +62,7 @@ final class RoundingFunctions {
   private static void defineSignFunctions(FunctionSet functions) {
     ScalarFunction abs =
         functions
-            .define("abs @", "The absolute value.")
+            .define(CoreFunction.ABS, "abs @", "The absolute value.")
             .failOnlyIf(call -> call.type().isInteger());
     ScalarFunction sign = functions.define("sign", "-1, 0 or 1.").markInfallible();
     for (Type type : Signature.INTEGER_TYPES) {

@@ -23,6 +23,8 @@ public enum CoreFunction implements FunctionHandle {
   SUBSTRING("substring", /* canFail= */ false),
   DATE_PART("date_part", /* canFail= */ true),
   DATE_TRUNC("date_trunc", /* canFail= */ true),
+  DATE_DIFF("date_diff", /* canFail= */ true),
+  ABS("abs", /* canFail= */ true),
   CLAMP_TIMESTAMP_NS("clamp_timestamp_ns", /* canFail= */ false),
   /** The second argument is a literal of the DECIMAL type to which the result is cast. */
   COMPARABLE_NUMBER("comparable_number", /* canFail= */ false),
@@ -35,6 +37,7 @@ public enum CoreFunction implements FunctionHandle {
   ROW("row", /* canFail= */ false),
   LIST_VALUE("list_value", /* canFail= */ false),
   LIST_ELEMENT("list_extract", /* canFail= */ false),
+  LIST_SLICE("list_slice", /* canFail= */ true),
   LIST_LENGTH("array_length", /* canFail= */ false),
   MAP("map", /* canFail= */ true),
   MAP_VALUE("map_extract_value", /* canFail= */ false),
@@ -46,6 +49,10 @@ public enum CoreFunction implements FunctionHandle {
   LOCAL_DATE("local_date", /* canFail= */ false),
   /** Distinguishes and orders the encodings of equal floating-point values or intervals. */
   ENCODING_KEY("encoding_key", /* canFail= */ false),
+  /** From a group key and its {@link #ENCODING_KEY}, the original value. */
+  RESTORE_ENCODING("restore_encoding", /* canFail= */ false),
+  /** From (integer or time, offset, width), {@code floor((value + offset) / width)}, saturating. */
+  BAND_BIN("band_bin", /* canFail= */ false),
   /** From (count, fraction, isContinuous, isEnd), the index of a value that a quantile reads. */
   QUANTILE_INDEX("quantile_index", /* canFail= */ false),
   /** From (count, fraction, start value, end value), the continuous quantile. */
@@ -63,7 +70,7 @@ public enum CoreFunction implements FunctionHandle {
   public FunctionId id() {
     return switch (this) {
       case LOCAL_DATE -> new FunctionId(FunctionId.SPARK_LIBRARY, name());
-      case ENCODING_KEY, QUANTILE_INDEX, INTERPOLATE_QUANTILE ->
+      case ENCODING_KEY, RESTORE_ENCODING, BAND_BIN, QUANTILE_INDEX, INTERPOLATE_QUANTILE ->
           new FunctionId(FunctionId.PLANNER_LIBRARY, name());
       default -> FunctionId.ofBuiltin(name());
     };
@@ -91,6 +98,9 @@ public enum CoreFunction implements FunctionHandle {
           SUBSTRING,
           DATE_PART,
           DATE_TRUNC,
+          DATE_DIFF,
+          ABS,
+          LIST_SLICE,
           CLAMP_TIMESTAMP_NS,
           COMPARABLE_NUMBER,
           STRFTIME,
@@ -107,6 +117,8 @@ public enum CoreFunction implements FunctionHandle {
           REQUIRE_SINGLE_ROW,
           LOCAL_DATE,
           ENCODING_KEY,
+          RESTORE_ENCODING,
+          BAND_BIN,
           QUANTILE_INDEX,
           INTERPOLATE_QUANTILE,
           ERROR ->

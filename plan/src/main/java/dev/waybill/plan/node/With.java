@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 
 /**
  * The root of a logical plan that reads some subplans several times. Each of {@code definitions} is
- * computed once, and only the later ones and {@code body} may read it.
+ * computed once, and may read others.
  *
  * @param keys for each definition, the columns by which it is partitioned, or none to leave that to
  *     the stage planner

@@ -139,7 +139,20 @@ public final class CostModel {
 
   /** Returns whether an equi-join may build {@code build} on every worker. */
   public boolean canBroadcast(JoinInput build) {
-    return allowsBroadcast && getTableBytes(build) <= broadcastLimitBytes;
+    return allowsBroadcast && !exceedsBroadcastLimit(build);
+  }
+
+  public boolean exceedsBroadcastLimit(JoinInput build) {
+    return getTableBytes(build) > broadcastLimitBytes;
+  }
+
+  /**
+   * Returns whether one task should not gather the first {@code count} of {@code rowCount} rows.
+   */
+  public boolean isOversizedLimit(double count, double rowCount) {
+    return Math.min(count, rowCount) > maxGroupRowCount
+        || Math.min(count * estimateTaskCount(rowCount), rowCount)
+            > UNCONDITIONAL_OVERSIZE_FACTOR * maxGroupRowCount;
   }
 
   public static double getShuffleCost(double rowCount, double rowWidth) {
@@ -258,7 +271,7 @@ public final class CostModel {
         * Math.max(0, buildCost - STAGE_LATENCY);
   }
 
-  private double getRepartitioningCost(JoinInput input) {
+  public double getRepartitioningCost(JoinInput input) {
     return input.isPartitioned()
         ? 0
         : STAGE_COST + getExchangeCost(input.rowCount(), input.rowWidth());

@@ -208,6 +208,12 @@ public final class ExpressionEstimator {
         double offset = call.function() == CoreFunction.ADD ? constant : -constant;
         yield operand.withRange(operand.minimum() + offset, operand.maximum() + offset);
       }
+      case CoreFunction.BAND_BIN -> estimate.withTopValueFraction(0);
+      case CoreFunction.INTEGER_DIVIDE -> {
+        ColumnEstimate dividend = estimateExpression(call.arguments().getFirst(), input);
+        double valueCount = (dividend.maximum() - dividend.minimum()) / Math.abs(constant) + 1;
+        yield Double.isFinite(valueCount) ? estimate.limitDomainSize(valueCount) : estimate;
+      }
       case CoreFunction.REMAINDER -> estimate.limitDomainSize(Math.abs(constant));
       case CoreFunction.LEFT, CoreFunction.RIGHT -> limitLength(estimate, constant);
       case CoreFunction.SUBSTRING ->

@@ -114,7 +114,7 @@ public final class TableEstimator {
             new Column(columns.size(), type),
             sampledNames.contains(name) && rowCount > 0
                 ? estimateColumn(snapshot, name, type)
-                : ExpressionEstimator.createUnknown(type, rowCount)));
+                : estimateUnsampledColumn(snapshot, name, type)));
     var filterEstimator =
         new ScanFilterEstimator(
             snapshot, columnNames, new Estimate(rowCount, rowCount, columns), sampledNames);
@@ -132,6 +132,23 @@ public final class TableEstimator {
         List.copyOf(columns.values()),
         Lists.map(conditions, filterEstimator::estimateFilter),
         Lists.map(snapshot.schema().getPartitionFields(), Field::name));
+  }
+
+  private static ColumnEstimate estimateUnsampledColumn(
+      TableSnapshot snapshot, String name, Type type) {
+    ColumnEstimate unknown =
+        ExpressionEstimator.createUnknown(type, (double) snapshot.getRowCount());
+    double fileCount = snapshot.files().getFileCount();
+    return switch (name) {
+      case Scan.FILE_PATH_COLUMN ->
+          unknown
+              .limitDomainSize(fileCount)
+              .withAverageWidth(snapshot.uri().length() + unknown.averageWidth())
+              .withTopValueFraction(0);
+      case Scan.ROW_POSITION_COLUMN ->
+          unknown.withRange(0, Math.scalb(fileCount, Scan.ROW_INDEX_BITS)).withTopValueFraction(0);
+      default -> unknown;
+    };
   }
 
   private static ColumnEstimate estimateColumn(TableSnapshot snapshot, String name, Type type) {

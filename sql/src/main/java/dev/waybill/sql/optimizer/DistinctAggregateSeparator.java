@@ -1,13 +1,9 @@
 package dev.waybill.sql.optimizer;
 
-import dev.waybill.plan.expression.AggregateHandle;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.plan.node.Union;
 import dev.waybill.sql.cost.CostModel;
 import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.rewrite.Aggregates;
@@ -19,7 +15,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
  * Computes calls with different DISTINCT arguments in separate aggregates, each over its own scan.
@@ -64,29 +59,13 @@ final class DistinctAggregateSeparator {
     return callsByArguments.values();
   }
 
-  /** Each branch has one row per group, with NULL for the results of the other branches. */
   static PlanNode separateCalls(Aggregate aggregate, ColumnAllocator allocator) {
-    List<Column> results = Aggregates.getOutputs(aggregate.calls());
-    List<PlanNode> branches = new ArrayList<>();
-    for (List<AggregateCall> calls : groupCalls(aggregate)) {
-      var branch = new Aggregate(aggregate.input(), Aggregate.Step.SINGLE, aggregate.keys(), calls);
-      List<Column> absent = Lists.filter(results, Predicate.not(branch.outputs()::contains));
-      Map<Column, Expression> nulls =
-          Lists.zipToMap(absent, Lists.map(absent, column -> Literal.of(column.type(), null)));
-      branches.add(allocator.copyPlan(PlanNodes.createProject(branch, aggregate.outputs(), nulls)));
-    }
-    List<AggregateCall> mergeCalls =
+    return Aggregates.combineResults(
+        aggregate,
         Lists.map(
-            results,
-            result ->
-                Aggregates.createCall(
-                    AggregateHandle.MAX,
-                    List.of(allocator.createColumn(result.type())),
-                    null,
-                    result));
-    var union =
-        new Union(
-            branches, Lists.union(aggregate.keys(), Aggregates.findArgumentColumns(mergeCalls)));
-    return new Aggregate(union, Aggregate.Step.SINGLE, aggregate.keys(), mergeCalls);
+            groupCalls(aggregate),
+            calls ->
+                new Aggregate(aggregate.input(), Aggregate.Step.SINGLE, aggregate.keys(), calls)),
+        allocator);
   }
 }

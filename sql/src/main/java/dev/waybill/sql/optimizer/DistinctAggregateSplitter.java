@@ -2,13 +2,10 @@ package dev.waybill.sql.optimizer;
 
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
-import dev.waybill.function.aggregate.AggregateFunctions;
 import dev.waybill.plan.expression.AggregateHandle;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
-import dev.waybill.plan.expression.SpecialForm;
-import dev.waybill.plan.expression.SpecialForm.Form;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.Expand;
@@ -194,20 +191,8 @@ final class DistinctAggregateSplitter {
     // With expansion one lower group has the whole result, and the others have NULL or 0.
     AggregateHandle mergeFunction =
         isExpanded() ? AggregateHandle.MAX : Objects.requireNonNull(getMergeFunction(call));
-    Column merged =
-        allocator.createColumn(
-            AggregateFunctions.resolve(mergeFunction, List.of(output.type())).resultType());
-    upperCalls.add(Aggregates.createCall(mergeFunction, List.of(lowerResult), null, merged));
-    Expression result =
-        merged.type().equals(output.type())
-            ? merged
-            : new SpecialForm(Form.TRY_CAST, List.of(merged), output.type());
-    if (Aggregates.getFunction(call).isZeroOnEmptyInput()) {
-      result =
-          new SpecialForm(
-              Form.COALESCE, List.of(result, Literal.of(output.type(), 0L)), output.type());
-    }
-    results.put(output, result);
+    upperCalls.add(Aggregates.createResultMerge(mergeFunction, lowerResult, allocator));
+    results.put(output, Aggregates.convertMergedResult(call, upperCalls.getLast()));
   }
 
   /** Returns whether any row of a lower group satisfies {@code filter}. */

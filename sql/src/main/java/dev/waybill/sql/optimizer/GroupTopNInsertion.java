@@ -20,7 +20,7 @@ import java.util.Set;
 final class GroupTopNInsertion {
   private static final Set<WindowHandle> RANK_FUNCTIONS =
       Set.of(WindowFunctionKind.ROW_NUMBER, WindowFunctionKind.RANK);
-  private static final long MAX_LIMIT = 10_000;
+  static final long MAX_LIMIT = 10_000;
 
   private GroupTopNInsertion() {}
 

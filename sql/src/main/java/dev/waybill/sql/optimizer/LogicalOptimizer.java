@@ -8,7 +8,6 @@ import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.plan.node.With;
 import dev.waybill.sql.cost.CostModel;
 import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.cost.TableEstimator;
@@ -29,6 +28,7 @@ public final class LogicalOptimizer {
   private final PlanSimplifier planSimplifier;
   private final FilterPushdown filterPushdown;
   private final FilterPushdown optionalPushdown;
+  private final Definitions definitions = new Definitions();
   private PlanNode plan;
 
   /** An optimized plan and the estimates of the tables that it scans. */
@@ -66,14 +66,11 @@ public final class LogicalOptimizer {
     }
     List<TableEstimate> tables = TableEstimator.estimateTables(optimizer.plan, snapshots);
     var estimator = new Estimator(tables, costModel);
+    optimizer.definitions.registerWith(estimator);
     optimizer.applyCostBasedRules(
         new OptimizerContext(
-            optimizer.allocator,
-            new Definitions(estimator),
-            estimator,
-            costModel,
-            bucketKeysOfScan));
-    return new OptimizedPlan(optimizer.plan, tables);
+            optimizer.allocator, optimizer.definitions, estimator, costModel, bucketKeysOfScan));
+    return new OptimizedPlan(optimizer.definitions.completePlan(optimizer.plan), tables);
   }
 
   /** Returns {@code root} with its filters pushed down, and none that derives from statistics. */
@@ -106,8 +103,18 @@ public final class LogicalOptimizer {
   }
 
   private void applyCostBasedRules(OptimizerContext context) {
+    applyRule(QuerySettings.SUBPLAN_SHARING, root -> SubplanSharer.shareSubplans(root, context));
+    applyRule(
+        QuerySettings.RECURSION_UNROLLING,
+        root ->
+            RecursionUnroller.unrollRecursions(
+                root, context, settings.get(QuerySettings.MAX_ITERATIONS)));
     applyRule(
         QuerySettings.AGGREGATE_MERGING, root -> AggregateMerger.mergeAggregates(root, context));
+    applyRule(
+        QuerySettings.INEQUALITY_AGGREGATION,
+        root -> InequalityAggregator.replaceJoins(root, context));
+    applyRule(QuerySettings.GROUP_TOP_N, root -> ListPrefixLimiter.limitLists(root, context));
     applyRule(
         QuerySettings.QUANTILE_SPLITTING, root -> QuantileSplitter.splitAggregates(root, context));
     applyRule(
@@ -116,11 +123,11 @@ public final class LogicalOptimizer {
     applyRule(
         QuerySettings.DISTINCT_SPLITTING,
         new DistinctAggregatePlanner(context, settings)::planAggregates);
-    if (plan.findNodes(Join.class).stream()
-        .anyMatch(join -> Joins.getMarkCondition(join) != null)) {
-      plan =
-          optionalPushdown.pushFilters(MarkJoinSplitter.splitMarkJoins(plan, context), List.of());
-    }
+    rewritePlans(root ->
+        root.findNodes(Join.class).stream().anyMatch(join -> Joins.getMarkCondition(join) != null)
+            ? optionalPushdown.pushFilters(
+                MarkJoinSplitter.splitMarkJoins(root, context), List.of())
+            : root);
     applyRule(
         QuerySettings.WINDOW_SPLITTING,
         root -> WindowAggregateSplitter.splitWindows(root, context));
@@ -130,20 +137,25 @@ public final class LogicalOptimizer {
         new JoinReorderer(context, settings.get(QuerySettings.AGGREGATION_PUSHDOWN))::reorderJoins);
     pruneColumns();
     applyRule(
+        QuerySettings.PROJECTION_PUSHDOWN, root -> FilePathDeferrer.deferPaths(root, context));
+    applyRule(QuerySettings.JOIN_SPLITTING, root -> JoinSplitter.splitJoins(root, context));
+    applyRule(QuerySettings.BAND_BINNING, root -> BandJoinBinner.addBins(root, context));
+    applyRule(
         QuerySettings.NULL_KEY_FILTERS,
         root -> NullKeyFilter.addFilters(root, context, optionalPushdown));
-    plan = JoinKeyExtractor.extractKeys(plan, allocator);
+    rewritePlans(root -> JoinKeyExtractor.extractKeys(root, allocator));
     simplifyAndPrune();
     applyRule(QuerySettings.GROUP_TOP_N, GroupTopNInsertion::insertGroupTopN);
-
     applyRule(QuerySettings.PROJECTION_PUSHDOWN, new ProjectionPushdown(context)::pushProjections);
     applyRule(
         QuerySettings.AGGREGATION_PUSHDOWN,
         root -> AggregationPushdown.pushAggregates(root, context));
     simplifyAndPrune();
+    applyRule(
+        QuerySettings.WINDOW_SPLITTING,
+        root -> LargeLimitRewriter.rewriteLimits(root, root.equals(plan), context));
     applyRule(QuerySettings.WINDOW_SPLITTING, new WindowSplitter(context)::splitWindows);
-    if (context.definitions().completePlan(plan) instanceof With with) {
-      plan = with;
+    if (definitions.getCount() > 0) {
       simplifyAndPrune();
     }
     applyRule(QuerySettings.JSON_SHARING, root -> JsonIndexSharing.shareIndexes(root, allocator));
@@ -152,12 +164,20 @@ public final class LogicalOptimizer {
   @SuppressWarnings("ReferenceEquality") // A rule without effect returns its argument.
   private void applyRule(Setting<Boolean> setting, UnaryOperator<PlanNode> rule) {
     if (settings.get(setting)) {
-      PlanNode previous = plan;
-      plan = rule.apply(plan);
-      if (plan != previous) {
-        PlanValidator.validatePlan(plan, "The result of " + setting.key());
-      }
+      rewritePlans(root -> {
+        PlanNode result = rule.apply(root);
+        if (result != root) {
+          PlanValidator.validatePlan(result, "The result of " + setting.key());
+        }
+        return result;
+      });
     }
+  }
+
+  /** Applies {@code rule} to the plan, and to each definition that existed before. */
+  private void rewritePlans(UnaryOperator<PlanNode> rule) {
+    definitions.rewritePlans(rule);
+    plan = rule.apply(plan);
   }
 
   private void pushFilters() {
@@ -165,11 +185,11 @@ public final class LogicalOptimizer {
   }
 
   private void pruneColumns() {
-    plan = ColumnPruner.pruneColumns(plan, plan.outputs());
+    rewritePlans(root -> ColumnPruner.pruneColumns(root, root.outputs()));
   }
 
   private void simplifyAndPrune() {
     pruneColumns();
-    plan = planSimplifier.simplifyPlan(plan);
+    rewritePlans(planSimplifier::simplifyPlan);
   }
 }

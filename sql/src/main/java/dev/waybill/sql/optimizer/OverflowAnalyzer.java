@@ -199,7 +199,7 @@ final class OverflowAnalyzer {
               ? MAX_DATE_FIELD
               : getMagnitude(first, reader) + getMagnitude(arguments.getLast(), reader);
       case MULTIPLY -> getMagnitude(first, reader) * getMagnitude(arguments.getLast(), reader);
-      case INTEGER_DIVIDE -> getMagnitude(first, reader);
+      case INTEGER_DIVIDE, ABS -> getMagnitude(first, reader);
       case REMAINDER -> getMagnitude(arguments.getLast(), reader);
       case GREATEST, LEAST -> getMaxMagnitude(arguments, reader);
       case DATE_PART -> first instanceof Literal ? MAX_DATE_FIELD : Double.POSITIVE_INFINITY;

@@ -1,6 +1,11 @@
 package dev.waybill.sql.optimizer;
 
+import dev.waybill.common.type.Type;
+import dev.waybill.function.FunctionRegistry;
+import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.ComparisonOperator;
+import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
@@ -17,6 +22,7 @@ import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.WorkingTable;
+import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
@@ -54,7 +60,33 @@ final class PlanSimplifier {
   }
 
   private List<Expression> simplifyCondition(@Nullable Expression condition) {
-    return condition == null ? List.of() : Expressions.splitConjuncts(simplifier.apply(condition));
+    return condition == null
+        ? List.of()
+        : Lists.map(
+            Expressions.splitConjuncts(simplifier.apply(condition)),
+            PlanSimplifier::recognizeNullSafeEquality);
+  }
+
+  /**
+   * Rewrites {@code a = b OR (a IS NULL AND b IS NULL)}, so that a join can hash it. The result is
+   * FALSE where the original is NULL, which is the same for a conjunct.
+   */
+  private static Expression recognizeNullSafeEquality(Expression conjunct) {
+    List<Expression> disjuncts = Expressions.splitDisjuncts(conjunct);
+    for (int index = 0; disjuncts.size() == 2 && index < 2; index++) {
+      Expression equality = disjuncts.get(index);
+      if (Expressions.isCall(equality, ComparisonOperator.EQUAL)
+          && !FunctionRegistry.canFail(conjunct)
+          && Set.copyOf(Lists.map(equality.arguments(), PlanSimplifier::createNullTest))
+              .equals(Set.copyOf(Expressions.splitConjuncts(disjuncts.get(1 - index))))) {
+        return new Call(CoreFunction.IS_NOT_DISTINCT_FROM, equality.arguments(), Type.BOOLEAN);
+      }
+    }
+    return conjunct;
+  }
+
+  private static Expression createNullTest(Expression value) {
+    return Expressions.createIsNull(ExpressionProperties.removeWideningCast(value));
   }
 
   private PlanNode simplifyProject(Project project) {
@@ -104,7 +136,7 @@ final class PlanSimplifier {
         && isUniqueKey(Lists.map(Joins.findEqualities(join), Joins.Equality::right), join.right());
   }
 
-  private static boolean isUniqueKey(List<Expression> key, PlanNode node) {
+  static boolean isUniqueKey(List<Expression> key, PlanNode node) {
     return switch (node) {
       case Aggregate aggregate ->
           !aggregate.step().producesState() && key.containsAll(aggregate.keys());

@@ -66,6 +66,7 @@ final class QuantileSplitter {
   private final Set<Column> valueKeys = new LinkedHashSet<>();
   private final Set<Column> valueOrder = new LinkedHashSet<>();
   private final Map<List<Object>, AggregateCall> lowerCalls = new LinkedHashMap<>();
+  private final Map<Expression, Column> restoredValues = new LinkedHashMap<>();
   private final List<AggregateCall> upperCalls = new ArrayList<>();
   private final Map<Column, Expression> results = new HashMap<>();
 
@@ -158,6 +159,11 @@ final class QuantileSplitter {
             Aggregate.Step.SINGLE,
             Lists.union(keys, valueKeys),
             List.copyOf(lowerCalls.values()));
+    plan =
+        PlanNodes.appendColumns(
+            plan,
+            Lists.zipToMap(
+                List.copyOf(restoredValues.values()), List.copyOf(restoredValues.keySet())));
     for (Step step : steps) {
       var window =
           new Window(
@@ -183,7 +189,13 @@ final class QuantileSplitter {
     }
     Column key = expandColumn(grouping, grouping.getFirst());
     Column value = addValue(grouping, key);
-    Column count = addLowerCall(AggregateHandle.COUNT, key, call.filter());
+    Column count =
+        lowerCalls
+            .computeIfAbsent(
+                Arrays.asList(key, call.filter()),
+                _ -> createCall(AggregateHandle.COUNT, key, call.filter()))
+            .outputs()
+            .getFirst();
     results.put(
         output,
         switch (call.function()) {
@@ -216,15 +228,8 @@ final class QuantileSplitter {
             filter,
             call.orderBy(),
             List.of(result)));
-    Column selected = addUpperCall(AggregateHandle.MAX, result, null);
-    return Aggregates.getFunction(call).isZeroOnEmptyInput()
-        ? new SpecialForm(
-            Form.COALESCE, List.of(selected, createZero(result.type())), result.type())
-        : selected;
-  }
-
-  private static Literal createZero(Type type) {
-    return new Literal(type, /* isNull= */ false, 0, 0, "");
+    upperCalls.add(Aggregates.createResultMerge(AggregateHandle.MAX, result, allocator));
+    return Aggregates.convertMergedResult(call, upperCalls.getLast());
   }
 
   /** Groups by {@code key}, and returns the column with its value in the original encoding. */
@@ -238,7 +243,9 @@ final class QuantileSplitter {
         expandColumn(grouping, resolveCall(CoreFunction.ENCODING_KEY, grouping.getFirst()));
     valueKeys.add(encoding);
     valueOrder.add(encoding);
-    return addLowerCall(AggregateHandle.MIN, key, null);
+    return restoredValues.computeIfAbsent(
+        resolveCall(CoreFunction.RESTORE_ENCODING, key, encoding),
+        _ -> allocator.createColumn(key.type()));
   }
 
   private Expression selectQuantile(
@@ -327,21 +334,16 @@ final class QuantileSplitter {
             centering,
             value.type().isDecimal()
                 ? difference
-                : resolveCall(CoreFunction.ADD, difference, createZero(value.type())));
+                : resolveCall(
+                    CoreFunction.ADD,
+                    difference,
+                    new Literal(value.type(), /* isNull= */ false, 0, 0, "")));
     var ranking = new Step(List.of(distance));
     steps.addAll(List.of(centering, ranking));
     Expression deviation = selectQuantile(ranking, distance, count, HALF, /* isContinuous= */ true);
     return deviation.type().equals(value.type())
         ? deviation
         : new SpecialForm(Form.CAST, List.of(deviation), value.type());
-  }
-
-  private Column addLowerCall(AggregateHandle function, Column argument, @Nullable Column filter) {
-    return lowerCalls
-        .computeIfAbsent(
-            Arrays.asList(function, argument, filter), _ -> createCall(function, argument, filter))
-        .outputs()
-        .getFirst();
   }
 
   private Column addUpperCall(AggregateHandle function, Column argument, @Nullable Column filter) {

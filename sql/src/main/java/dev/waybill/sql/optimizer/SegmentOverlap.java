@@ -28,7 +28,6 @@ import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.sql.rewrite.Windows;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -53,15 +52,13 @@ final class SegmentOverlap {
   }
 
   /**
-   * Returns the rows of {@code input}, and the copies that {@code reach} requires. {@code isOwn}
-   * tells them apart. Copies have NULL in the columns that the rows of the segments lack.
+   * Returns the rows of {@code input}, and the copies that {@code reach} requires. Copies have NULL
+   * in {@code isOwn}, and in the other columns that the rows of the segments lack.
    */
   static PlanNode addCopies(
       WindowSegments segments, PlanNode input, WindowReach reach, Column isOwn) {
     List<Column> outputs = Lists.union(input.outputs(), List.of(isOwn));
-    Map<Column, Expression> constants = new HashMap<>(Map.of(isOwn, Literal.FALSE));
-    Lists.filter(input.outputs(), column -> !segments.rows().outputs().contains(column))
-        .forEach(column -> constants.put(column, Literal.of(column.type(), null)));
+
     List<PlanNode> branches =
         new ArrayList<>(List.of(PlanNodes.appendColumns(input, Map.of(isOwn, Literal.TRUE))));
     for (boolean isPreceding : List.of(true, false)) {
@@ -74,7 +71,7 @@ final class SegmentOverlap {
                 .definePlan(
                     new SegmentOverlap(segments, side, isPreceding).copyEdges(),
                     segments.getKeys());
-        branches.add(PlanNodes.createProject(copies, outputs, constants));
+        branches.add(PlanNodes.padWithNulls(copies, outputs));
       }
     }
     return new Union(List.copyOf(branches), outputs);

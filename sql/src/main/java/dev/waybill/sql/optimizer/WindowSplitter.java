@@ -8,11 +8,8 @@ import dev.waybill.plan.node.DefinitionRead;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.RangeIndex;
-import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.SortKey;
-import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
 import dev.waybill.plan.node.WindowFrame;
@@ -135,7 +132,7 @@ final class WindowSplitter {
     List<Column> keyColumns = PlanNodes.getSortColumns(keys);
     PlanNode input = window.input();
     PlanNode population = ColumnPruner.pruneColumns(restoreWindows(input), keyColumns);
-    if (!isCheapToRepeat(population)) {
+    if (!Definitions.isCheapToRepeat(population)) {
       input = context.definitions().definePlan(input, List.of());
       population = PlanNodes.selectColumns(input, keyColumns);
     }
@@ -165,15 +162,6 @@ final class WindowSplitter {
     return window != null
         ? PlanNodes.selectColumns(window, node.outputs())
         : PlanNodes.mapInputs(node, this::restoreWindows);
-  }
-
-  private static boolean isCheapToRepeat(PlanNode node) {
-    return switch (node) {
-      case Scan _, DefinitionRead _ -> true;
-      case Filter _, Project _, Union _ ->
-          node.inputs().stream().allMatch(WindowSplitter::isCheapToRepeat);
-      default -> false;
-    };
   }
 
   /** Evaluates one window per set of calls that can share their copied rows. */

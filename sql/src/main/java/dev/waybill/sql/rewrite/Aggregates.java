@@ -1,12 +1,19 @@
 package dev.waybill.sql.rewrite;
 
+import dev.waybill.common.type.Type;
 import dev.waybill.function.aggregate.AggregateFunction;
 import dev.waybill.function.aggregate.AggregateFunctions;
 import dev.waybill.plan.expression.AggregateHandle;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.SpecialForm;
+import dev.waybill.plan.expression.SpecialForm.Form;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Aggregate.Step;
 import dev.waybill.plan.node.AggregateCall;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Union;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,6 +71,49 @@ public final class Aggregates {
       upper.add(createMergeCall(call, state));
     }
     return new SplitCalls(lower, upper);
+  }
+
+  /**
+   * Returns the rows of {@code aggregate} from copies of {@code parts}, which each have its keys
+   * and some of its results.
+   */
+  public static PlanNode combineResults(
+      Aggregate aggregate, List<Aggregate> parts, ColumnAllocator allocator) {
+    List<AggregateCall> mergeCalls =
+        Lists.map(
+            getOutputs(aggregate.calls()),
+            result ->
+                createCall(
+                    AggregateHandle.MAX,
+                    List.of(allocator.createColumn(result.type())),
+                    null,
+                    result));
+    var union =
+        new Union(
+            Lists.map(
+                parts,
+                part -> allocator.copyPlan(PlanNodes.padWithNulls(part, aggregate.outputs()))),
+            Lists.union(aggregate.keys(), findArgumentColumns(mergeCalls)));
+    return new Aggregate(union, Step.SINGLE, aggregate.keys(), mergeCalls);
+  }
+
+  /** Returns a call of {@code function} that combines the results in {@code partResult}. */
+  public static AggregateCall createResultMerge(
+      AggregateHandle function, Column partResult, ColumnAllocator allocator) {
+    Type type = AggregateFunctions.resolve(function, List.of(partResult.type())).resultType();
+    return createCall(function, List.of(partResult), null, allocator.createColumn(type));
+  }
+
+  /** Returns the result of {@code call} from that of {@code merge}, which may have had no rows. */
+  public static Expression convertMergedResult(AggregateCall call, AggregateCall merge) {
+    Type type = call.outputs().getFirst().type();
+    Column merged = merge.outputs().getFirst();
+    Expression result =
+        merged.type().equals(type) ? merged : new SpecialForm(Form.TRY_CAST, List.of(merged), type);
+    return getFunction(call).isZeroOnEmptyInput()
+        ? new SpecialForm(
+            Form.COALESCE, List.of(result, new Literal(type, /* isNull= */ false, 0, 0, "")), type)
+        : result;
   }
 
   /** Returns a call that computes the outputs of {@code call} from {@code state}. */

@@ -41,7 +41,7 @@ public final class ColumnPruner {
    * Returns the columns that each input must provide for {@code node} to output {@code required}.
    */
   public static List<List<Column>> findRequiredInputColumns(PlanNode node, Set<Column> required) {
-    if (node instanceof RecursiveUnion || node instanceof With) {
+    if (node instanceof RecursiveUnion) {
       return Lists.map(node.inputs(), PlanNode::outputs);
     }
     if (node instanceof Union union) {

@@ -133,7 +133,8 @@ public final class ColumnRenamer {
               renameNode(recursion.anchor()),
               renameNode(recursion.step()),
               recursion.isDistinct(),
-              renameAll(recursion.outputs()));
+              renameAll(recursion.outputs()),
+              recursion.firstIteration());
       case Union union ->
           new Union(
               union.inputs().stream().map(this::renameNode).toList(), renameAll(union.outputs()));

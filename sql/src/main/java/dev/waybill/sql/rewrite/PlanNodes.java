@@ -99,7 +99,11 @@ public final class PlanNodes {
               List.copyOf(inputs.subList(0, inputs.size() - 1)), with.keys(), inputs.getLast());
       case RecursiveUnion recursion ->
           new RecursiveUnion(
-              inputs.getFirst(), inputs.get(1), recursion.isDistinct(), recursion.outputs());
+              inputs.getFirst(),
+              inputs.get(1),
+              recursion.isDistinct(),
+              recursion.outputs(),
+              recursion.firstIteration());
       case Filter filter -> new Filter(inputs.getFirst(), filter.condition());
       case Project project ->
           new Project(inputs.getFirst(), project.expressions(), project.outputs());
@@ -227,6 +231,15 @@ public final class PlanNodes {
     return expressions.equals(outputs)
         ? selectColumns(input, outputs)
         : new Project(input, expressions, outputs);
+  }
+
+  /** Returns {@code outputs}, with NULL in those that {@code input} lacks. */
+  public static PlanNode padWithNulls(PlanNode input, List<Column> outputs) {
+    List<Column> absent = Lists.filter(outputs, output -> !input.outputs().contains(output));
+    return createProject(
+        input,
+        outputs,
+        Lists.zipToMap(absent, Lists.map(absent, column -> Literal.of(column.type(), null))));
   }
 
   /** Returns the outputs of {@code input}, followed by {@code assignments}. */

@@ -56,9 +56,7 @@ final class DefinitionPlanner {
   private Fragment writeRows(Fragment rows, List<Column> keys) {
     if (rows.isMaterialized()) {
       return rows;
-    } else if (exchanges.fitsSingleTask(rows.getRoot())) {
-      return exchanges.shuffle(rows, List.of());
-    } else if (!keys.isEmpty()) {
+    } else if (!keys.isEmpty() || exchanges.fitsSingleTask(rows.getRoot())) {
       return exchanges.shuffle(rows, keys);
     }
     List<Column> outputs = rows.getOutputs();

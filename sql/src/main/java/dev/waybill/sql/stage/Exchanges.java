@@ -17,6 +17,7 @@ import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.rewrite.Aggregates;
 import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanFuser;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -30,11 +30,6 @@ final class SortPlanner {
     this.allocator = allocator;
   }
 
-  /** Returns how many rows each task must keep for {@code limit}. */
-  private static long getLocalCount(Limit limit) {
-    return limit.offset() + Math.min(limit.count(), Limit.UNLIMITED - limit.offset());
-  }
-
   /** Plans {@code limit}. If its input is a sort, {@code input} is the input of that sort. */
   Fragment planLimit(Limit limit, Fragment input) {
     Sort sort = limit.input() instanceof Sort node ? node : null;
@@ -45,7 +40,7 @@ final class SortPlanner {
     if (input.isSingleTask()) {
       return sorted.append(limit);
     }
-    long localCount = getLocalCount(limit);
+    long localCount = limit.getEnd();
     Fragment gathered =
         exchanges.gather(
             localCount == Limit.UNLIMITED

@@ -6,6 +6,7 @@ import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanFuser;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

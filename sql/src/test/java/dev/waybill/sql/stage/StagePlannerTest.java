@@ -193,7 +193,8 @@ class StagePlannerTest {
                 + join
                 + " (SELECT * FROM orders WHERE priority = 1) USING (order_id)");
 
-    assertThat(getScanStage(plan, "sales").findNodes(RuntimeFilter.class))
+    assertThat(findNodes(plan, RuntimeFilter.class))
+        .filteredOn(filter -> filter.findNodes(Scan.class).getFirst().tableName().equals("sales"))
         .hasSize(expectedFilterCount);
   }
 

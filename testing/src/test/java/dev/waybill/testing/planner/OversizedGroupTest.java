@@ -3,13 +3,17 @@ package dev.waybill.testing.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.plan.node.Join;
+import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.RangeIndex;
+import dev.waybill.plan.node.RecursiveUnion;
 import dev.waybill.plan.node.Window;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.sql.QueryPlanner;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -24,7 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class OversizedGroupTest {
   private static final int PLAN_COUNT = Integer.getInteger("waybill.planner.plans", 2);
-  private static final Map<String, String> FORCED = Map.of("optimizer.max_group_rows", "0");
+  private static final Map<String, String> FORCED =
+      Map.of("optimizer.max_group_rows", "0", "join.broadcast_limit", "0");
 
   private static PlannerFixture fixture;
 
@@ -37,6 +42,7 @@ class OversizedGroupTest {
         1500,
         """
         i id,
+        TIMESTAMP '2026-01-31' + to_seconds((hash(i, 10) % 9000 + i % 2 * 28 * 86400)::BIGINT) seen_at,
         CASE WHEN hash(i, 1) % 10 < 4 THEN 0 WHEN hash(i, 1) % 10 < 8 THEN hash(i, 2) % 400 END::INT site,
         nullif(hash(i, 3) % 700, 7)::BIGINT tick,
         CASE WHEN hash(i, 4) % 9 > 0 THEN (hash(i, 5) % 50)::INT - 10 END amount,
@@ -111,10 +117,79 @@ class OversizedGroupTest {
     fixture.assertPlansEqualReference(sql, PLAN_COUNT, FORCED);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT site, (list(note ORDER BY tick DESC, id))[1:3] FROM readings GROUP BY site",
+        "SELECT site % 2, (list(gauge ORDER BY amount, id) FILTER (id > 1400))[2], (list(id ORDER BY id))[0:4], count(*) FROM readings JOIN sites USING (site) GROUP BY ALL",
+        "SELECT id, tick FROM readings ORDER BY tick DESC, id LIMIT 700 OFFSET 9",
+        "SELECT count(*), sum(id) FROM (SELECT * FROM readings ORDER BY note, id LIMIT 700)",
+        "SELECT id, (SELECT count(*) FROM readings e WHERE e.site = r.site AND e.tick < r.tick) FROM readings r",
+        "SELECT id, (SELECT avg(gauge) + max(price) FROM readings e WHERE e.site IS NOT DISTINCT FROM r.site AND r.tick <= e.tick) FROM readings r",
+        "SELECT r.amount, count(e.note), sum(e.id) FILTER (e.amount > 3) FROM readings r LEFT JOIN readings e ON e.gauge > r.gauge GROUP BY ALL",
+        "SELECT count(*), min(r.note) FROM readings r JOIN readings e ON e.site = r.site AND e.amount >= r.amount"
+      })
+  void selectsRowsWithWindows(String sql) throws IOException {
+    assertDivided(sql, Window.class);
+    fixture.assertPlansEqualReference(sql, PLAN_COUNT, FORCED);
+  }
+
+  static Stream<String> listJoinQueries() {
+    return Stream.of(
+            "a.tick = b.id OR (a.id = b.tick AND b.amount > 0) OR a.id = b.id + 3",
+            "a.site = b.site AND a.tick BETWEEN b.tick - 2 AND b.tick + 1",
+            "abs(a.tick - b.id) < 2",
+            "date_diff('minute', a.seen_at, b.seen_at) BETWEEN 1 AND 2",
+            "a.seen_at - b.seen_at <= INTERVAL 90 SECOND AND epoch(b.seen_at - a.seen_at) < -0.5",
+            "a.seen_at > b.seen_at + INTERVAL 1 MONTH AND a.seen_at <= b.seen_at + INTERVAL '1 month 2 minutes'",
+            "a.tick = b.id OR (b.id IS NULL AND a.tick IS NULL)")
+        .flatMap(condition ->
+            Stream.of(
+                    "SELECT a.id, b.id FROM readings a JOIN readings b ON %s",
+                    "SELECT a.id, b.id FROM readings a FULL JOIN readings b ON %s",
+                    "SELECT id, EXISTS (FROM readings b WHERE %s) FROM readings a WHERE EXISTS (FROM readings b WHERE %<s) OR id < 9")
+                .map(query -> query.formatted(condition)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listJoinQueries")
+  void findsKeysForEveryJoin(String sql) throws IOException {
+    assertThat(findNodes(sql, Join.class))
+        .allMatch(join -> !join.keys().isEmpty() && join.type() != JoinType.FULL);
+    fixture.assertPlansEqualReference(sql, PLAN_COUNT, FORCED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a.id, count(*), sum(b.id) FROM readings a JOIN (SELECT id, tick, CASE WHEN id % 50 = 0 THEN 9999 ELSE tick + id % 7 END end_tick FROM readings) b ON a.tick BETWEEN b.tick AND b.end_tick GROUP BY ALL",
+        "SELECT a.id, b.id FROM (SELECT id, 'prefix/of/keys/'[1:10 + id % 9] || tick code FROM readings) a LEFT JOIN (SELECT id, 'prefix/of/keys/' || tick low, 'prefix/of/keys/' || tick || '3' high FROM readings) b ON code >= low AND code < high",
+        "SELECT region, count(*), count(DISTINCT tick) FROM readings FULL JOIN sites USING (site) GROUP BY ALL",
+        "SELECT site, sum(amount) FROM readings LEFT JOIN sites USING (site) WHERE site IN (SELECT site FROM readings WHERE amount > 20) GROUP BY ALL",
+        "WITH r AS (SELECT *, lag(amount) OVER (PARTITION BY site ORDER BY id) previous FROM readings JOIN sites USING (site)) SELECT max(previous) FROM r GROUP BY region UNION ALL SELECT min(previous) FROM r GROUP BY note UNION ALL SELECT count(*) FROM r WHERE previous > 0 UNION ALL SELECT sum(previous + capacity) FROM r"
+      })
+  void joinsSkewedRows(String sql) throws IOException {
+    fixture.assertPlansEqualReference(sql, PLAN_COUNT, FORCED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void continuesAnUnrolledRecursion(int depth) throws IOException {
+    String sql =
+        "WITH RECURSIVE chain AS (SELECT id, 0 depth FROM readings WHERE id %% 100 = 0 UNION ALL SELECT r.id, depth + 1 FROM chain JOIN readings r ON r.id = chain.id + 1 WHERE depth < %d) FROM chain"
+            .formatted(depth);
+    assertThat(findNodes(sql, RecursiveUnion.class)).allMatch(node -> node.firstIteration() > 0);
+    fixture.assertPlansEqualReference(sql, PLAN_COUNT, FORCED);
+  }
+
   private static void assertDivided(String sql, Class<? extends PlanNode> nodeClass) {
+    assertThat(findNodes(sql, nodeClass)).isNotEmpty();
+  }
+
+  private static <T extends PlanNode> List<T> findNodes(String sql, Class<T> nodeClass) {
     QueryPlan plan =
         QueryPlanner.planQuery(
             fixture.analyzeQuery(sql), new QuerySettings(FORCED), PlannerFixture.SHAPE);
-    assertThat(plan.stages()).anyMatch(stage -> !stage.findNodes(nodeClass).isEmpty());
+    return plan.stages().stream().flatMap(stage -> stage.findNodes(nodeClass).stream()).toList();
   }
 }

@@ -220,6 +220,7 @@ public final class PlannerFixture implements AutoCloseable {
 
     settings.put("reuse.buckets", random.nextBoolean() ? "true" : "auto");
     settings.put("optimizer.max_group_rows", random.nextInt(3) == 0 ? "0" : "2000000");
+    settings.put("join.broadcast_limit", random.nextInt(4) == 0 ? "0" : "auto");
     return settings;
   }
 

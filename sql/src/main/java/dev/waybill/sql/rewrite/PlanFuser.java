@@ -1,4 +1,4 @@
-package dev.waybill.sql.stage;
+package dev.waybill.sql.rewrite;
 
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
@@ -13,13 +13,6 @@ import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Union;
-import dev.waybill.sql.rewrite.Aggregates;
-import dev.waybill.sql.rewrite.ColumnAllocator;
-import dev.waybill.sql.rewrite.ColumnPruner;
-import dev.waybill.sql.rewrite.ColumnRenamer;
-import dev.waybill.sql.rewrite.Joins;
-import dev.waybill.sql.rewrite.Lists;
-import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Combines two plans that produce the same rows, possibly with different columns, into one plan
  * that outputs the columns of both. Copies of a CTE differ in this way after column pruning.
  */
-final class PlanFuser {
+public final class PlanFuser {
   private static final PlanNode PLACEHOLDER = new ConstantRows(List.of(), List.of());
 
   private final ColumnAllocator allocator;
@@ -44,18 +37,18 @@ final class PlanFuser {
    *
    * @param columns the output of {@code root} that equals each output of the second plan
    */
-  record Fusion(PlanNode root, Map<Column, Column> columns) {
-    List<Column> translateColumns(List<Column> secondColumns) {
+  public record Fusion(PlanNode root, Map<Column, Column> columns) {
+    public List<Column> translateColumns(List<Column> secondColumns) {
       return Lists.map(secondColumns, columns::get);
     }
   }
 
-  PlanFuser(ColumnAllocator allocator) {
+  public PlanFuser(ColumnAllocator allocator) {
     this.allocator = allocator;
   }
 
   /** Returns a value that is equal for any two plans that can be fused. */
-  static List<Object> computeSignature(PlanNode root) {
+  public static List<Object> computeSignature(PlanNode root) {
     List<Object> signature = new ArrayList<>();
     for (PlanNode node : root.findNodes(PlanNode.class)) {
       switch (node) {
@@ -71,7 +64,7 @@ final class PlanFuser {
   }
 
   /** Returns the fusion of {@code first} and {@code second}, or null if their rows may differ. */
-  @Nullable Fusion fusePlans(PlanNode first, PlanNode second) {
+  public @Nullable Fusion fusePlans(PlanNode first, PlanNode second) {
     if (first instanceof Project != second instanceof Project) {
       return fusePlans(PlanNodes.ensureProject(first), PlanNodes.ensureProject(second));
     }
