@@ -79,6 +79,28 @@ class WaybillAdapter(NodeAdapter):
     def convert_datetime_type(cls, agate_table: agate.Table, col_idx: int) -> str:
         return "timestamp"
 
+    @available
+    def format_string(self, text: str) -> str:
+        return format_string(text)
+
+    @available
+    def read_comments(self, table: BaseRelation) -> dict[str, Any]:
+        """Returns the comment of `table`, and those of its columns by lower-case name."""
+        with self.connections.exception_handler(""):
+            cursor = self.get_client().cursor()
+            cursor.execute(f"describe extended {table.render()}")
+        rows = cursor.fetchall()
+        column_count = [name for name, _, _ in rows].index("")
+        return {
+            "table": next((value for name, value, _ in rows[column_count:] if name == "Comment"), ""),
+            "columns": {name.lower(): comment for name, _, comment in rows[:column_count]},
+        }
+
+    @available.parse(lambda *_, **__: [])
+    def get_column_schema_from_query(self, sql: str) -> List[Column]:
+        _, rows = self.execute(f"describe (\n{sql}\n)", fetch=True)
+        return [self.Column(name, data_type) for name, data_type in rows]
+
     def valid_incremental_strategies(self) -> List[str]:
         return ["append", "insert_overwrite", "merge"]
 
@@ -101,8 +123,9 @@ class WaybillAdapter(NodeAdapter):
         return [name for name in names if name in text_names]
 
     def load_partitioning(self, table: BaseRelation) -> dict[str, Any]:
+        schema = self.resolve_schema_name(table.schema) if table.database == CATALOG_NAME else f"{table.database}.{table.schema}"
         with self.connections.exception_handler(""):
-            return self.get_client().load_partitioning(self.resolve_schema_name(table.schema), table.identifier)
+            return self.get_client().load_partitioning(schema, table.identifier)
 
     @available
     def format_seed_batches(self, table: agate.Table) -> Iterator[str]:
@@ -130,5 +153,5 @@ def format_string(value: Any) -> str:
         # The type of a column of 1.0 and 2.0 is bigint, to which that text does not convert.
         value = int(value)
     text = str(value).replace("\\", "\\\\").replace("'", "\\'").replace("\r", "\\r")
-    # The Spark dialect refuses ${name} also in a string.
+    # The Spark dialect substitutes ${name} also in a string.
     return "'" + text.replace("${", "\\u0024{") + "'"

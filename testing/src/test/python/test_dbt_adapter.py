@@ -115,6 +115,33 @@ class AdapterTest(unittest.TestCase):
         self.assertEqual(self.run_dbt(), {})
         self.assertEqual(self.read_table("names", "*"), [("spark", "spark", None, 1)])
 
+    def test_stores_descriptions_and_enforces_a_contract(self):
+        columns = [{"name": "night", "data_type": "int", "description": "It's ${a}",
+                    "constraints": [{"type": "not_null"}, {"type": "check", "expression": "night < 3"}]},
+                   {"name": "depot", "data_type": "string"}]
+        model = {"name": "loads", "description": "Loads", "columns": columns,
+                 "config": {"contract": {"enforced": True}, "persist_docs": {"relation": True, "columns": True}}}
+        self.write_files({"models/loads.sql": create_model("select 'a' as depot, {{ var('night') }} as night", "table"),
+                          "models/schema.yml": json.dumps({"models": [model]})})
+        self.assertEqual(self.run_dbt(), {})
+        self.assertIn("violates night < 3", self.run_dbt(night=3)["loads"])
+        self.assertIn("violates `night` is not null", self.run_dbt(night="int(null)")["loads"])
+        self.assertIn("data type mismatch", self.run_dbt(night=2.5)["loads"])
+        self.assertEqual(self.read_table("loads", "*"), [(1, "a")])
+        self.assertEqual(
+            read_rows(f"select comment, table_comment from waybill.information_schema.columns where table_schema = '{self.schema}'"),
+            [("It's ${a}", "Loads"), (None, "Loads")])
+
+    def test_synchronizes_the_columns_of_a_model_in_an_external_catalog(self):
+        self.schema = "db"
+        query = "select {{ '1 as id, 2 as old' if var('night') == 1 else '5000000000 as id, 3 as new' }}, 7 as day"
+        self.write_files({"models/loads.sql": create_model(
+            query + ", {{ var('night') }} as night", database="lake", on_schema_change="sync_all_columns",
+            incremental_strategy="insert_overwrite", partition_by="night", file_format="iceberg")})
+        for night in [1, 2, 2]:
+            self.assertEqual(self.run_dbt(night=night), {})
+        self.assertEqual(read_rows("select * from lake.db.loads"), [(1, 7, 1, None), (5000000000, 7, 2, 3)])
+
     def test_keeps_history_in_the_default_schema(self):
         for self.schema in ("default", "Public"):
             name = self.schema.lower()

@@ -7,7 +7,13 @@
 {% endmacro %}
 
 {% macro waybill__list_relations_without_caching(schema_relation) %}
-  {% do waybill_refuse_if(schema_relation.database != target.database, 'a model in an external catalog') %}
+  {% if schema_relation.database != target.database %}
+    {% set rows = [] %}
+    {% for row in run_query('show tables in ' ~ schema_relation.render()) %}
+      {% do rows.append([schema_relation.database, row[1], schema_relation.schema | lower, 'table']) %}
+    {% endfor %}
+    {{ return(rows) }}
+  {% endif %}
   {% set query %}
     select table_catalog, table_name, '{{ schema_relation.schema | lower }}', if(table_type = 'VIEW', 'view', 'table')
     from information_schema.tables where lower(table_schema) = '{{ adapter.resolve_schema_name(schema_relation.schema) }}'
@@ -29,8 +35,8 @@
 
 {% macro waybill__get_catalog(information_schema, schemas) %}
   {% set query %}
-    select table_catalog as table_database, requested_schema as table_schema, table_name, table_type, '' as table_comment,
-      column_name, ordinal_position as column_index, data_type as column_type, '' as column_comment, '' as table_owner
+    select table_catalog as table_database, requested_schema as table_schema, table_name, table_type, table_comment,
+      column_name, ordinal_position as column_index, data_type as column_type, comment as column_comment, '' as table_owner
     from information_schema.tables join information_schema.columns using (table_catalog, table_schema, table_name)
     join (values {% for schema in schemas %}('{{ schema }}', '{{ adapter.resolve_schema_name(schema) }}'){{ ', ' if not loop.last }}{% endfor %})
       as requested(requested_schema, resolved_schema) on lower(table_schema) = resolved_schema

@@ -1,7 +1,6 @@
 {% materialization incremental, adapter='waybill' %}
   {% set strategy = config.get('incremental_strategy') or 'append' %}
   {% do waybill_refuse_if(strategy not in ['append', 'insert_overwrite', 'merge'], 'the incremental strategy ' ~ strategy) %}
-  {% do waybill_refuse_if(config.get('on_schema_change') == 'sync_all_columns', 'on_schema_change: sync_all_columns') %}
   {% if adapter.is_committed_by_retried_command(builtins) %}
     {{ return(waybill_finish_model('table', none)) }}
   {% endif %}
@@ -12,10 +11,10 @@
   {% endif %}
   {% do waybill_run_pre_hooks() %}
   {% if is_rebuilt %}
-    {{ return(waybill_finish_model('table', create_table_as(false, this, sql))) }}
+    {{ return(waybill_finish_model('table', create_table_as(false, this, waybill_apply_contract(sql)))) }}
   {% endif %}
 
-  {% set source = '(\n' ~ sql ~ '\n)' %}
+  {% set source = '(\n' ~ waybill_apply_contract(sql) ~ '\n)' %}
   {% set columns = waybill_apply_schema_change(existing, waybill_describe(source)) %}
   {% set statement_text %}
     {% if strategy == 'merge' %}
@@ -47,6 +46,13 @@
   {% set added_columns = diff_columns(model_columns, table_columns) %}
   {% if config.get('on_schema_change') == 'append_new_columns' %}
     {% do create_columns(table, added_columns) %}
+    {{ return(model_columns) }}
+  {% elif config.get('on_schema_change') == 'sync_all_columns' %}
+    {# A type that cannot change fails the model before a column is dropped. #}
+    {% for change in diff_column_data_types(typed_columns, table_columns) %}
+      {% do alter_column_type(table, change.column_name, change.new_type) %}
+    {% endfor %}
+    {% do alter_relation_add_remove_columns(table, added_columns, diff_columns(table_columns, model_columns)) %}
     {{ return(model_columns) }}
   {% elif config.get('on_schema_change') == 'fail'
       and (added_columns or diff_columns(table_columns, model_columns) or diff_column_data_types(typed_columns, table_columns)) %}

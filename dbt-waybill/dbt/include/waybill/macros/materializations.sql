@@ -5,8 +5,8 @@
   {% for key in ['location_root', 'clustered_by', 'buckets', 'options', 'grants', 'sql_header'] %}
     {% do waybill_refuse_if(config.get(key), 'the configuration ' ~ key) %}
   {% endfor %}
-  {% do waybill_refuse_if(config.persist_relation_docs() or config.persist_column_docs(), 'the configuration persist_docs') %}
-  {% do waybill_refuse_if(config.get('contract') and config.get('contract').enforced, 'an enforced contract') %}
+  {% do waybill_refuse_if(this.database != target.database and config.get('materialized') in ['view', 'snapshot'],
+    'a ' ~ config.get('materialized') ~ ' in an external catalog') %}
   {{ return(load_cached_relation(this)) }}
 {% endmacro %}
 
@@ -27,6 +27,7 @@
     {% do adapter.prepare_main_statement() %}
     {% call statement('main') %}{{ statement_text }}{% endcall %}
   {% endif %}
+  {% do persist_docs(this.incorporate(type=relation_type), model) %}
   {% do run_hooks(post_hooks) %}
   {% do run_hooks(post_hooks, inside_transaction=false) %}
   {{ return({'relations': [this.incorporate(type=relation_type)]}) }}
@@ -42,12 +43,12 @@
 
 {% materialization view, adapter='waybill' %}
   {% do waybill_start_model() %}
-  {{ return(waybill_finish_model('view', create_view_as(this, sql))) }}
+  {{ return(waybill_finish_model('view', create_view_as(this, waybill_apply_contract(sql)))) }}
 {% endmaterialization %}
 
 {% materialization table, adapter='waybill' %}
   {% do waybill_start_model() %}
-  {{ return(waybill_finish_model('table', create_table_as(false, this, sql))) }}
+  {{ return(waybill_finish_model('table', create_table_as(false, this, waybill_apply_contract(sql)))) }}
 {% endmaterialization %}
 
 {% materialization seed, adapter='waybill' %}

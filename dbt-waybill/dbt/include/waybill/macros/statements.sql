@@ -95,3 +95,19 @@
 {% macro assert_not_null(function, arg) -%}
   if({{ function }}({{ arg }}) is null and ({{ arg }}) is not null, raise_error('{{ function }} returned NULL'), {{ function }}({{ arg }}))
 {%- endmacro %}
+
+{% macro waybill__alter_column_type(relation, column_name, new_column_type) %}
+  {% do adapter.execute('alter table ' ~ relation.render() ~ ' alter column ' ~ adapter.quote(column_name) ~ ' type ' ~ new_column_type) %}
+{% endmacro %}
+
+{% macro waybill__alter_relation_add_remove_columns(relation, add_columns, remove_columns) %}
+  {% do create_columns(relation, add_columns or []) %}
+  {% if remove_columns %}
+    {% do adapter.execute('alter table ' ~ relation.render() ~ ' drop columns (' ~ remove_columns | map(attribute='quoted') | join(', ') ~ ')') %}
+  {% endif %}
+{% endmacro %}
+
+{# A namespace of an external catalog must exist. #}
+{% macro waybill__create_schema(relation) %}
+  {% if relation.database == target.database %}{% do default__create_schema(relation) %}{% endif %}
+{% endmacro %}

@@ -17,7 +17,8 @@ public record TableDefinition(
     List<PartitionField> partitioning,
     boolean isSparkFileTable,
     List<PaddedColumn> paddedColumns,
-    boolean isHiveTable) {
+    boolean isHiveTable,
+    List<SortColumn> sortOrder) {
   /** The table property that stores {@link #isSparkFileTable}. */
   public static final String SPARK_FILE_TABLE_PROPERTY = "waybill.spark-file-table";
 
@@ -29,12 +30,12 @@ public record TableDefinition(
       List<String> requiredNames,
       List<PartitionField> partitioning,
       boolean isSparkFileTable) {
-    this(fields, requiredNames, partitioning, isSparkFileTable, List.of(), false);
+    this(fields, requiredNames, partitioning, isSparkFileTable, List.of(), false, List.of());
   }
 
   public TableDefinition withPaddedColumns(List<PaddedColumn> columns) {
     return new TableDefinition(
-        fields, requiredNames, partitioning, isSparkFileTable, columns, isHiveTable);
+        fields, requiredNames, partitioning, isSparkFileTable, columns, isHiveTable, sortOrder);
   }
 
   /** Returns the index of the column {@code name}, ignoring letter case, or -1. */

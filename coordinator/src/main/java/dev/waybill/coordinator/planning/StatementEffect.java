@@ -12,6 +12,7 @@ import dev.waybill.coordinator.record.WritePlan;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.write.Compaction;
 import dev.waybill.coordinator.write.OutputPlanner;
+import dev.waybill.coordinator.write.TableAlterations;
 import dev.waybill.coordinator.write.TableDefinitions;
 import dev.waybill.coordinator.write.WritePlanner;
 import dev.waybill.plan.stage.StageOutput;
@@ -79,6 +80,16 @@ final class StatementEffect {
     if (change != null) {
       NameChanges.checkSupport(change, tables);
       checkCatalogName(change);
+      // The entry of such a table describes its zero-padded columns by name.
+      if (write != null
+          && write.change() instanceof TableChange.Alter(var steps)
+          && TableAlterations.hidesValues(steps)
+          && tables.getEntry(write.name()).getComparisonTypesCount() > 0) {
+        throw new WaybillException(
+            ErrorCode.UNSUPPORTED_FEATURE,
+            "An earlier version of Waybill created %1$s. First rewrite it with CREATE OR REPLACE TABLE %1$s AS FROM %1$s"
+                .formatted(write.name()));
+      }
     }
     if (change == null || change.getIsInPlace()) {
       return true;

@@ -24,6 +24,7 @@ import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.sql.frontend.parser.ViewDefinition;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ public final class RunAnalyzer {
   private final Executor parserPool;
   private final Set<String> existingNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
+  private final Set<String> createdNames = new HashSet<>();
   private boolean hasListedTables;
   private boolean isRepeatable;
   private int referenceCount;
@@ -152,6 +154,7 @@ public final class RunAnalyzer {
               .filter(
                   name -> !parsed.isTemporary() || scope.findCatalogName(name, parsed).isPresent())
               .collect(Collectors.toSet());
+      Optional.ofNullable(names.createdName()).ifPresent(createdNames::add);
       views.addStatement(index, names, new ViewReads(parsed.readNames(), temporaryNames, dialect));
     }
     return allNames;
@@ -338,7 +341,18 @@ public final class RunAnalyzer {
       return catalogName.orElseGet(() -> resolvePermanentName(name, dialect));
     }
 
+    /** The reader of a metadata table is a reader of the table that it describes. */
     String resolvePermanentName(String name, DialectOptions dialect) {
+      return TableReferences.findMetadataSource(name)
+          .map(source -> resolveTableName(source, dialect))
+          .filter(source ->
+              source.split("\\.", -1).length > 2
+                  || createdNames.contains(source)
+                  || isExistingName(source))
+          .orElseGet(() -> resolveTableName(name, dialect));
+    }
+
+    private String resolveTableName(String name, DialectOptions dialect) {
       return TableReferences.resolveName(
           TableReferences.qualifyName(name, dialect), RunAnalyzer.this::isExistingName);
     }

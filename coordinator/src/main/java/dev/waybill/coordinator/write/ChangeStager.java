@@ -3,6 +3,7 @@ package dev.waybill.coordinator.write;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.plan.stage.TableChange;
+import dev.waybill.storage.table.TableHistory;
 import dev.waybill.storage.table.TableVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -79,9 +80,18 @@ final class ChangeStager {
         affectedRowCount += changes.getDeletedRowCount();
         commitSnapshot(update);
       }
-      case TableChange.AddColumns(var fields) -> {
-        TableDefinitions.addColumns(table, fields);
-        commitSnapshot(table.newFastAppend());
+      case TableChange.Alter(var steps) -> {
+        boolean hidesValues = TableAlterations.hidesValues(steps);
+        if (hidesValues) {
+          LaterWrites.verifyOverwrite(table, request.submission(), request.entry(), List.of());
+        }
+        TableAlterations.applySteps(staged, steps);
+        commitSnapshot(
+            table
+                .newFastAppend()
+                .set(
+                    TableHistory.ALTERATION_PROPERTY,
+                    hidesValues ? TableHistory.HIDES_VALUES : "keeps-values"));
       }
       case TableChange.Compact compaction -> {
         return tryReplaceFiles(compaction);

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.write;
 
+import dev.waybill.storage.table.TableHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +45,8 @@ public final class MaintenanceSnapshots {
     return DataOperations.REPLACE.equals(snapshot.operation())
         || (DataOperations.APPEND.equals(snapshot.operation())
             && LaterWrites.getSummary(snapshot).containsKey(SnapshotSummary.TOTAL_DATA_FILES_PROP)
-            && !LaterWrites.getSummary(snapshot).containsKey(SnapshotSummary.ADDED_FILES_PROP));
+            && !LaterWrites.getSummary(snapshot).containsKey(SnapshotSummary.ADDED_FILES_PROP)
+            && !TableHistory.HIDES_VALUES.equals(
+                LaterWrites.getSummary(snapshot).get(TableHistory.ALTERATION_PROPERTY)));
   }
 }

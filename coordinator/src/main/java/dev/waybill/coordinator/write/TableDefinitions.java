@@ -7,9 +7,11 @@ import dev.waybill.common.type.Field;
 import dev.waybill.common.type.FileSchema;
 import dev.waybill.common.type.PartitionField;
 import dev.waybill.common.type.PartitionField.Transform;
+import dev.waybill.common.type.SortColumn;
 import dev.waybill.common.type.TableDefinition;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.cast.NestedCasts;
+import dev.waybill.plan.stage.Alteration;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.storage.iceberg.ColumnComments;
 import dev.waybill.storage.iceberg.StoredTypes;
@@ -20,13 +22,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.NullOrder;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.Table;
+import org.apache.iceberg.SortDirection;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.Types.NestedField;
@@ -56,7 +59,16 @@ public final class TableDefinitions {
             .toList(),
         metadata.propertyAsBoolean(TableDefinition.SPARK_FILE_TABLE_PROPERTY, false),
         ColumnComments.findPaddedColumns(schema),
-        metadata.propertyAsBoolean(TableDefinition.HIVE_TABLE_PROPERTY, false));
+        metadata.propertyAsBoolean(TableDefinition.HIVE_TABLE_PROPERTY, false),
+        metadata.sortOrder().fields().stream()
+            .takeWhile(field ->
+                field.transform().isIdentity() && schema.asStruct().field(field.sourceId()) != null)
+            .map(field ->
+                new SortColumn(
+                    schema.findColumnName(field.sourceId()),
+                    field.direction() == SortDirection.DESC,
+                    field.nullOrder() == NullOrder.NULLS_FIRST))
+            .toList());
   }
 
   /**
@@ -78,7 +90,12 @@ public final class TableDefinitions {
     }
     try {
       Schema schema =
-          StoredTypes.createSchema(table.fields(), table.requiredNames(), table.paddedColumns());
+          ColumnComments.addUserComments(
+              StoredTypes.createSchema(
+                  table.fields(), table.requiredNames(), table.paddedColumns()),
+              creation.comments().stream()
+                  .collect(
+                      Collectors.toMap(TableChange.Property::key, TableChange.Property::value)));
       PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
       for (PartitionField field : table.partitioning()) {
         String name = field.columnName();
@@ -113,7 +130,7 @@ public final class TableDefinitions {
     UnaryOperator<Field> widener =
         field -> new Field(field.name(), widenSmallIntegers(field.type()));
     return switch (change) {
-      case TableChange.Create(var table, var properties) ->
+      case TableChange.Create(var table, var properties, var comments) ->
           new TableChange.Create(
               new TableDefinition(
                   table.fields().stream().map(widener).toList(),
@@ -121,10 +138,18 @@ public final class TableDefinitions {
                   table.partitioning(),
                   table.isSparkFileTable(),
                   table.paddedColumns(),
-                  table.isHiveTable()),
-              properties);
-      case TableChange.AddColumns(var fields) ->
-          new TableChange.AddColumns(fields.stream().map(widener).toList());
+                  table.isHiveTable(),
+                  table.sortOrder()),
+              properties,
+              comments);
+      case TableChange.Alter(var steps) ->
+          new TableChange.Alter(
+              steps.stream()
+                  .map(step ->
+                      step instanceof Alteration.AddColumn(var path, var field, var comment)
+                          ? new Alteration.AddColumn(path, widener.apply(field), comment)
+                          : step)
+                  .toList());
       default -> change;
     };
   }
@@ -144,22 +169,6 @@ public final class TableDefinitions {
     return definition.partitioning().stream()
         .map(describeTable(metadata).partitioning()::indexOf)
         .toList();
-  }
-
-  static void addColumns(Table table, List<Field> fields) {
-    UpdateSchema update = table.updateSchema();
-    StoredTypes.createSchema(fields, List.of(), List.of())
-        .columns()
-        .forEach(column -> update.addColumn(null, column.name(), column.type(), column.doc()));
-    if (Boolean.parseBoolean(table.properties().get(TableDefinition.SPARK_FILE_TABLE_PROPERTY))) {
-      // The partition columns stay last.
-      table.schema().columns().stream()
-          .filter(column -> table.spec().identitySourceIds().contains(column.fieldId()))
-          .findFirst()
-          .ifPresent(partitionColumn ->
-              fields.forEach(field -> update.moveBefore(field.name(), partitionColumn.name())));
-    }
-    update.commit();
   }
 
   static FileSchema createFileSchema(TargetTable table, TableChange change) {
@@ -193,7 +202,7 @@ public final class TableDefinitions {
   }
 
   /** A statement must not direct the servers' writes and deletions to a location of its choice. */
-  private static void validateProperty(String key, String value) {
+  static void validateProperty(String key, String value) {
     if (key.matches("write\\..*\\.(path|impl)")
         || (key.equals(TableProperties.FORMAT_VERSION) && !value.matches("[123]"))
         || (key.equals(TableProperties.WRITE_TARGET_FILE_SIZE_BYTES)

@@ -209,6 +209,7 @@ public final class TableLoader {
     var creation =
         new TableChange.Create(
             new TableDefinition(QueryRecords.decodeFields(result), List.of(), List.of(), false),
+            List.of(),
             List.of());
     var staged =
         new StagedTable(

@@ -143,6 +143,8 @@ public final class WritePlanner implements OutputPlanner {
             ErrorCode.UNSUPPORTED_FEATURE,
             "DELETE, UPDATE and MERGE are not supported on Iceberg format version 1, which %s has. Upgrade it to version 2"
                 .formatted(name));
+      } else if (change instanceof TableChange.Alter(var steps)) {
+        var _ = TableAlterations.previewSteps(table, steps);
       }
       return table;
     }
@@ -165,12 +167,11 @@ public final class WritePlanner implements OutputPlanner {
     TableMetadata metadata;
     if (change instanceof TableChange.Create creation) {
       metadata = TableDefinitions.createMetadata(creation, PROVISIONAL_LOCATION, null);
-    } else if (change instanceof TableChange.AddColumns(var fields)) {
-      TargetTable table = current.get();
-      var staged = new StagedTable(TableClock.of(table).toHostTime(table), "");
-      TableDefinitions.addColumns(staged.getTable(), fields);
+    } else if (change instanceof TableChange.Alter(var steps)) {
       metadata =
-          TableMetadata.buildFrom(staged.current()).removeRef(SnapshotRef.MAIN_BRANCH).build();
+          TableMetadata.buildFrom(TableAlterations.previewSteps(current.get(), steps))
+              .removeRef(SnapshotRef.MAIN_BRANCH)
+              .build();
     } else {
       return Optional.empty();
     }

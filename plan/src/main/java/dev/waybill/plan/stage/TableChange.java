@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the commit of a statement does with its table and with the files that its tasks wrote. */
 public sealed interface TableChange {
-  /** Creates or replaces the table. */
-  record Create(TableDefinition definition, List<Property> properties) implements TableChange {}
+  /** Creates or replaces the table. {@code comments} are those of its columns. */
+  record Create(TableDefinition definition, List<Property> properties, List<Property> comments)
+      implements TableChange {}
 
   /** Removes the table from an external catalog. */
   record Drop() implements TableChange {}
@@ -31,8 +32,8 @@ public sealed interface TableChange {
    */
   record ChangeRows(boolean hasSource, boolean updatesRows) implements TableChange {}
 
-  /** Adds nullable columns. */
-  record AddColumns(List<Field> fields) implements TableChange {}
+  /** Changes the definition, the tags or the current snapshot. */
+  record Alter(List<Alteration> steps) implements TableChange {}
 
   /**
    * Replaces small files and files with deletes, in the partitions that have all {@code values}.

@@ -56,10 +56,10 @@ public sealed interface AnalyzedStatement {
   record Rename(String sourceName, String targetName, boolean isView)
       implements AnalyzedStatement {}
 
-  /** {@code SHOW TABLES}, as a constant query with the column {@code name}. */
+  /** A {@code SHOW} of the tables or schemas, as a constant query. */
   record ShowTables(Query query) implements AnalyzedStatement {}
 
-  /** {@code DESCRIBE}, as a constant query with {@code column_name} and {@code column_type}. */
+  /** A {@code DESCRIBE}, or a {@code SHOW} of one table, as a query. */
   record Describe(Query query) implements AnalyzedStatement {}
 
   /** What the caller does if the name of a CREATE statement exists. */

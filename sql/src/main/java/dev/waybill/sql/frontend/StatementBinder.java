@@ -7,6 +7,7 @@ import dev.waybill.sql.frontend.AnalyzedStatement.CreateMode;
 import dev.waybill.sql.frontend.AnalyzedStatement.Query;
 import dev.waybill.sql.frontend.binder.BoundWrite;
 import dev.waybill.sql.frontend.binder.RootQueryBinder;
+import dev.waybill.sql.frontend.binder.ShowBinder;
 import dev.waybill.sql.frontend.binder.StatementParameters;
 import dev.waybill.sql.frontend.binder.WriteBinder;
 import dev.waybill.sql.frontend.parser.SqlParser.CommentOptionContext;
@@ -23,6 +24,8 @@ import dev.waybill.sql.frontend.parser.SqlParser.ParameterContext;
 import dev.waybill.sql.frontend.parser.SqlParser.PropertiesOptionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.RenameObjectContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ShowSchemasContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ShowTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ShowTablesContext;
 import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
 import dev.waybill.sql.frontend.parser.Syntax;
@@ -78,10 +81,15 @@ final class StatementBinder {
               queries.resolveName(rename.source),
               queries.resolveName(TableReferences.getNewName(rename)),
               rename.VIEW() != null || queries.isExternalTable(queries.resolveName(rename.source)));
-      case ShowTablesContext _ ->
-          new AnalyzedStatement.ShowTables(createQuery(queries.bindShowTables()));
+      case ShowTablesContext show ->
+          new AnalyzedStatement.ShowTables(createQuery(new ShowBinder(queries).bindTables(show)));
+      case ShowSchemasContext show ->
+          new AnalyzedStatement.ShowTables(createQuery(new ShowBinder(queries).bindSchemas(show)));
+      case ShowTableContext show ->
+          new AnalyzedStatement.Describe(createQuery(new ShowBinder(queries).bindTable(show)));
       case DescribeContext describe ->
-          new AnalyzedStatement.Describe(createQuery(queries.bindDescribe(describe)));
+          new AnalyzedStatement.Describe(
+              createQuery(new ShowBinder(queries).bindDescription(describe)));
       default ->
           throw new IllegalArgumentException("Unexpected statement: " + statement.getClass());
     };

@@ -1,6 +1,7 @@
 package dev.waybill.storage.iceberg;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import dev.waybill.common.type.PaddedColumn;
 import dev.waybill.common.type.Type;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The comment of a column or struct field is {@value #PREFIX} followed by the SQL type of each
  * of its primitive values. A struct counts as one value, {@value #STRUCT_NAME}, because its fields
  * have comments of their own. These follow a field when another engine moves, renames or drops
- * fields.
+ * fields. A user's comment follows on the next line.
  */
 public final class ColumnComments {
   private static final String PREFIX = "Waybill type: ";
@@ -65,6 +66,34 @@ public final class ColumnComments {
     return new Schema(schema.schemaId(), columns, schema.identifierFieldIds());
   }
 
+  /** Returns the part of the comment of {@code field} that a user wrote, which may be empty. */
+  public static String getUserComment(NestedField field) {
+    String doc = Objects.requireNonNullElse(field.doc(), "");
+    return doc.startsWith(PREFIX) ? doc.replaceFirst("[^\n]*\n?", "") : doc;
+  }
+
+  /** Returns the comment that has the declared types of {@code field}, and {@code userComment}. */
+  public static @Nullable String combineComments(NestedField field, String userComment) {
+    List<String> typeNames = parseTypeNames(field);
+    if (typeNames.isEmpty() && !userComment.startsWith(PREFIX)) {
+      return Strings.emptyToNull(userComment);
+    }
+    return PREFIX
+        + String.join(SEPARATOR, typeNames)
+        + (userComment.isEmpty() ? "" : "\n" + userComment);
+  }
+
+  public static Schema addUserComments(Schema schema, Map<String, String> commentsByName) {
+    return new Schema(
+        schema.columns().stream()
+            .map(column ->
+                NestedField.from(column)
+                    .withDoc(
+                        combineComments(column, commentsByName.getOrDefault(column.name(), "")))
+                    .build())
+            .toList());
+  }
+
   static String formatPaddedType(PaddedColumn column) {
     return "zero-padded %s, width %s".formatted(column.numericType(), column.digitCount());
   }
@@ -72,7 +101,8 @@ public final class ColumnComments {
   static List<String> parseTypeNames(NestedField field) {
     return field.doc() == null || !field.doc().startsWith(PREFIX)
         ? List.of()
-        : Splitter.on(SEPARATOR).splitToList(field.doc().substring(PREFIX.length()));
+        : Splitter.on(SEPARATOR)
+            .splitToList(field.doc().split("\n", 2)[0].substring(PREFIX.length()));
   }
 
   /**

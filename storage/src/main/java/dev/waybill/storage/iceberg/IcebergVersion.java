@@ -4,6 +4,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.PaddedColumn;
 import dev.waybill.storage.table.FileIndex;
+import dev.waybill.storage.table.TableHistory;
 import dev.waybill.storage.table.TableSnapshot;
 import dev.waybill.storage.table.TableVersion;
 import dev.waybill.storage.table.TimeTravel;
@@ -63,6 +64,13 @@ record IcebergVersion(
             IcebergState.of(metadata, state.root(), schema, snapshot)
                 .withConfinement(state.isConfined(), state.allowedLocations()),
         index);
+  }
+
+  @Override
+  public Optional<TableHistory> readHistory() {
+    return Optional.ofNullable(state.metadataLocation())
+        .map(IcebergSnapshots::readMetadata)
+        .map(IcebergHistory::describeTable);
   }
 
   private long findSnapshotId(TableMetadata metadata, TimeTravel target) {

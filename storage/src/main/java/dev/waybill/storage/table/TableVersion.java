@@ -2,6 +2,7 @@ package dev.waybill.storage.table;
 
 import dev.waybill.common.type.PaddedColumn;
 import java.util.List;
+import java.util.Optional;
 
 /** The position of a snapshot in the history that its format keeps. */
 public interface TableVersion {
@@ -22,6 +23,11 @@ public interface TableVersion {
   /** Returns whether scans read only some files of this version, although no filter says so. */
   default boolean isRestricted() {
     return false;
+  }
+
+  /** Returns empty unless this is an Iceberg table. It blocks on the store. */
+  default Optional<TableHistory> readHistory() {
+    return Optional.empty();
   }
 
   /** Returns another version of the same table, named {@code tableName}. It blocks on the store. */

@@ -6,6 +6,7 @@ import dev.waybill.cli.cluster.LocalClusterStatus;
 import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.ProcessCluster;
 import dev.waybill.testing.TestTools;
+import dev.waybill.testing.write.TestRestCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,9 +118,13 @@ class DbtAdapterTest {
   void passesTheAdapterTests() throws IOException {
     Path python = TestTools.requireProgram("dbt").resolveSibling("python");
     Path checkout = TestTools.getCheckoutDirectory();
-    try (var cluster =
-        new ProcessCluster(
-            directory.resolve("cluster"), Files.createDirectory(directory.resolve("data")), 1)) {
+    try (var catalog = new TestRestCatalog(directory.resolve("warehouse"));
+        var cluster =
+            new ProcessCluster(
+                directory.resolve("cluster"),
+                Files.createDirectory(directory.resolve("data")),
+                1,
+                "--catalog=lake=" + catalog.getUrl())) {
       LocalClusterStatus status = cluster.getStatus();
       runProgram(
           Map.of(

@@ -156,7 +156,6 @@ class SparkDifferenceTest {
 
   @ParameterizedTest
   @CsvSource({
-    "ALTER TABLE t ADD COLUMNS (b INT AFTER a), The column position AFTER",
     "INSERT INTO t REPLACE WHERE a = 1 SELECT 1, INSERT ... REPLACE WHERE",
     "SELECT count(*) OVER (DISTRIBUTE BY a) FROM t, DISTRIBUTE BY in a window"
   })

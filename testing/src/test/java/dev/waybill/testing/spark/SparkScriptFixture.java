@@ -77,7 +77,7 @@ abstract class SparkScriptFixture {
             new QuerySettings(allSettings),
             Map.of(),
             RunRequest.Repetition.DEFAULT,
-            Map.of("root", root.toString())));
+            Map.of("root", root.toString(), "schema", "s" + testCount)));
   }
 
   /** Returns the sorted rows of the last statement to run, or throws the first error. */

@@ -36,7 +36,7 @@ class SqlCheckTest {
   void countsUnsupportedFeaturesWithoutData(@TempDir Path queries) throws IOException {
     Files.writeString(
         queries.resolve("a.sql"),
-        "SELECT own_a(x), own_b(x), sum(y) FROM t; MSCK REPAIR TABLE t; SELECT abs(x) FROM t");
+        "SELECT own_a(x), own_b(x), sum(y) FROM t; DECLARE v INT; SELECT abs(x) FROM t");
     Files.writeString(queries.resolve("b.sql"), "SELECT OWN_B(CAST(x AS geography)) FROM u");
     Files.writeString(queries.resolve("c.sql"), "SELECT 1");
 
@@ -48,7 +48,7 @@ class SqlCheckTest {
         .containsSubsequence(
             "a.sql#2: UNSUPPORTED_FEATURE",
             "2  The function own_b",
-            "1  The MSCK statement",
+            "1  The DECLARE statement",
             "1  The function own_a",
             "1  The type GEOGRAPHY",
             "1 of 5 queries are valid",

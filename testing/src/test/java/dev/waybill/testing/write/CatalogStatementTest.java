@@ -29,7 +29,8 @@ class CatalogStatementTest extends WriteFixture {
     assertThat(runSql("FROM information_schema.tables ORDER BY ALL"))
         .isEqualTo("[[waybill, s, b, BASE TABLE], [waybill, s, w, VIEW]]");
     assertThat(runSql("FROM s.w WHERE ordinal_position = 1 ORDER BY ALL"))
-        .isEqualTo("[[waybill, s, b, v, 1, INTEGER], [waybill, s, w, table_catalog, 1, VARCHAR]]");
+        .isEqualTo(
+            "[[waybill, s, b, v, 1, INTEGER, null, null], [waybill, s, w, table_catalog, 1, VARCHAR, null, null]]");
     assertError("FROM s.a", ErrorCode.TABLE_NOT_FOUND, "s.a");
     assertThat(
             runSql(
@@ -57,7 +58,7 @@ class CatalogStatementTest extends WriteFixture {
     assertError("ALTER TABLE s.b RENAME TO c", ErrorCode.INVALID_QUERY, "is a view");
     assertError("ALTER TABLE x RENAME TO c", ErrorCode.TABLE_NOT_FOUND, "x");
     assertError("ALTER TABLE feed RENAME TO c", ErrorCode.UNSUPPORTED_FEATURE, "source table");
-    assertError("ALTER TABLE s.a RENAME COLUMN v TO w", ErrorCode.UNSUPPORTED_FEATURE, "column");
+    assertError("ALTER TABLE s.a RENAME v TO w", ErrorCode.UNSUPPORTED_FEATURE, "column");
   }
 
   @Test

@@ -186,7 +186,7 @@ class TableWriteTest extends WriteFixture {
     assertError("DELETE FROM tt", ErrorCode.TABLE_NOT_FOUND, "tt");
     assertError(
         "DELETE FROM t WHERE v = 1 RETURNING v", ErrorCode.UNSUPPORTED_FEATURE, "RETURNING");
-    assertError("ALTER TABLE t DROP COLUMN v", ErrorCode.UNSUPPORTED_FEATURE, "DROP");
+    assertError("ALTER TABLE t DROP CONSTRAINT v", ErrorCode.UNSUPPORTED_FEATURE, "DROP");
     assertError("INSERT INTO t VALUES (DEFAULT, 1)", ErrorCode.UNSUPPORTED_FEATURE, "DEFAULT");
     assertError("UPDATE t SET (k, v) = (1, 1)", ErrorCode.UNSUPPORTED_FEATURE, "list of columns");
     assertError(

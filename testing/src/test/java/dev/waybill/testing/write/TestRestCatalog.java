@@ -46,7 +46,7 @@ import org.apache.iceberg.rest.responses.LoadTableResponse;
  * A REST catalog on loopback, with the library's own request handlers and a hook around each
  * commit.
  */
-final class TestRestCatalog implements AutoCloseable {
+public final class TestRestCatalog implements AutoCloseable {
   /** Decides when and whether a commit is applied. An exception loses the response. */
   interface CommitInterceptor {
     Object interceptCommit(Supplier<Object> commit);
@@ -86,7 +86,7 @@ final class TestRestCatalog implements AutoCloseable {
   private final HttpServer server;
 
   /** Starts a catalog with the namespace {@code db}. */
-  TestRestCatalog(Path warehouse) throws IOException {
+  public TestRestCatalog(Path warehouse) throws IOException {
     RESTSerializers.registerAll(mapper);
     catalog.initialize("test", Map.of(CatalogProperties.WAREHOUSE_LOCATION, warehouse.toString()));
     catalog.createNamespace(Namespace.of("db"));
@@ -96,7 +96,7 @@ final class TestRestCatalog implements AutoCloseable {
     server.start();
   }
 
-  String getUrl() {
+  public String getUrl() {
     return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 

@@ -42,8 +42,12 @@ statement
     | ALTER (TABLE | VIEW) source=name RENAME TO target=name                   # renameObject
     | modification                                                             # modify
     | DROP (TABLE | VIEW) (IF EXISTS)? name PURGE?                             # drop
-    | SHOW TABLES                                                              # showTables
-    | (DESCRIBE | DESC) (name | query)                                         # describe
+    | SHOW (TABLES | VIEWS) ((IN | FROM) name)? (LIKE? string)?                # showTables
+    | SHOW SCHEMAS (LIKE? string)?                                             # showSchemas
+    | SHOW (COLUMNS (IN | FROM) name | CREATE TABLE name | TBLPROPERTIES name ('(' propertyKey ')')?
+      | PARTITIONS name partitionValues?)                                      # showTable
+    | (DESCRIBE | DESC) (TABLE? (EXTENDED | FORMATTED) name | name | QUERY? query) # describe
+    | CALL name '(' arguments? ')'                                             # call
     ;
 
 // Writes
@@ -57,11 +61,33 @@ modification
       mergeClause+ # merge
     | TRUNCATE TABLE? name partitionValues?                                    # truncate
     | ALTER TABLE name DROP (IF EXISTS)? partitionValues                       # truncate
-    | ALTER TABLE name ADD (COLUMN | COLUMNS)? (IF NOT EXISTS)?
-      (columnDefinitions | '(' columnDefinitions ')') # addColumns
+    | ALTER TABLE name alteration                                              # alterTable
+    | COMMENT ON TABLE name IS (string | NULL)                                 # commentOn
+    | RESTORE TABLE? name TO? atClause                                         # restore
     | OPTIMIZE name partitionValues?                                           # optimize
-    | VACUUM name (RETAIN NUMBER TIME_UNIT)?                                   # vacuum
+    | VACUUM name (RETAIN NUMBER TIME_UNIT | BEFORE value)?                    # vacuum
     ;
+
+alteration
+    : ADD PARTITION FIELD partitionField                                       # addPartitionField
+    | DROP PARTITION FIELD partitionField                                      # dropPartitionField
+    | REPLACE PARTITION FIELD partitionField WITH partitionField               # replacePartitionField
+    | ADD (COLUMN | COLUMNS)? (IF NOT EXISTS)?
+      (addedColumn (',' addedColumn)* | '(' addedColumn (',' addedColumn)* ')') # addColumns
+    | DROP TAG (IF EXISTS)? identifier                                         # dropTag
+    | DROP (COLUMN | COLUMNS) (IF EXISTS)? (name (',' name)* | '(' name (',' name)* ')') # dropColumns
+    | RENAME COLUMN name TO identifier                                         # renameColumn
+    | (ALTER | CHANGE) COLUMN? columnChange (',' columnChange)*                # alterColumns
+    | SET TBLPROPERTIES fileOptions                                            # setProperties
+    | UNSET TBLPROPERTIES (IF EXISTS)? '(' propertyKey (',' propertyKey)* ')'  # unsetProperties
+    | WRITE (ORDERED BY (sortItem (',' sortItem)* | '(' sortItem (',' sortItem)* ')') | UNORDERED) # writeOrder
+    | (CREATE (OR REPLACE)? | REPLACE) TAG (IF NOT EXISTS)? identifier (AS OF VERSION snapshot=NUMBER)?
+      (RETAIN retention=NUMBER TIME_UNIT)?                                     # createTag
+    ;
+
+addedColumn: name dataType (NOT? NULL)? comment? columnPosition?;
+columnPosition: FIRST | AFTER identifier;
+columnChange: name ((SET DATA)? TYPE dataType comment? | comment | (SET | DROP) NOT NULL | columnPosition);
 
 columnDefinitions: columnDefinition (',' columnDefinition)*;
 columnDefinition: identifier dataType (NOT? NULL)? comment?;
@@ -186,7 +212,7 @@ table
       FOR nameColumn=label IN '(' unpivotColumns ')' ')' tableAlias?           # unpivotTable
     ;
 tableAlias: AS? identifier columnNames?;
-atClause: AT '(' identifier '=>' expression ')';
+atClause: AT '(' identifier '=>' expression ')' | FOR? identifier AS OF value;
 columnNames: '(' identifier (',' identifier)* ')';
 
 pivotColumn: value IN '(' (query | aliasedExpressions) ')';
@@ -320,6 +346,8 @@ identifier
     | TRUNCATE | UPDATE | VACUUM | CASCADE | COMMENT | GLOBAL | RESTRICT | SCHEMA
     | COLLECTION | DEFINED | DELIMITED | DIRECTORY | ESCAPED | EXTERNAL | FIELDS | FORMAT | INPUTFORMAT | LINES | LOCAL
     | LOCATION | OPTIONS | OUTPUTFORMAT | PURGE | SERDE | SERDEPROPERTIES | STORED | TERMINATED
+    | AFTER | BEFORE | CALL | CHANGE | DATA | EXTENDED | FIELD | FORMATTED | OF | ORDERED | PARTITIONS | QUERY | RESTORE
+    | SCHEMAS | TAG | TYPE | UNORDERED | UNSET | VERSION | VIEWS | WRITE
     ;
 
 reservedWord
@@ -375,6 +403,12 @@ COLLECTION: 'COLLECTION'; DEFINED: 'DEFINED'; DELIMITED: 'DELIMITED'; DIRECTORY:
 EXTERNAL: 'EXTERNAL'; FIELDS: 'FIELDS'; FORMAT: 'FORMAT'; INPUTFORMAT: 'INPUTFORMAT'; LINES: 'LINES'; LOCAL: 'LOCAL';
 LOCATION: 'LOCATION'; OPTIONS: 'OPTIONS'; OUTPUTFORMAT: 'OUTPUTFORMAT'; PURGE: 'PURGE'; SERDE: 'SERDE';
 SERDEPROPERTIES: 'SERDEPROPERTIES'; STORED: 'STORED'; TERMINATED: 'TERMINATED';
+
+// The keywords that change and inspect a table.
+AFTER: 'AFTER'; BEFORE: 'BEFORE'; CALL: 'CALL'; CHANGE: 'CHANGE'; DATA: 'DATA'; EXTENDED: 'EXTENDED'; FIELD: 'FIELD';
+FORMATTED: 'FORMATTED'; OF: 'OF'; ORDERED: 'ORDERED'; PARTITIONS: 'PARTITIONS'; QUERY: 'QUERY'; RESTORE: 'RESTORE';
+SCHEMAS: 'SCHEMAS' | 'DATABASES' | 'NAMESPACES'; TAG: 'TAG'; TYPE: 'TYPE'; UNORDERED: 'UNORDERED'; UNSET: 'UNSET';
+VERSION: 'VERSION'; VIEWS: 'VIEWS'; WRITE: 'WRITE';
 
 // Reserved, so that they are refused by name instead of being read as aliases.
 UNSUPPORTED_KEYWORD: 'COLLATE' | 'POSITIONAL' | 'TABLESAMPLE';

@@ -104,7 +104,8 @@ final class ExternalTables {
                     field -> new PartitionField(field.name(), Transform.IDENTITY, 0)),
                 /* isSparkFileTable= */ true,
                 List.of(),
-                options.getFlag(FileClauses.IS_HIVE_TABLE, false)));
+                options.getFlag(FileClauses.IS_HIVE_TABLE, false),
+                List.of()));
   }
 
   private static RootQueryBinder.BoundView createView(
@@ -118,7 +119,7 @@ final class ExternalTables {
     return new RootQueryBinder.BoundView(text.toString(), fields, Map.of());
   }
 
-  private static String quoteText(BindingState state, String text) {
+  static String quoteText(BindingState state, String text) {
     return state.getOptions().language() == DialectOptions.Language.SPARK
         ? "'"
             + text.replace("\\", "\\\\")

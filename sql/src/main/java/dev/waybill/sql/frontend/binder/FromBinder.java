@@ -78,6 +78,7 @@ final class FromBinder {
     Relation table =
         TableReferences.findCommonTable(reference)
             .map(definition -> queries.bindCommonTable(definition, reference))
+            .or(() -> new MetadataTables(state).findTable(name))
             .or(() ->
                 findCatalogObject(state.resolveName(name), reference)
                     .map(source ->

@@ -1,11 +1,13 @@
 package dev.waybill.sql.frontend.binder;
 
+import com.google.common.base.Strings;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.ConstantRows;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.storage.table.TableHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,24 +20,17 @@ record InformationSchema(BindingState state, NameContext reference) {
   private static final String POSITION_COLUMN = "ordinal_position";
 
   Optional<Relation> findTable(String name) {
-    return switch (name) {
+    return switch (name.replaceFirst("^" + CATALOG_NAME + "\\.", "")) {
       case "information_schema.schemata" ->
           Optional.of(
               createRelation(
-                  Stream.of(
-                          Stream.of(DEFAULT_SCHEMA),
-                          state.listSchemaNames().stream(),
-                          streamObjectNames().map(InformationSchema::getSchemaName))
-                      .flatMap(names -> names)
-                      .distinct()
-                      .sorted()
-                      .map(schema -> createTexts(CATALOG_NAME, schema)),
+                  streamSchemaNames(state).map(schema -> createTexts(CATALOG_NAME, schema)),
                   "catalog_name",
                   "schema_name"));
       case "information_schema.tables" ->
           Optional.of(
               createRelation(
-                  streamObjectNames()
+                  streamObjectNames(state)
                       .map(table ->
                           createRow(
                               table,
@@ -50,26 +45,44 @@ record InformationSchema(BindingState state, NameContext reference) {
               createRelation(
                   state.isDescribing()
                       ? Stream.empty()
-                      : streamObjectNames().flatMap(this::describeColumns),
+                      : streamObjectNames(state).flatMap(this::describeColumns),
                   "table_catalog",
                   "table_schema",
                   "table_name",
                   "column_name",
                   POSITION_COLUMN,
-                  "data_type"));
+                  "data_type",
+                  "comment",
+                  "table_comment"));
       default -> Optional.empty();
     };
   }
 
-  private Stream<String> streamObjectNames() {
+  static Stream<String> streamSchemaNames(BindingState state) {
+    return Stream.of(
+            Stream.of(DEFAULT_SCHEMA),
+            state.listSchemaNames().stream(),
+            streamObjectNames(state).map(InformationSchema::getSchemaName))
+        .flatMap(names -> names)
+        .distinct()
+        .sorted();
+  }
+
+  private static Stream<String> streamObjectNames(BindingState state) {
     return state.listObjectNames().stream().filter(name -> !state.isTemporary(name));
   }
 
   private Stream<List<Literal>> describeColumns(String name) {
     List<NamedColumn> columns;
+    Optional<TableHistory> history;
     try {
+      BindingState describing = state.createDescribingState();
+      history =
+          state.findViewText(name) == null
+              ? describing.findTable(Syntax.foldCase(name)).flatMap(MetadataTables::findHistory)
+              : Optional.empty();
       columns =
-          new FromBinder(new QueryBinder(state.createDescribingState()))
+          new FromBinder(new QueryBinder(describing))
               .findCatalogObject(Syntax.foldCase(name), reference)
               .map(Relation::columns)
               .orElse(List.of());
@@ -88,7 +101,13 @@ record InformationSchema(BindingState state, NameContext reference) {
               List.of(
                   Literal.of(Type.VARCHAR, column.name()),
                   Literal.of(Type.BIGINT, rows.size() + 1L),
-                  Literal.of(Type.VARCHAR, column.describeType(state.getDialect())))));
+                  Literal.of(Type.VARCHAR, column.describeType(state.getDialect())),
+                  Literal.of(
+                      Type.VARCHAR,
+                      Strings.emptyToNull(ShowBinder.getComment(history, column.name()))),
+                  Literal.of(
+                      Type.VARCHAR,
+                      history.map(found -> found.properties().get("comment")).orElse(null)))));
     }
     return rows.stream();
   }

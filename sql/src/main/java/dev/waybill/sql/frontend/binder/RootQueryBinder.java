@@ -5,12 +5,8 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.PaddedColumn;
-import dev.waybill.common.type.Type;
-import dev.waybill.plan.expression.Literal;
-import dev.waybill.plan.node.ConstantRows;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
-import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.SelectContext;
@@ -27,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Binds the outermost query of one statement. */
 public final class RootQueryBinder {
@@ -133,24 +128,6 @@ public final class RootQueryBinder {
     return catalogName;
   }
 
-  public BoundQuery bindShowTables() {
-    return createTextQuery(
-        List.of("name"),
-        Stream.concat(state.listObjectNames().stream(), state.listExternalTableNames().stream())
-            .map(List::of));
-  }
-
-  public BoundQuery bindDescribe(DescribeContext syntax) {
-    Relation relation =
-        syntax.name() != null
-            ? new FromBinder(queries).bindTableName(syntax.name())
-            : bindRoot(syntax.query());
-    Stream<List<String>> rows =
-        relation.columns().stream()
-            .map(column -> List.of(column.name(), column.describeType(state.getDialect())));
-    return createTextQuery(List.of("column_name", "column_type"), rows);
-  }
-
   public DialectOptions getDialectOptions() {
     return state.getOptions();
   }
@@ -184,18 +161,5 @@ public final class RootQueryBinder {
     }
     return new BoundQuery(
         resolvedRoot, fields, state.getScannedTables(), List.copyOf(paddedColumns));
-  }
-
-  private BoundQuery createTextQuery(List<String> names, Stream<List<String>> rows) {
-    var root =
-        new ConstantRows(
-            rows.map(row -> row.stream().map(text -> Literal.of(Type.VARCHAR, text)).toList())
-                .toList(),
-            names.stream().map(_ -> state.getColumnFactory().createColumn(Type.VARCHAR)).toList());
-    return new BoundQuery(
-        root,
-        names.stream().map(name -> new Field(name, Type.VARCHAR)).toList(),
-        Map.of(),
-        List.of());
   }
 }

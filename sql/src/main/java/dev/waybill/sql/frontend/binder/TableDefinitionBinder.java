@@ -14,11 +14,12 @@ import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.sql.frontend.parser.FileClauses;
 import dev.waybill.sql.frontend.parser.SqlException;
-import dev.waybill.sql.frontend.parser.SqlParser.AddColumnsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnDefinitionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnDefinitionsContext;
+import dev.waybill.sql.frontend.parser.SqlParser.CommentContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CommentOptionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
+import dev.waybill.sql.frontend.parser.SqlParser.CreatedColumnsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DataTypeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.IdentifierContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
@@ -107,7 +108,7 @@ final class TableDefinitionBinder {
       binder.copyColumns(syntax.likeClause().name());
     }
     syntax.tableOption().forEach(binder::addOption);
-    binder.checkNames(0, syntax);
+    binder.fields.forEach(field -> checkName(field.name(), syntax));
     if (binder.fields.isEmpty()) {
       throw createInvalid(syntax, "A table requires columns, a query or a LOCATION");
     } else if (FileClauses.of(syntax).options().containsKey(FileClauses.IS_HIVE_TABLE)) {
@@ -127,25 +128,8 @@ final class TableDefinitionBinder {
     }
     return new TableChange.Create(
         new TableDefinition(binder.fields, requiredNames, binder.partitioning, isSparkFileTable),
-        binder.properties);
-  }
-
-  static TableChange.AddColumns bindAddedColumns(
-      BindingState state, AddColumnsContext syntax, TableDefinition table) {
-    var binder = new TableDefinitionBinder(state, table.fields());
-    for (ColumnDefinitionContext column : syntax.columnDefinitions().columnDefinition()) {
-      if (column.NOT() != null) {
-        throw createInvalid(
-            column, "An added column cannot be NOT NULL, because it is NULL in the existing rows");
-      }
-      if (syntax.EXISTS() == null
-          || table.findColumnIndex(Syntax.getIdentifier(column.identifier())) < 0) {
-        binder.addColumn(column.identifier(), column.dataType());
-      }
-    }
-    binder.checkNames(table.fields().size(), syntax);
-    return new TableChange.AddColumns(
-        binder.fields.subList(table.fields().size(), binder.fields.size()));
+        binder.properties,
+        listComments(syntax));
   }
 
   /** Returns the index of the column {@code name}, or throws at {@code position}. */
@@ -160,13 +144,33 @@ final class TableDefinitionBinder {
     return index;
   }
 
-  private void checkNames(int startIndex, ParserRuleContext position) {
-    for (Field field : fields.subList(startIndex, fields.size())) {
-      if (Stream.of(Scan.FILE_PATH_COLUMN, Scan.ROW_POSITION_COLUMN)
-          .anyMatch(field.name()::equalsIgnoreCase)) {
-        throw createInvalid(position, "The column name \"%s\" is reserved".formatted(field.name()));
+  static String checkName(String name, ParserRuleContext position) {
+    if (Stream.of(Scan.FILE_PATH_COLUMN, Scan.ROW_POSITION_COLUMN)
+        .anyMatch(name::equalsIgnoreCase)) {
+      throw createInvalid(position, "The column name \"%s\" is reserved".formatted(name));
+    }
+    return name;
+  }
+
+  /** Returns the comments after the names of a column list or of {@code PARTITIONED BY}. */
+  private static List<TableChange.Property> listComments(CreateContext syntax) {
+    List<TableChange.Property> comments = new ArrayList<>();
+    for (CommentContext comment : Syntax.findNodes(syntax, CommentContext.class)) {
+      ParserRuleContext parent = comment.getParent();
+      if (parent instanceof ColumnDefinitionContext
+          || parent instanceof PartitionFieldContext
+          || parent instanceof CreatedColumnsContext) {
+        var name =
+            (ParserRuleContext)
+                parent.getChild(
+                    parent instanceof CreatedColumnsContext
+                        ? parent.children.indexOf(comment) - 1
+                        : 0);
+        comments.add(
+            new TableChange.Property(Syntax.getIdentifier(name), Syntax.getComment(comment)));
       }
     }
+    return comments;
   }
 
   private void addColumn(IdentifierContext identifier, DataTypeContext type) {
@@ -229,6 +233,10 @@ final class TableDefinitionBinder {
     if (syntax.dataType() != null) {
       addColumn(syntax.column, syntax.dataType());
     }
+    partitioning.add(bindPartitionField(fields, syntax));
+  }
+
+  static PartitionField bindPartitionField(List<Field> fields, PartitionFieldContext syntax) {
     Field column =
         fields.get(
             resolveColumn(
@@ -254,8 +262,7 @@ final class TableDefinitionBinder {
       throw createUnsupported(
           syntax, "Partitioning by the transform %s of type %s".formatted(name, column.type()));
     }
-    partitioning.add(
-        new PartitionField(
-            column.name(), transform, hasParameter ? Integer.parseInt(parameter) : 0));
+    return new PartitionField(
+        column.name(), transform, hasParameter ? Integer.parseInt(parameter) : 0);
   }
 }

@@ -10,7 +10,10 @@ import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.storage.table.TimeTravel;
 import java.time.Instant;
 
-/** Evaluates {@code AT (VERSION => n)} and {@code AT (TIMESTAMP => ts)}. */
+/**
+ * Evaluates {@code AT (VERSION => n)} and {@code AT (TIMESTAMP => ts)}, and their forms with {@code
+ * AS OF}.
+ */
 final class TimeTravelBinder {
   private static final String DESCRIPTION = "The value of AT";
 
@@ -18,12 +21,13 @@ final class TimeTravelBinder {
 
   static TimeTravel bindTarget(QueryBinder queries, AtClauseContext syntax) {
     Expression value =
-        new ExpressionBinder(queries, Scope.createEmpty(null)).bindExpression(syntax.expression());
+        new ExpressionBinder(queries, Scope.createEmpty(null))
+            .bindExpression(syntax.value() == null ? syntax.expression() : syntax.value());
     Dialect dialect = queries.getState().getDialect();
     return switch (Syntax.getLowerCaseIdentifier(syntax.identifier())) {
-      case "timestamp" ->
+      case "timestamp", "system_time" ->
           new TimeTravel.Timestamp((Instant) evaluateValue(dialect, value, Type.TIMESTAMPTZ));
-      case "version" ->
+      case "version", "system_version" ->
           value.type().equals(Type.VARCHAR)
                   && evaluateValue(dialect, value, Type.VARCHAR) instanceof String name
                   && !Constants.isNumber(name)
@@ -36,7 +40,7 @@ final class TimeTravelBinder {
     };
   }
 
-  private static Object evaluateValue(Dialect dialect, Expression expression, Type type) {
+  static Object evaluateValue(Dialect dialect, Expression expression, Type type) {
     Object value = Constants.evaluateConstant(dialect, expression, type, DESCRIPTION).getValue();
     if (value == null) {
       throw new WaybillException(ErrorCode.INVALID_QUERY, DESCRIPTION + " must not be NULL");

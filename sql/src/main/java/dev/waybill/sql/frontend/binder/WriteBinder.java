@@ -2,6 +2,7 @@ package dev.waybill.sql.frontend.binder;
 
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 
+import com.google.common.collect.Comparators;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.PartitionField;
@@ -9,9 +10,11 @@ import dev.waybill.common.type.TableDefinition;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.NanosecondRange;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.SortKey;
+import dev.waybill.plan.stage.Alteration;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.plan.stage.TableRows;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
@@ -19,8 +22,9 @@ import dev.waybill.sql.frontend.algebra.LogicalPlans;
 import dev.waybill.sql.frontend.algebra.ProjectionBuilder;
 import dev.waybill.sql.frontend.parser.FileClauses;
 import dev.waybill.sql.frontend.parser.SqlException;
-import dev.waybill.sql.frontend.parser.SqlParser.AddColumnsContext;
+import dev.waybill.sql.frontend.parser.SqlParser.AlterTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
+import dev.waybill.sql.frontend.parser.SqlParser.CommentOnContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.InsertContext;
 import dev.waybill.sql.frontend.parser.SqlParser.InsertDirectoryContext;
@@ -28,6 +32,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.ModificationContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.OptimizeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.PartitionValuesContext;
+import dev.waybill.sql.frontend.parser.SqlParser.RestoreContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TruncateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.VacuumContext;
 import dev.waybill.sql.frontend.parser.SqlParser.WithContext;
@@ -37,12 +42,14 @@ import dev.waybill.sql.frontend.parser.ViewDefinition;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.antlr.v4.runtime.ParserRuleContext;
 
 /** Binds CREATE TABLE and the statements that modify a table. */
 public final class WriteBinder {
@@ -103,7 +110,9 @@ public final class WriteBinder {
     return new BoundWrite(
         name,
         new TableChange.Create(
-            table.withPaddedColumns(input.query().paddedColumns()), creation.properties()),
+            table.withPaddedColumns(input.query().paddedColumns()),
+            creation.properties(),
+            creation.comments()),
         input);
   }
 
@@ -139,17 +148,28 @@ public final class WriteBinder {
           new BoundWrite(
               name,
               insert.OVERWRITE() == null ? new TableChange.Append() : insertion.describeOverwrite(),
-              createInput(insertion.bindRows(insert), table, false));
+              createInput(applySortOrder(insertion.bindRows(insert), table), table, false));
       case TruncateContext _ ->
           new BoundWrite(name, new TableChange.Overwrite(insertion.requirePartitionValues()), null);
-      case AddColumnsContext addition ->
-          new BoundWrite(
-              name, TableDefinitionBinder.bindAddedColumns(state, addition, table), null);
+      case AlterTableContext alter ->
+          createAlteration(
+              name, new AlterationBinder(queries, table).bindAlteration(alter.alteration()));
+      case CommentOnContext comment ->
+          createAlteration(
+              name,
+              List.of(
+                  comment.string() == null
+                      ? new Alteration.RemoveProperty("comment")
+                      : new Alteration.SetProperty(
+                          "comment", Syntax.getStringValue(comment.string()))));
+      case RestoreContext restore ->
+          createAlteration(
+              name, List.of(new AlterationBinder(queries, table).bindRestoration(restore, name)));
       case OptimizeContext _ ->
           new BoundWrite(
               name,
               new TableChange.Compact(insertion.requirePartitionValues()),
-              createInput(bindCompactedRows(reference), table, false));
+              createInput(applySortOrder(bindCompactedRows(reference), table), table, false));
       case VacuumContext vacuum ->
           new BoundWrite(name, new TableChange.Expire(bindRetention(vacuum).toMillis()), null);
       default -> {
@@ -167,6 +187,28 @@ public final class WriteBinder {
                 true));
       }
     };
+  }
+
+  private static BoundWrite createAlteration(String name, List<Alteration> steps) {
+    return new BoundWrite(name, new TableChange.Alter(steps), null);
+  }
+
+  /** Sorts {@code rows} by the order of their table, unless the statement has its own. */
+  private Relation applySortOrder(Relation rows, TableDefinition table) {
+    if (!rows.ordering().isEmpty() || table.sortOrder().isEmpty()) {
+      return rows;
+    }
+    var keys = new ProjectionBuilder(rows.plan(), state.getColumnFactory());
+    List<SortKey> ordering =
+        Lists.map(
+            table.sortOrder(),
+            column ->
+                new SortKey(
+                    keys.addColumn(
+                        rows.columns().get(table.findColumnIndex(column.name())).getValue()),
+                    column.isDescending(),
+                    column.isNullsFirst()));
+    return new Relation(keys.build(), rows.columns(), ordering);
   }
 
   private BoundWrite bindExternalInsert(ModificationContext syntax, ViewDefinition view) {
@@ -230,20 +272,28 @@ public final class WriteBinder {
         new TableRows(keyIndexes, hasConstantKeys, isSorted, hasDeletes));
   }
 
-  private static Duration bindRetention(VacuumContext syntax) {
-    if (syntax.RETAIN() == null) {
-      return DEFAULT_RETENTION;
+  private Duration bindRetention(VacuumContext syntax) {
+    if (syntax.BEFORE() != null) {
+      Expression value =
+          new ExpressionBinder(queries, Scope.createEmpty(null)).bindExpression(syntax.value());
+      var time =
+          (Instant) TimeTravelBinder.evaluateValue(state.getDialect(), value, Type.TIMESTAMPTZ);
+      return Comparators.max(
+          Duration.ZERO, Duration.between(time, state.getSubmissionTime().instant()));
     }
-    String unit = syntax.TIME_UNIT().getText().toUpperCase(Locale.ROOT).replaceFirst("S?$", "S");
-    if (!syntax.NUMBER().getText().matches("[0-9]{1,6}")
-        || !unit.matches("SECONDS|MINUTES|HOURS|DAYS|WEEKS")) {
+    return syntax.RETAIN() == null
+        ? DEFAULT_RETENTION
+        : parseRetention(syntax.NUMBER().getText(), syntax.TIME_UNIT().getText(), syntax);
+  }
+
+  static Duration parseRetention(String number, String unitName, ParserRuleContext syntax) {
+    String unit = unitName.toUpperCase(Locale.ROOT).replaceFirst("S?$", "S");
+    if (!number.matches("[0-9]{1,6}") || !unit.matches("SECONDS|MINUTES|HOURS|DAYS|WEEKS")) {
       throw createInvalid(
           syntax,
           "RETAIN takes a whole number below 1,000,000 of seconds, minutes, hours, days or weeks");
     }
-    return ChronoUnit.valueOf(unit)
-        .getDuration()
-        .multipliedBy(Long.parseLong(syntax.NUMBER().getText()));
+    return ChronoUnit.valueOf(unit).getDuration().multipliedBy(Long.parseLong(number));
   }
 
   private SqlException describeUnwritableTable(String name, NameContext reference) {

@@ -94,7 +94,13 @@ final class SparkQueryKeywords {
       case "as" -> "struct".equals(enclosingWords.peek()) ? SqlParser.FIELD_AS : type;
       case "*" -> isStarArgument(previous, next) ? SqlParser.ARGUMENT_STAR : type;
       case "substr" -> next.equals("(") ? SqlParser.SUBSTRING : type;
-      case "exists" -> next.equals("(") && !startsSubquery(index + 1) ? SqlParser.IDENTIFIER : type;
+      case "exists" ->
+          next.equals("(")
+                  && !startsSubquery(index + 1)
+                  && !previous.equals("if")
+                  && !(previous.equals("not") && getWord(index - 2).equals("if"))
+              ? SqlParser.IDENTIFIER
+              : type;
       case "values" -> startsInlineTable(index) ? SqlParser.INLINE_VALUES : type;
       default -> type;
     };

@@ -61,7 +61,9 @@ public final class StatementParser {
       }
     }
     checkDepth(statement, 0);
-    return statement;
+    return statement instanceof SqlParser.CallContext call
+        ? parseStatement(Procedures.translateCall(call, dialect), dialect)
+        : statement;
   }
 
   private static List<Token> readTokens(String text, DialectOptions dialect) {

@@ -3,6 +3,7 @@ package dev.waybill.sql.frontend.parser;
 import dev.waybill.sql.frontend.parser.SqlParser.ArgumentContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ArgumentsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnNamesContext;
+import dev.waybill.sql.frontend.parser.SqlParser.CommentContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionsContext;
@@ -80,6 +81,11 @@ public final class Syntax {
     return syntax.createdColumns() == null
         ? List.of()
         : syntax.createdColumns().identifier().stream().map(Syntax::getIdentifier).toList();
+  }
+
+  /** Returns an empty string without a comment. */
+  public static String getComment(@Nullable CommentContext comment) {
+    return comment == null ? "" : getStringValue(comment.string());
   }
 
   public static String getStringValue(StringContext string) {

@@ -34,20 +34,24 @@ final class SyntaxErrors {
               "^¦(COPY|SET|USE|RESET|CACHE|UNCACHE|REFRESH|ANALYZE|DECLARE|BEGIN|COMMIT|ROLLBACK)\\b"),
           new Feature(
               "The $1 statement",
-              "^¦(GRANT|REVOKE|CALL|PRAGMA|ATTACH|INSTALL|LOAD|PREPARE|EXECUTE|SUMMARIZE)\\b"),
+              "^¦(GRANT|REVOKE|PRAGMA|ATTACH|INSTALL|LOAD|PREPARE|EXECUTE|SUMMARIZE)\\b"),
           new Feature("$1 $2", "^(CREATE|DROP|SHOW|ALTER) (?:OR REPLACE )?¦(\\w+)"),
+          new Feature("A branch", "^ALTER TABLE .* (CREATE|REPLACE|DROP) ¦?BRANCH"),
+          new Feature("WRITE $1", "^ALTER TABLE .* WRITE ¦(DISTRIBUTED|LOCALLY)"),
           new Feature(
-              "ALTER TABLE ... DROP other than of one partition", "^ALTER TABLE [^¦]* DROP "),
+              "ALTER TABLE ... DROP other than of columns, a tag, a partition field or one partition",
+              "^ALTER TABLE [^¦]* DROP "),
           new Feature("$1 $2", "^¦(ADD|LIST) (JAR|FILE|ARCHIVE)"),
           new Feature("A partition with its own LOCATION", "^ALTER TABLE .* ADD .*PARTITION ¦?\\("),
           new Feature("SHOW TABLES $1", "^SHOW TABLES ¦(\\w+)"),
           new Feature(
-              "DESCRIBE $1",
-              "^DESC\\w* (?:TABLE )?(EXTENDED|FORMATTED|DETAIL|HISTORY|FUNCTION|SCHEMA|DATABASE) ¦"),
+              "DESCRIBE $1", "^DESC\\w* (?:TABLE )?(DETAIL|HISTORY|FUNCTION|SCHEMA|DATABASE) ¦"),
           new Feature("CREATE TEMPORARY $1", "^CREATE (?:OR REPLACE )?TEMP\\w* ¦(\\w+)"),
           new Feature("INSERT OVERWRITE ... IF NOT EXISTS", "\\) ¦IF NOT EXISTS"),
           new Feature("FROM ... INSERT", "\\S INSERT ¦(INTO|OVERWRITE)"),
-          new Feature("Renaming a column or partition", "^ALTER TABLE .* RENAME ¦"),
+          new Feature(
+              "Renaming a partition, or a column without the keyword COLUMN,",
+              "^ALTER TABLE .* RENAME ¦"),
           new Feature("ALTER VIEW other than RENAME TO", "^ALTER VIEW .*¦(AS|SET|UNSET)\\b"),
           new Feature(
               "ALTER TABLE ... $1",
@@ -55,20 +59,18 @@ final class SyntaxErrors {
           new Feature(
               "$1 in a table definition",
               "¦(DEFAULT|PRIMARY KEY|UNIQUE|CHECK|REFERENCES|GENERATED|COMMENT|LOCATION|CLUSTERED BY|CLUSTER BY|SKEWED BY|STORED BY)\\b"),
+          new Feature(
+              "This form of ALTER TABLE ... $1", "^ALTER TABLE [^¦]*? (ALTER|CHANGE|SET|REPLACE) "),
           new Feature("Assigning to a list of columns", "SET ¦\\("),
           new Feature("$1", "¦(RETURNING|ON CONFLICT|USING KEY)\\b"),
           new Feature("INSERT OR $1", "INSERT ¦OR (REPLACE|IGNORE)\\b"),
           new Feature("INSERT BY $1 in MERGE, instead of INSERT *,", "THEN INSERT ¦BY (\\w+)"),
           new Feature("An array type of a fixed size", "AS \\w+ ¦\\[ \\d+ ]"),
-          new Feature(
-              "AS OF instead of AT (VERSION => ...) or AT (TIMESTAMP => ...)",
-              "(VERSION|TIMESTAMP) ¦AS OF|¦FOR (VERSION|TIMESTAMP|SYSTEM_VERSION|SYSTEM_TIME) AS"),
           new Feature("$1 JOIN", "¦(POSITIONAL)\\b"),
           new Feature(
               "$1", "¦(COLLATE|TABLESAMPLE|USING SAMPLE|WITH ROLLUP|WITH CUBE|FOR UPDATE)\\b"),
           new Feature("A file path instead of a table name", "(FROM|JOIN) ¦'.*'"),
           new Feature("TRANSFORM with a script", "\\) ¦USING '"),
-          new Feature("The column position $1", "¦(AFTER|FIRST) (\\S+ )?[,)]"),
           new Feature("INSERT ... REPLACE WHERE", "¦REPLACE WHERE\\b"),
           new Feature("$1 BY in a window", "OVER ¦\\( (DISTRIBUTE|CLUSTER|SORT) BY"),
           new Feature("Pipe syntax", "¦\\| >|\\| ¦>"),

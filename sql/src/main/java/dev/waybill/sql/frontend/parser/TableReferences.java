@@ -12,6 +12,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NamedTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.RenameObjectContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ShowTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TargetTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.WithContext;
@@ -20,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,6 +34,9 @@ public final class TableReferences {
   private static final Pattern SPARK_QUALIFIERS =
       Pattern.compile("^(spark_catalog\\.)?(default\\.(?!\\*))?");
   private static final Pattern DEFAULT_SCHEMA = Pattern.compile("^(main|public)\\.");
+
+  private static final Pattern METADATA_TABLE =
+      Pattern.compile("([^.]+\\..+)\\.(snapshots|history|refs|files|data_files)");
 
   private TableReferences() {}
 
@@ -67,6 +72,12 @@ public final class TableReferences {
   /** Returns the name by which other statements refer to what {@code syntax} creates. */
   public static String getCreatedName(CreateContext syntax) {
     return (syntax.GLOBAL() == null ? "" : "global_temp.") + Syntax.getObjectName(syntax.name());
+  }
+
+  /** Returns the table that {@code name} describes, if it has the form of a metadata table. */
+  public static Optional<String> findMetadataSource(String name) {
+    Matcher parts = METADATA_TABLE.matcher(name);
+    return parts.matches() ? Optional.of(parts.group(1)) : Optional.empty();
   }
 
   /** Removes the default schema from {@code name}, unless an object has exactly that name. */
@@ -149,6 +160,7 @@ public final class TableReferences {
     return parent instanceof NamedTableContext
         || parent instanceof TableQueryContext
         || parent instanceof DescribeContext
-        || parent instanceof LikeClauseContext;
+        || parent instanceof LikeClauseContext
+        || parent instanceof ShowTableContext;
   }
 }
