@@ -64,7 +64,13 @@ final class SimulatedCluster {
   /** The running time that tasks report, which decides whether consumed shuffles are retained. */
   long reportedTaskMillis = 100;
 
-  /** Runs before a task computes its output, and may return an outcome that replaces it. */
+  /** Whether tasks report their simulated durations instead. */
+boolean reportsSimulatedTimes;
+
+/** The limit of the leaders that start from now on. */
+long maxMetadataBytes = MAX_METADATA_BYTES;
+
+/** Runs before a task computes its output, and may return an outcome that replaces it. */
   Function<SimulatedWorker.Task, TaskOutcome> taskInterceptor = _ -> null;
 
   BiConsumer<SimulatedWorker.Task, TaskOutcome> outcomeReporter = SimulatedCluster::reportOutcome;

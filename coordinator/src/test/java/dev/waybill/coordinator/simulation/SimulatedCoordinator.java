@@ -162,7 +162,7 @@ final class SimulatedCoordinator implements ConnectionListener {
                 SimulatedCluster.CLUSTER_ID,
                 StoreToken.getDefaultInstance(),
                 StoreOrigin.getDefaultInstance(),
-                SimulatedCluster.MAX_METADATA_BYTES,
+                cluster.maxMetadataBytes,
                 () -> Instant.ofEpochMilli(events.getNowMillis() + clockSkewMillis),
                 log,
                 cluster.store,
