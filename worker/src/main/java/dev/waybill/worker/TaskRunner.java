@@ -14,6 +14,7 @@ import dev.waybill.protocol.AttemptId;
 import dev.waybill.protocol.MetadataMessages;
 import dev.waybill.protocol.StoreKeys;
 import dev.waybill.protocol.message.DiskStatus;
+import dev.waybill.protocol.message.HeldBuckets;
 import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.protocol.message.StoreToken;
 import dev.waybill.protocol.worker.PartitionTotals;
@@ -28,6 +29,7 @@ import dev.waybill.shuffle.output.OutputSet;
 import dev.waybill.storage.store.MountGuard;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.table.MetadataRequests;
+import dev.waybill.worker.bucket.Bucket;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -216,6 +218,11 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
   @Override
   public DiskStatus getDiskStatus() {
     return environment.directories().describeSpace(environment.cache());
+  }
+
+  @Override
+  public void pinHeldBuckets(HeldBuckets held) {
+    Bucket.pinHeldEntries(environment.cache(), held);
   }
 
   @Override

@@ -12,7 +12,7 @@ import java.util.List;
  */
 public record CacheLayout(StageOutput.Cache output, boolean isCopy) implements TaskLayout {
   /** The owner later copies the buckets of a stolen task, which costs it about half as much. */
-  private static final long STEAL_DELAY_MILLIS = 5000;
+  private static final long STEAL_DELAY_MILLIS = 1000;
 
   /** The size of a row for the order of launches. */
   private static final long ASSUMED_ROW_BYTES = 16;

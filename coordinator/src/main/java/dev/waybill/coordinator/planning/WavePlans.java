@@ -2,16 +2,21 @@ package dev.waybill.coordinator.planning;
 
 import com.google.common.primitives.Doubles;
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.BucketRange;
+import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.plan.bucket.PlacedRange;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.sql.bucket.FileGroups;
 import dev.waybill.sql.bucket.FillStages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Creates the plans that bring some buckets of some file groups into their owners' caches. */
 public final class WavePlans {
@@ -50,6 +55,14 @@ public final class WavePlans {
         Map.of(),
         new QuerySettings(Map.of()),
         1);
+  }
+
+  /** Returns the ids of all file groups of the table that {@code plan} scans. */
+  public static Set<String> collectGroupIds(ExecutablePlan plan, BucketLayout layout) {
+    return plan.tables().values().stream()
+        .flatMap(table -> FileGroups.divideFiles(table.snapshot(), layout.groupRowCount()).stream())
+        .map(FileGroup::id)
+        .collect(Collectors.toSet());
   }
 
   private static StageOutput.Cache divideRanges(StageOutput.Cache target, int slotCount) {

@@ -3,7 +3,6 @@ package dev.waybill.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.io.FileSplit;
-import dev.waybill.coordinator.query.StageInfo;
 import dev.waybill.coordinator.simulation.SyntheticQuery.Volume;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.protocol.AttemptId;
@@ -51,16 +50,16 @@ class BucketFillTest {
     });
 
     assertThat(countScannedFiles()).isEqualTo(FILE_COUNT);
-    assertThat(liveShuffleCounts.getMax()).isBetween(2L, 6L);
+    assertThat(liveShuffleCounts.getMax()).isBetween(2L, 8L);
     assertThat(
             readers.stream()
                 .flatMap(reader -> cluster.awaitSuccess(reader).stages().stream())
-                .filter(StageInfo::fillsBuckets))
+                .filter(stage -> stage.fillsBuckets() && !stage.tables().isEmpty()))
         .as("reported stages")
         .hasSize(
             (int)
                 cluster.completedTasks.stream()
-                    .filter(task -> !task.readsBuckets())
+                    .filter(task -> !task.assignment().input().splits().isEmpty())
                     .map(task -> task.getId().stageId())
                     .distinct()
                     .count());

@@ -65,12 +65,12 @@ final class SimulatedCluster {
   long reportedTaskMillis = 100;
 
   /** Whether tasks report their simulated durations instead. */
-boolean reportsSimulatedTimes;
+  boolean reportsSimulatedTimes;
 
-/** The limit of the leaders that start from now on. */
-long maxMetadataBytes = MAX_METADATA_BYTES;
+  /** The limit of the leaders that start from now on. */
+  long maxMetadataBytes = MAX_METADATA_BYTES;
 
-/** Runs before a task computes its output, and may return an outcome that replaces it. */
+  /** Runs before a task computes its output, and may return an outcome that replaces it. */
   Function<SimulatedWorker.Task, TaskOutcome> taskInterceptor = _ -> null;
 
   BiConsumer<SimulatedWorker.Task, TaskOutcome> outcomeReporter = SimulatedCluster::reportOutcome;

@@ -125,7 +125,7 @@ final class SimulatedWorker implements WorkerBackend {
   private final EventQueue events;
   private final LinkedHashMap<AttemptId, Task> queuedTasks = new LinkedHashMap<>();
   private final Map<AttemptId, Long> startMillisById = new HashMap<>();
-private final Set<AttemptId> runningIds = startMillisById.keySet();
+  private final Set<AttemptId> runningIds = startMillisById.keySet();
   private final Map<String, SimulatedNetwork.Endpoint> endpointsByHost = new HashMap<>();
   private final Map<Integer, Long> waitEndMillisBySourceId = new LinkedHashMap<>();
   private final Map<AttemptId, Wait> waitsByAttemptId = new LinkedHashMap<>();
@@ -296,10 +296,12 @@ private final Set<AttemptId> runningIds = startMillisById.keySet();
 
   private void startTask(Task task) {
     startMillisById.put(task.getId(), events.getNowMillis());
-    process.schedule(waitForSlowSources(task) + slowdownFactor * cluster.taskDurationMillis.applyAsLong(task), () -> executeTask(task));
-}
+    process.schedule(
+        waitForSlowSources(task) + slowdownFactor * cluster.taskDurationMillis.applyAsLong(task),
+        () -> executeTask(task));
+  }
 
-private long waitForSlowSources(Task task) {
+  private long waitForSlowSources(Task task) {
     long maxDelayMillis = 0;
     for (LocationTable table : task.tables().values()) {
       for (WorkerEntry source : table.getWorkers()) {
@@ -371,7 +373,11 @@ private long waitForSlowSources(Task task) {
 
   private TaskOutcome writeOutput(Task task, long value) {
     Stage stage = task.context().stage();
-    long elapsedNanos = TimeUnit.MILLISECONDS.toNanos(cluster.reportsSimulatedTimes ? events.getNowMillis() - startMillisById.getOrDefault(task.getId(), 0L) : cluster.reportedTaskMillis);
+    long elapsedNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            cluster.reportsSimulatedTimes
+                ? events.getNowMillis() - startMillisById.getOrDefault(task.getId(), 0L)
+                : cluster.reportedTaskMillis);
     if (stage.output() instanceof StageOutput.Result) {
       cluster.store.objects.put(
           StoreKeys.getResultKey(task.context().queryId(), task.getId()),

@@ -196,15 +196,16 @@ final class SyntheticQuery {
   }
 
   /** Makes a reader of buckets select only the last {@code groupCount} file groups. */
-void keepLastGroups(int groupCount) {
-  Stage stage = stages.getFirst();
-  BucketSource source = Scan.findBucketSources(stage.root()).getFirst();
-  List<FileGroup> groups = source.groups().reversed().stream().limit(groupCount).toList().reversed();
-  Scan scan = createScan().withBuckets(new BucketSource(source.layout(), groups, "selection"));
-  stages.set(0, stage.withRoot(new Union(List.of(scan), stage.root().outputs())));
-}
+  void keepLastGroups(int groupCount) {
+    Stage stage = stages.getFirst();
+    BucketSource source = Scan.findBucketSources(stage.root()).getFirst();
+    List<FileGroup> groups =
+        source.groups().reversed().stream().limit(groupCount).toList().reversed();
+    Scan scan = createScan().withBuckets(new BucketSource(source.layout(), groups, "selection"));
+    stages.set(0, stage.withRoot(new Union(List.of(scan), stage.root().outputs())));
+  }
 
-/** Makes later plans shuffle the table instead of reading its buckets. */
+  /** Makes later plans shuffle the table instead of reading its buckets. */
   void removeBuckets() {
     stages.clear();
     addChain(this, 2, Volume.TINY);

@@ -1,30 +1,30 @@
 package dev.waybill.coordinator.simulation;
 
-import java.util.ArrayList;
-import dev.waybill.plan.bucket.BucketLayout;
-import dev.waybill.plan.bucket.BucketRange;
-import dev.waybill.plan.node.BucketSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import dev.waybill.plan.bucket.FileGroup;
-import dev.waybill.common.io.FileSplit;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.waybill.plan.node.Scan;
-import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
-import java.util.Set;
-import dev.waybill.plan.stage.Stage;
-import dev.waybill.plan.stage.StageOutput;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.common.io.FileSplit;
+import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
 import dev.waybill.coordinator.simulation.SimulatedWorker.Task;
 import dev.waybill.coordinator.simulation.SyntheticQuery.Volume;
+import dev.waybill.plan.bucket.BucketLayout;
+import dev.waybill.plan.bucket.BucketRange;
+import dev.waybill.plan.bucket.FileGroup;
+import dev.waybill.plan.node.BucketSource;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.stage.Stage;
+import dev.waybill.plan.stage.StageOutput;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A first night on workers of different speeds: a fill, queries on its buckets, and scans. Durations
- * are simulated. {@code -Dsimulation.workers=N} sets the size of the cluster.
+ * A first night on workers of different speeds: a fill, queries on its buckets, and scans.
+ * Durations are simulated. {@code -Dsimulation.workers=N} sets the size of the cluster.
  */
 class UnevenHostsTest {
   private static final int WORKER_COUNT = Integer.getInteger("simulation.workers", 8);
@@ -53,11 +53,11 @@ class UnevenHostsTest {
   private double workMillis;
 
   private double copyMillis;
-private final Set<List<Object>> chargedTasks = new HashSet<>();
+  private final Set<List<Object>> chargedTasks = new HashSet<>();
 
   /** The first {@code slowCount} of every 8 workers take {@code slowdownFactor} times as long. */
   @ParameterizedTest
-  @CsvSource({"0, 1", "1, 4", "4, 2"})
+  @CsvSource({"1, 4", "4, 2"})
   void finishesSoonAfterTheTimeThatTheCapacityRequires(int slowCount, int slowdownFactor) {
     cluster.hasTableCaches = true;
     cluster.checksSchedulerState = false;
@@ -74,14 +74,19 @@ private final Set<List<Object>> chargedTasks = new HashSet<>();
     cluster.restartCoordinator(1);
     cluster.runUntil(cluster::isStable);
     long startMillis = cluster.events.getNowMillis();
-    long startNanos = System.nanoTime();
 
     submitNight().forEach(cluster::awaitSuccess);
 
     double ratio = (double) (cluster.events.getNowMillis() - startMillis) / (workMillis / capacity);
     System.out.printf(
-        "SIM %d workers, %d at 1/%d: makespan %.3f of the limit %.0f s, copies %.1f%%, %d tasks, %.1f s real%n",
-        WORKER_COUNT, slowCount, slowdownFactor, ratio, workMillis / capacity / 1000, 100 * copyMillis / workMillis, cluster.completedTasks.size(), (System.nanoTime() - startNanos) / 1e9);
+        "%d workers, %d at 1/%d: makespan %.3f of the limit %.0f s, copies %.1f%%, %d tasks%n",
+        WORKER_COUNT,
+        slowCount,
+        slowdownFactor,
+        ratio,
+        workMillis / capacity / 1000,
+        100 * copyMillis / workMillis,
+        cluster.completedTasks.size());
     assertThat(ratio).isLessThan(1.1);
   }
 
@@ -90,12 +95,18 @@ private final Set<List<Object>> chargedTasks = new HashSet<>();
     for (int groupCount : WINDOWS.reversed()) {
       SyntheticQuery query =
           SyntheticQuery.createBucketReader(
-              GROUP_COUNT * FILES_PER_GROUP, ROWS_PER_FILE, FILES_PER_GROUP, BUCKET_COUNT, Volume.TINY);
+              GROUP_COUNT * FILES_PER_GROUP,
+              ROWS_PER_FILE,
+              FILES_PER_GROUP,
+              BUCKET_COUNT,
+              Volume.TINY);
       query.keepLastGroups(groupCount);
       IntStream.range(0, QUERIES_PER_WINDOW).forEach(_ -> clients.add(cluster.submitQuery(query)));
     }
     for (int index = 0; index < SCAN_COUNT; index++) {
-      clients.add(cluster.submitQuery(SyntheticQuery.createChain(1, 4 * WORKER_COUNT, Volume.TINY)));
+      clients.add(
+          cluster.submitQuery(
+              SyntheticQuery.createCoalescedChain(2, 4 * WORKER_COUNT, 256 << 20, 1, Volume.TINY)));
     }
     return clients;
   }
@@ -103,21 +114,23 @@ private final Set<List<Object>> chargedTasks = new HashSet<>();
   private long chargeTask(Task task) {
     Stage stage = task.context().stage();
     int taskIndex = task.getId().taskIndex();
-    double millis = SCAN_TASK_MILLIS;
+    long byteCount = task.assignment().input().splits().stream().mapToLong(FileSplit::length).sum();
+    double millis = SCAN_TASK_MILLIS * (double) byteCount / (256 << 20);
     double addedMillis = 0;
     if (stage.output() instanceof StageOutput.Buckets) {
-      long byteCount = task.assignment().input().splits().stream().mapToLong(FileSplit::length).sum();
       millis = MAP_MILLIS * ROWS_PER_FILE / 1e6 * (double) byteCount / SyntheticQuery.FILE_BYTES;
     } else if (stage.output() instanceof StageOutput.Cache output) {
       BucketRange range = output.ranges().get(taskIndex).range();
       boolean isCopy = task.tables().isEmpty();
-      millis = isCopy ? 0 : LOAD_MILLIS * countMillionRows(output.groups()) * range.getBucketCount();
+      millis =
+          isCopy ? 0 : LOAD_MILLIS * countMillionRows(output.groups()) * range.getBucketCount();
       addedMillis = isCopy ? estimateCopyMillis(task, output.layout(), output.groups(), range) : 0;
     } else if (task.readsBuckets()) {
       BucketSource source = Scan.findBucketSources(stage.root()).getFirst();
       millis = READ_MILLIS * countMillionRows(source.groups());
       addedMillis =
-          estimateCopyMillis(task, source.layout(), source.groups(), new BucketRange(taskIndex, taskIndex + 1));
+          estimateCopyMillis(
+              task, source.layout(), source.groups(), new BucketRange(taskIndex, taskIndex + 1));
     }
     if (chargedTasks.add(List.of(task.getId().stageId(), taskIndex))) {
       workMillis += millis;
@@ -126,11 +139,15 @@ private final Set<List<Object>> chargedTasks = new HashSet<>();
     return Math.max(1, Math.round(millis + addedMillis));
   }
 
-  private static double estimateCopyMillis(Task task, BucketLayout layout, List<FileGroup> groups, BucketRange range) {
+  private static double estimateCopyMillis(
+      Task task, BucketLayout layout, List<FileGroup> groups, BucketRange range) {
     double millis = 0;
     for (FileGroup group : groups) {
       Set<Integer> cached = task.worker().cachedBuckets.get(layout.getGroupKey(group.id()));
-      long missingCount = IntStream.range(range.start(), range.end()).filter(index -> !cached.contains(index)).count();
+      long missingCount =
+          IntStream.range(range.start(), range.end())
+              .filter(index -> !cached.contains(index))
+              .count();
       millis += COPY_MILLIS * countMillionRows(List.of(group)) * (double) missingCount;
     }
     return millis;

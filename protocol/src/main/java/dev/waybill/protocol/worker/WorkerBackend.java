@@ -8,6 +8,7 @@ import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.protocol.AttemptId;
 import dev.waybill.protocol.StoreKeys;
 import dev.waybill.protocol.message.DiskStatus;
+import dev.waybill.protocol.message.HeldBuckets;
 import dev.waybill.protocol.message.StoreOrigin;
 import dev.waybill.protocol.message.StoreToken;
 import java.util.List;
@@ -106,6 +107,9 @@ public interface WorkerBackend {
 
   /** Replaces the layouts whose buckets the cache must not evict. */
   default void pinLayouts(Set<String> layoutIds) {}
+
+  /** Of the entries of one layout, keeps only {@code held} pinned. */
+  default void pinHeldBuckets(HeldBuckets held) {}
 
   /** Returns the counters so far of the attempts that have run for a heartbeat interval. */
   default Map<AttemptId, TaskOutcome.Succeeded> measureRunningTasks() {

@@ -330,6 +330,7 @@ public final class WorkerSession implements ConnectionListener {
       }
       case PINNED_LAYOUTS ->
           backend.pinLayouts(Set.copyOf(message.getPinnedLayouts().getLayoutIdsList()));
+      case HELD_BUCKETS -> backend.pinHeldBuckets(message.getHeldBuckets());
       case CANCEL_TASK -> taskCommands.cancelTask(message.getCancelTask());
       case PROBE_REQUEST -> taskCommands.probePeers(message.getProbeRequest());
       case INDEX_REQUEST -> taskCommands.serveIndexRequest(message.getIndexRequest());

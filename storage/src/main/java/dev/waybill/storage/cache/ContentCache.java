@@ -125,7 +125,12 @@ public final class ContentCache {
     Set<Integer> tags =
         layoutIds.stream().map(CacheKey::computeLayoutTag).collect(Collectors.toSet());
     Map<CacheKey, Long> movedEntries = new HashMap<>();
-    movedEntries.putAll(Maps.filterKeys(entries, key -> tags.contains(key.getLayoutTag())));
+    movedEntries.putAll(
+        Maps.filterKeys(
+            entries,
+            key ->
+                tags.contains(key.getLayoutTag())
+                    && !pinnedBytesByTag.containsKey(key.getLayoutTag())));
     movedEntries.putAll(Maps.filterKeys(pinnedEntries, key -> !tags.contains(key.getLayoutTag())));
     movedEntries.keySet().forEach(this::removeFromIndex);
     pinnedBytesByTag.keySet().retainAll(tags);
@@ -136,6 +141,25 @@ public final class ContentCache {
         entries.putFirst(key, fileSize);
       }
     });
+  }
+
+  /** Makes an existing entry of a pinned layout evictable, or pins it again. */
+  public synchronized void setPinned(CacheKey key, boolean isPinned) {
+    Long fileSize = (isPinned ? entries : pinnedEntries).get(key);
+    if (fileSize != null) {
+      removeFromIndex(key);
+      addEntry(key, fileSize, isPinned);
+    }
+  }
+
+  /** Pins the entries {@code keys} of a pinned layout, and makes its other entries evictable. */
+  public synchronized void pinOnly(String layoutId, Set<CacheKey> keys) {
+    int tag = CacheKey.computeLayoutTag(layoutId);
+    pinnedEntries.keySet().stream()
+        .filter(key -> key.getLayoutTag() == tag && !keys.contains(key))
+        .toList()
+        .forEach(key -> setPinned(key, false));
+    keys.forEach(key -> setPinned(key, true));
   }
 
   /** Computes the capacity again, and evicts the entries that no longer fit. */
@@ -353,28 +377,30 @@ public final class ContentCache {
   }
 
   private synchronized void addEntry(CacheKey key, long fileSize) {
-    (isPinned(key) ? pinnedEntries : entries).put(key.withSourceUri(""), fileSize);
-    chargeEntry(key, getDiskBytes(fileSize));
+    addEntry(key, fileSize, true);
+  }
+
+  private synchronized void addEntry(CacheKey key, long fileSize, boolean allowsPinning) {
+    boolean isPinned = allowsPinning && pinnedBytesByTag.containsKey(key.getLayoutTag());
+    (isPinned ? pinnedEntries : entries).put(key.withSourceUri(""), fileSize);
+    chargeEntry(key, getDiskBytes(fileSize), isPinned);
   }
 
   private synchronized boolean removeFromIndex(CacheKey key) {
-    Long fileSize = (isPinned(key) ? pinnedEntries : entries).remove(key);
+    boolean isPinned = pinnedEntries.containsKey(key);
+    Long fileSize = (isPinned ? pinnedEntries : entries).remove(key);
     if (fileSize != null) {
-      chargeEntry(key, -getDiskBytes(fileSize));
+      chargeEntry(key, -getDiskBytes(fileSize), isPinned);
     }
     return fileSize != null;
   }
 
-  private void chargeEntry(CacheKey key, long deltaBytes) {
+  private void chargeEntry(CacheKey key, long deltaBytes, boolean isPinned) {
     usedBytes.addAndGet(deltaBytes);
-    if (isPinned(key)) {
+    if (isPinned) {
       pinnedBytes.addAndGet(deltaBytes);
       pinnedBytesByTag.merge(key.getLayoutTag(), deltaBytes, Long::sum);
     }
-  }
-
-  private boolean isPinned(CacheKey key) {
-    return pinnedBytesByTag.containsKey(key.getLayoutTag());
   }
 
   private int getEntryCount() {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -45,6 +46,24 @@ class ContentCacheTest {
     cache.refreshCapacity();
     assertThat(cache.getUsedBytes()).isZero();
     assertThat(cache.getPinnedBytes()).isZero();
+  }
+
+  @Test
+  void evictsTheEntriesOfAPinnedLayoutThatTheWorkerNoLongerHolds() {
+    List<CacheKey> keys =
+        IntStream.range(0, 3).mapToObj(index -> createKey(index).withLayout("a")).toList();
+    ContentCache cache = openCache("build");
+    cache.pinLayouts(Set.of("a"));
+    keys.forEach(key -> assertThat(writePlannedEntry(cache, key)).isTrue());
+    cache.setPinned(keys.getFirst(), false);
+
+    cache.pinOnly("a", Set.copyOf(keys.subList(0, 2)));
+    cache.pinLayouts(Set.of("a", "b"));
+    capacityBytes = 0;
+    cache.refreshCapacity();
+
+    assertThat(cache.copyEntrySizes()).containsOnlyKeys(keys.subList(0, 2));
+    assertThat(cache.getPinnedBytes()).isEqualTo(2L * ENTRY_DISK_BYTES);
   }
 
   private static boolean writePlannedEntry(ContentCache cache, CacheKey key) {

@@ -63,6 +63,7 @@ public final class BucketLoader {
    * Builds the entries from the shuffle that {@code root} reads, or copies them if it reads none.
    */
   public void loadBuckets(PlanNode root, PartitionFetcher fetcher) {
+    listKeys(output.groups()).forEach(key -> cache.setPinned(key, true));
     if (root instanceof ShuffleRead read) {
       buildEntries(read, fetcher);
     } else {

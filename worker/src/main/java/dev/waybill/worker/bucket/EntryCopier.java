@@ -36,8 +36,11 @@ public record EntryCopier(ContentCache cache, ShuffleService shuffle) {
             new CacheKey(id.getMostSignificantBits(), id.getLeastSignificantBits(), "")));
   }
 
-  /** Copies the missing entries of {@code bucket}. Tasks that need the same ones copy them once. */
-  void copyBucket(
+  /**
+   * Copies the missing entries of {@code bucket}, and returns their keys. Tasks that need the same
+   * ones copy them once.
+   */
+  List<CacheKey> copyBucket(
       List<WorkerEntry> peers, Bucket bucket, List<FileGroup> groups, Runnable cancellationCheck) {
     Lock lock = BUCKET_LOCKS.get(List.of(cache, bucket));
     try (var _ = TaskTimer.enterState(TaskState.OTHER_TASK)) {
@@ -49,7 +52,9 @@ public record EntryCopier(ContentCache cache, ShuffleService shuffle) {
       List<CacheKey> keys = groups.stream().map(bucket::computeKey).toList();
       // A failed open removes an entry whose file is missing or damaged from the index.
       keys.stream().map(cache::openEntry).filter(Objects::nonNull).forEach(EntryReader::close);
-      peers.forEach(peer -> copyMissingEntries(peer, keys, cancellationCheck));
+      List<CacheKey> missingKeys = keys.stream().filter(key -> !cache.containsEntry(key)).toList();
+      peers.forEach(peer -> copyMissingEntries(peer, missingKeys, cancellationCheck));
+      return missingKeys;
     } finally {
       lock.unlock();
     }

@@ -29,6 +29,7 @@ public final class TaskBuckets implements AutoCloseable {
   private final int bucketIndex;
   private final TaskInput input;
   private final IdentityHashMap<Scan, BucketReader> readers = new IdentityHashMap<>();
+  private final List<CacheKey> copiedKeys = new ArrayList<>();
   private List<BucketSource> sources = List.of();
 
   public TaskBuckets(
@@ -60,6 +61,8 @@ public final class TaskBuckets implements AutoCloseable {
         source.groups().forEach(group -> reader.addEntry(openEntry(bucket, group, source)));
       }
     }
+    // The coordinator does not rely on these copies.
+    copiedKeys.forEach(key -> cache.setPinned(key, false));
   }
 
   public void readSlice(Scan scan, int sliceIndex, BatchSink sink) {
@@ -90,7 +93,8 @@ public final class TaskBuckets implements AutoCloseable {
 
     EntryReader entry = cache.openEntry(key);
     if (entry == null) {
-      copier.copyBucket(input.bucketPeers(), bucket, source.groups(), context::checkCanceled);
+      copiedKeys.addAll(
+          copier.copyBucket(input.bucketPeers(), bucket, source.groups(), context::checkCanceled));
       entry = cache.openEntry(key);
     }
     if (entry == null) {

@@ -1,21 +1,28 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
+import dev.waybill.common.thread.TaskState;
 import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.planning.CacheLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
+import dev.waybill.coordinator.scheduler.dispatch.BucketOwnership.Owner;
 import dev.waybill.coordinator.scheduler.execution.QueryExecution;
+import dev.waybill.coordinator.scheduler.stage.Attempt;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerPool;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
+import dev.waybill.protocol.message.TaskReport;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,31 +35,21 @@ import org.jspecify.annotations.Nullable;
  * disk. A stage that starts later joins the cycle wherever it is.
  */
 final class BucketDispatcher {
-
-  /** The summed running time of an owner's pending tasks from which its buckets get replicas. */
-  private static final long MIN_STEAL_BACKLOG_NANOS = 500_000_000;
-
-  /** The runnable stages with one bucket count. */
-  private record Pass(
-      BucketOwnership ownership, List<StageExecution> stages, BitSet pendingBuckets) {
-    static Pass of(BucketOwnership ownership, List<StageExecution> stages) {
-      var pass = new Pass(ownership, stages, new BitSet());
-      stages.forEach(stage -> stage.tasks.getPendingTasks().collectTasks(pass.pendingBuckets()));
-      return pass;
-    }
-  }
+  /**
+   * The runnable stages with one bucket count.
+   *
+   * @param priorityPass the stages for which other statements wait. They run ahead of the cycle
+   */
+  private record Cycle(BucketOwnership ownership, BucketPass pass, BucketPass priorityPass) {}
 
   private final SchedulerContext context;
   private final WorkerPool pool;
   private final TaskLauncher launcher;
-
   private final Map<Integer, BucketOwnership> ownerships = new HashMap<>();
-
-  /** The stages of each pass for which other statements wait. They run ahead of the cycle. */
-  private final Map<BucketOwnership, Pass> priorityPasses = new HashMap<>();
-
+  private final Map<StageExecution, DoubleSummaryStatistics> nanosPerBucketByStage =
+      new WeakHashMap<>();
+  private final List<Cycle> cycles = new ArrayList<>();
   private List<StageExecution> lastStages = List.of();
-  private List<Pass> lastPasses = List.of();
   private long lastRefreshMillis = -1;
 
   BucketDispatcher(SchedulerContext context, WorkerPool pool, TaskLauncher launcher) {
@@ -63,14 +60,12 @@ final class BucketDispatcher {
 
   /** Shares the free slots with {@code otherLauncher}. */
   void dispatchTasks(Collection<QueryExecution> queries, Runnable otherLauncher) {
-    // Passes take turns, because the first one fills every queue.
-    List<Pass> passes =
-        collectPasses(queries).stream()
-            .sorted(Comparator.comparingLong(pass -> pass.ownership().lastLaunchNumber))
-            .toList();
-    passes.forEach(pass -> launchTasks(pass, WorkerPool::hasBucketCapacity));
+    refreshCycles(queries);
+    // Cycles take turns, because the first one fills every queue.
+    cycles.sort(Comparator.comparingLong(cycle -> cycle.ownership().lastLaunchNumber));
+    cycles.forEach(cycle -> launchTasks(cycle, WorkerPool::hasBucketCapacity));
     otherLauncher.run();
-    passes.forEach(pass -> launchTasks(pass, WorkerPool::hasQueueCapacity));
+    cycles.forEach(cycle -> launchTasks(cycle, WorkerPool::hasQueueCapacity));
   }
 
   /** Returns the owner of the bucket of a task, or null if it receives no tasks now. */
@@ -79,122 +74,115 @@ final class BucketDispatcher {
         launcher.placement.getOwners(stage.layout.getTaskCount()).getCacheId(taskIndex));
   }
 
-  private List<Pass> collectPasses(Collection<QueryExecution> queries) {
+  /** Measures the worker's speed, if the attempt has read or built buckets. */
+  void onAttemptSucceeded(Attempt attempt, TaskReport.Success success) {
+    StageExecution stage = attempt.stage();
+    int bucketCount =
+        stage.layout instanceof CacheLayout(var output, var isCopy) && !isCopy
+            ? output.ranges().get(attempt.getTaskIndex()).range().getBucketCount()
+            : stage.plan.readsBuckets() ? 1 : 0;
+    if (bucketCount == 0) {
+      return;
+    }
+    // The waits for other workers and for the store do not depend on this worker.
+    double nanos =
+        success.getSlotMicrosCount() == 0
+            ? (double) success.getElapsedNanos()
+            : 1000.0
+                * (double)
+                    (success.getSlotMicros(TaskState.CPU.ordinal())
+                        + success.getSlotMicros(TaskState.CPU_WAIT.ordinal())
+                        + success.getSlotMicros(TaskState.DISK.ordinal()));
+    DoubleSummaryStatistics nanosPerBucket =
+        nanosPerBucketByStage.computeIfAbsent(stage, _ -> new DoubleSummaryStatistics());
+    nanosPerBucket.accept(nanos / bucketCount);
+    launcher.placement.speeds.recordTask(
+        attempt.worker(), nanosPerBucket.getAverage() * bucketCount, nanos);
+  }
+
+  /** Collects the pending tasks once per tick, and when a stage becomes runnable. */
+  private void refreshCycles(Collection<QueryExecution> queries) {
     List<StageExecution> runnableStages = new ArrayList<>();
     queries.forEach(query -> runnableStages.addAll(query.getRunnableBucketStages()));
-
-    if (lastRefreshMillis != context.getTickMillis() || !runnableStages.equals(lastStages)) {
-      lastStages = runnableStages;
-      lastPasses =
-          createPasses(
-              runnableStages,
-              queries.stream()
-                  .filter(query -> query.hasDependents)
-                  .flatMap(query -> query.getRunnableBucketStages().stream())
-                  .toList());
+    if (lastRefreshMillis == context.getTickMillis() && runnableStages.equals(lastStages)) {
+      return;
     }
-    return lastPasses;
-  }
-
-  private List<Pass> createPasses(
-      List<StageExecution> runnableStages, List<StageExecution> priorityStages) {
-    priorityPasses.clear();
-    Map<Integer, List<StageExecution>> stagesByBucketCount =
-        runnableStages.stream()
-            .filter(StageExecution::isRunnable)
-            .distinct()
-            .collect(Collectors.groupingBy(stage -> stage.layout.getTaskCount()));
-    ownerships.keySet().retainAll(stagesByBucketCount.keySet());
-    boolean isRefreshDue =
-        lastRefreshMillis != context.getTickMillis()
-            || ownerships.size() < stagesByBucketCount.size();
-    List<Pass> passes = new ArrayList<>();
-    stagesByBucketCount.forEach((bucketCount, stages) -> {
-      Pass pass =
-          Pass.of(
+    lastStages = runnableStages;
+    lastRefreshMillis = context.getTickMillis();
+    Set<StageExecution> priorityStages =
+        queries.stream()
+            .filter(query -> query.hasDependents)
+            .flatMap(query -> query.getRunnableBucketStages().stream())
+            .collect(Collectors.toSet());
+    cycles.clear();
+    runnableStages.stream()
+        .filter(StageExecution::isRunnable)
+        .distinct()
+        .collect(Collectors.groupingBy(stage -> stage.layout.getTaskCount()))
+        .forEach((bucketCount, stages) -> {
+          BucketOwnership ownership =
               ownerships.computeIfAbsent(
-                  bucketCount, _ -> new BucketOwnership(launcher.placement, bucketCount)),
-              stages);
-      passes.add(pass);
-      priorityPasses.put(
-          pass.ownership(),
-          Pass.of(pass.ownership(), stages.stream().filter(priorityStages::contains).toList()));
-      if (isRefreshDue) {
-        pass.ownership().refreshOwners();
-        stealBuckets(pass, bucketCount);
-      }
-    });
-    if (isRefreshDue && !passes.isEmpty()) {
-      lastRefreshMillis = context.getTickMillis();
-    }
-    return passes;
+                  bucketCount, _ -> new BucketOwnership(launcher.placement, bucketCount));
+          var pass = new BucketPass(stages);
+          ownership.refreshOwners(pass, lastRefreshMillis);
+          cycles.add(
+              new Cycle(
+                  ownership,
+                  pass,
+                  new BucketPass(stages.stream().filter(priorityStages::contains).toList())));
+        });
   }
 
-  private static void stealBuckets(Pass pass, int bucketCount) {
-    int[] pendingCounts = new int[bucketCount];
-    for (StageExecution stage : pass.stages()) {
-      var tasks = new BitSet();
-      stage.tasks.getPendingTasks().collectTasks(tasks);
-      tasks.stream().forEach(index -> pendingCounts[index]++);
-    }
-    double meanTaskNanos =
-        pass.stages().stream()
-            .flatMapToLong(stage -> stage.counters.getMeanTaskNanos().stream())
-            .average()
-            .orElse(MIN_STEAL_BACKLOG_NANOS);
-    pass.ownership().stealBuckets(pendingCounts, (long) (MIN_STEAL_BACKLOG_NANOS / meanTaskNanos));
-  }
-
-  private void launchTasks(Pass pass, Predicate<WorkerState> hasCapacity) {
+  private void launchTasks(Cycle cycle, Predicate<WorkerState> hasCapacity) {
     long launchedCount = context.getCounter(Metric.TASKS_LAUNCHED);
-    for (BucketOwnership.Owner owner : pass.ownership().getOwners()) {
+    for (Owner owner : cycle.ownership().getOwners()) {
       WorkerState worker = pool.findCacheOwner(owner.cacheId);
-      if (worker != null && hasCapacity.test(worker)) {
-        fillQueue(pass, owner, worker, hasCapacity);
+      if (worker != null
+          && hasCapacity.test(worker)
+          && !cycle.pass().finishedOwners.contains(owner)) {
+        fillQueue(cycle, owner, worker, hasCapacity);
       }
     }
     if (context.getCounter(Metric.TASKS_LAUNCHED) > launchedCount) {
-      pass.ownership().lastLaunchNumber = context.getCounter(Metric.TASKS_LAUNCHED);
+      cycle.ownership().lastLaunchNumber = context.getCounter(Metric.TASKS_LAUNCHED);
     }
   }
 
   private void fillQueue(
-      Pass pass,
-      BucketOwnership.Owner owner,
-      WorkerState worker,
-      Predicate<WorkerState> hasCapacity) {
+      Cycle cycle, Owner owner, WorkerState worker, Predicate<WorkerState> hasCapacity) {
     Deque<Integer> bucketIndexes = owner.bucketIndexes;
-    for (Pass part : List.of(priorityPasses.getOrDefault(pass.ownership(), pass), pass)) {
+    BucketPass pass = cycle.pass();
+    for (BucketPass part : List.of(cycle.priorityPass(), pass)) {
       for (Iterator<Integer> indexes = bucketIndexes.iterator();
-          indexes.hasNext() && !part.stages().isEmpty() && hasCapacity.test(worker); ) {
+          indexes.hasNext() && !part.stages.isEmpty() && hasCapacity.test(worker); ) {
         launchBucketTasks(part, indexes.next(), worker, hasCapacity);
       }
     }
     for (int count = bucketIndexes.size();
-        count > 0 && !pass.pendingBuckets().get(bucketIndexes.getFirst());
+        count > 0 && !pass.hasPendingTask(bucketIndexes.getFirst());
         count--) {
       bucketIndexes.addLast(bucketIndexes.removeFirst());
     }
-    if (owner.stolenBucketIndex >= 0 && !pass.pendingBuckets().get(owner.stolenBucketIndex)) {
-      owner.stolenBucketIndex = -1;
-    }
-    if (owner.stolenBucketIndex >= 0) {
+    int stolenIndex = owner.stolenBucketIndex;
+    if (stolenIndex >= 0) {
       context.addToCounter(
-          Metric.TASKS_STOLEN,
-          launchBucketTasks(pass, owner.stolenBucketIndex, worker, hasCapacity));
+          Metric.TASKS_STOLEN, launchBucketTasks(pass, stolenIndex, worker, hasCapacity));
+    }
+    if (!pass.hasPendingTask(bucketIndexes.getFirst())
+        && (stolenIndex < 0 || !pass.hasPendingTask(stolenIndex))) {
+      pass.finishedOwners.add(owner);
     }
   }
 
   /** Returns the number of launched tasks. */
   private int launchBucketTasks(
-      Pass pass, int bucketIndex, WorkerState worker, Predicate<WorkerState> hasCapacity) {
-    if (!pass.pendingBuckets().get(bucketIndex)) {
+      BucketPass pass, int bucketIndex, WorkerState worker, Predicate<WorkerState> hasCapacity) {
+    if (!pass.hasPendingTask(bucketIndex)) {
       return 0;
     }
-
     int launchedCount = 0;
     boolean hasPendingTask = false;
-    for (StageExecution stage : pass.stages()) {
+    for (StageExecution stage : pass.stages) {
       if (!stage.tasks.getPendingTasks().containsTask(bucketIndex)) {
         continue;
       }
@@ -207,7 +195,7 @@ final class BucketDispatcher {
         hasPendingTask = true;
       }
     }
-    pass.pendingBuckets().set(bucketIndex, hasPendingTask);
+    pass.pendingBuckets.set(bucketIndex, hasPendingTask);
     return launchedCount;
   }
 }

@@ -1,15 +1,13 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
 import dev.waybill.coordinator.scheduler.worker.BucketPlacement;
+import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.coordinator.state.BucketHolders;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /** The order in which each owner visits its buckets, for all layouts with one bucket count. */
@@ -21,10 +19,17 @@ final class BucketOwnership {
     /** In cyclic order, from the bucket whose tasks are next. */
     final Deque<Integer> bucketIndexes = new ArrayDeque<>();
 
+    /** The buckets of other owners that it has copied. Its cache may have evicted them. */
+    final BitSet replicaIndexes = new BitSet();
+
     /** The bucket of another owner whose tasks follow those of {@link #bucketIndexes}, or -1. */
     int stolenBucketIndex = -1;
 
     boolean isAvailable = true;
+    boolean hasSpaceForReplica = true;
+
+    /** See {@link WorkerSpeeds#getCapacity}. */
+    double capacity = 1;
 
     Owner(long cacheId) {
       this.cacheId = cacheId;
@@ -35,16 +40,14 @@ final class BucketOwnership {
   long lastLaunchNumber;
 
   private final BucketPlacement placement;
+  private final int bucketCount;
   private final Map<Long, Owner> owners = new LinkedHashMap<>();
-
-  /** The cache that has copied each bucket to run some of its tasks. */
-  private final List<Long> replicaIds;
-
   private BucketHolders appliedOwners;
+  private long lastStealMillis = -1;
 
   BucketOwnership(BucketPlacement placement, int bucketCount) {
     this.placement = placement;
-    replicaIds = new ArrayList<>(Collections.nCopies(bucketCount, BucketStealing.NO_REPLICA));
+    this.bucketCount = bucketCount;
     appliedOwners = BucketHolders.createEmpty(bucketCount);
   }
 
@@ -52,9 +55,9 @@ final class BucketOwnership {
     return owners.values();
   }
 
-  /** Applies the changes of the {@link BucketPlacement}. */
-  void refreshOwners() {
-    BucketHolders newOwners = placement.getOwners(replicaIds.size());
+  /** Applies the changes of the {@link BucketPlacement}, and assigns buckets to idle workers. */
+  void refreshOwners(BucketPass pass, long nowMillis) {
+    BucketHolders newOwners = placement.getOwners(bucketCount);
     if (!newOwners.equals(appliedOwners)) {
       BitSet movedIndexes = newOwners.findDifferences(appliedOwners);
       owners.values().forEach(owner -> owner.bucketIndexes.removeIf(movedIndexes::get));
@@ -65,14 +68,18 @@ final class BucketOwnership {
                   .bucketIndexes
                   .add(index));
       owners.values().removeIf(owner -> owner.bucketIndexes.isEmpty());
-      replicaIds.replaceAll(id -> owners.containsKey(id) ? id : BucketStealing.NO_REPLICA);
       appliedOwners = newOwners;
     }
-    owners.values().forEach(owner -> owner.isAvailable = placement.isEligible(owner.cacheId));
-  }
-
-  /** See {@link BucketStealing#assignBuckets}. */
-  void stealBuckets(int[] pendingCounts, long minBacklog) {
-    BucketStealing.assignBuckets(owners.values(), pendingCounts, minBacklog, replicaIds);
+    if (nowMillis == lastStealMillis) {
+      return;
+    }
+    lastStealMillis = nowMillis;
+    for (Owner owner : owners.values()) {
+      WorkerState worker = placement.findHolder(owner.cacheId);
+      owner.isAvailable = placement.isEligible(owner.cacheId);
+      owner.hasSpaceForReplica = placement.hasSpaceForReplica(owner.cacheId);
+      owner.capacity = worker == null ? 1 : placement.speeds.getCapacity(worker);
+    }
+    BucketStealing.assignBuckets(owners.values(), pass);
   }
 }

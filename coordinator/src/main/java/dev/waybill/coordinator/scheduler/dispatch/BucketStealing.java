@@ -1,105 +1,118 @@
 package dev.waybill.coordinator.scheduler.dispatch;
 
 import dev.waybill.coordinator.scheduler.dispatch.BucketOwnership.Owner;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.OptionalInt;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.stream.Collectors;
 
 /**
- * Decides which workers take tasks from the buckets of slower ones.
+ * Gives the workers without pending tasks on their own buckets a bucket of another owner.
  *
- * <p>Such a worker copies the bucket and remains its replica, so later passes can use the copy. A
- * bucket has at most one replica.
+ * <p>Such a worker copies the entries that its tasks read. The copy is a replica, whose later tasks
+ * the worker takes first. The log does not list replicas, so losing one costs nothing.
  */
 final class BucketStealing {
-  static final long NO_REPLICA = 0;
+  /** The time that an owner still needs, from which its buckets get replicas. */
+  private static final double MIN_BACKLOG_NANOS = 500e6;
 
-  /** A copy takes about as long as this many tasks of its bucket. */
-  private static final int COPY_COST_TASK_COUNT = 4;
+  /** The pending tasks of the runnable stages with one bucket count. */
+  interface Backlog {
+    boolean hasPendingTask(int bucketIndex);
 
-  private final int[] pendingCounts;
-  private final Map<Owner, Integer> backlogs = new HashMap<>();
+    /** Returns the running time of the pending tasks of a bucket. */
+    double estimateTaskNanos(int bucketIndex);
 
-  private BucketStealing(int[] pendingCounts) {
-    this.pendingCounts = pendingCounts.clone();
+    /** Returns the time that a holder needs to send the entries which those tasks read. */
+    double estimateCopyNanos(int bucketIndex);
   }
 
-  /**
-   * Sets {@link Owner#stolenBucketIndex} for the owners without pending tasks, and adds the new
-   * replicas to {@code replicaIds}.
-   *
-   * @param pendingCounts the pending tasks of each bucket
-   * @param minBacklog the fewest pending tasks of an owner that justify a new replica
-   */
-  static void assignBuckets(
-      Collection<Owner> owners, int[] pendingCounts, long minBacklog, List<Long> replicaIds) {
-    new BucketStealing(pendingCounts).assignBuckets(owners, minBacklog, replicaIds);
+  /** An owner, and its buckets with pending tasks that no other worker takes. */
+  private record Victim(Owner owner, Deque<Integer> bucketIndexes, double backlogNanos) {}
+
+  private final Backlog backlog;
+  private final BitSet stolenIndexes = new BitSet();
+
+  private BucketStealing(Backlog backlog) {
+    this.backlog = backlog;
   }
 
-  private void assignBuckets(Collection<Owner> owners, long minBacklog, List<Long> replicaIds) {
-    Map<Long, Integer> largestReplicas = new HashMap<>();
-    for (int index = 0; index < pendingCounts.length; index++) {
-      if (pendingCounts[index] > 0) {
-        largestReplicas.merge(
-            replicaIds.get(index),
-            index,
-            (left, right) -> pendingCounts[left] < pendingCounts[right] ? right : left);
-      }
-    }
+  /** Updates {@link Owner#stolenBucketIndex} and {@link Owner#replicaIndexes}. */
+  static void assignBuckets(Collection<Owner> owners, Backlog backlog) {
+    new BucketStealing(backlog).assignBuckets(owners);
+  }
+
+  private void assignBuckets(Collection<Owner> owners) {
     List<Owner> idleOwners = new ArrayList<>();
-    for (Owner owner : owners.stream().filter(owner -> countPendingTasks(owner) == 0).toList()) {
-      if (owner.stolenBucketIndex < 0 || pendingCounts[owner.stolenBucketIndex] == 0) {
-        int index = largestReplicas.getOrDefault(owner.cacheId, -1);
-        owner.stolenBucketIndex =
-            index >= 0 && pendingCounts[index] >= COPY_COST_TASK_COUNT ? index : -1;
-      }
-      if (owner.stolenBucketIndex < 0) {
-        idleOwners.add(owner);
+    for (Owner owner : owners) {
+      if (owner.stolenBucketIndex >= 0
+          && owner.isAvailable
+          && isStealable(owner.stolenBucketIndex)) {
+        stolenIndexes.set(owner.stolenBucketIndex);
       } else {
-        pendingCounts[owner.stolenBucketIndex] = 0;
-      }
-    }
-    owners.forEach(owner -> backlogs.put(owner, countPendingTasks(owner)));
-    Queue<Owner> victims =
-        new PriorityQueue<>(Comparator.comparingInt(owner -> -getBacklog(owner)));
-    victims.addAll(owners);
-    for (Owner thief : idleOwners) {
-      while (thief.isAvailable
-          && thief.stolenBucketIndex < 0
-          && !victims.isEmpty()
-          && getBacklog(victims.element()) >= minBacklog) {
-        Owner victim = victims.remove();
-        int index = selectBucket(victim, replicaIds);
-        if (index >= 0) {
-          thief.stolenBucketIndex = index;
-          replicaIds.set(index, thief.cacheId);
-          pendingCounts[index] = 0;
-          backlogs.put(victim, countPendingTasks(victim));
-          victims.add(victim);
+        owner.stolenBucketIndex = -1;
+        if (owner.isAvailable && owner.bucketIndexes.stream().noneMatch(backlog::hasPendingTask)) {
+          idleOwners.add(owner);
         }
       }
     }
+    idleOwners.removeIf(owner -> tryTakeReplica(owner) || !owner.hasSpaceForReplica);
+    if (idleOwners.isEmpty()) {
+      return;
+    }
+    Queue<Victim> victims =
+        new PriorityQueue<>(Comparator.comparingDouble(victim -> -victim.backlogNanos()));
+    for (Owner owner : owners) {
+      addVictim(
+          victims,
+          owner,
+          owner.bucketIndexes.stream()
+              .filter(this::isStealable)
+              .collect(Collectors.toCollection(ArrayDeque::new)));
+    }
+    for (Iterator<Owner> thieves = idleOwners.iterator();
+        thieves.hasNext() && !victims.isEmpty(); ) {
+      Victim victim = victims.remove();
+      stealBucket(thieves.next(), victim.bucketIndexes().removeLast());
+      addVictim(victims, victim.owner(), victim.bucketIndexes());
+    }
   }
 
-  /** Returns the bucket with the most pending tasks that its owner would reach last, or -1. */
-  private int selectBucket(Owner victim, List<Long> replicaIds) {
-    return victim.bucketIndexes.reversed().stream()
-        .filter(index ->
-            replicaIds.get(index) == NO_REPLICA && pendingCounts[index] >= COPY_COST_TASK_COUNT)
-        .max(Comparator.comparingInt(index -> pendingCounts[index]))
-        .orElse(-1);
+  /** Adds {@code owner} if the bucket that it would reach last is worth a copy. */
+  private void addVictim(Queue<Victim> victims, Owner owner, Deque<Integer> bucketIndexes) {
+    if (bucketIndexes.isEmpty()) {
+      return;
+    }
+    double taskNanos = backlog.estimateTaskNanos(bucketIndexes.getLast());
+    double copyNanos = backlog.estimateCopyNanos(bucketIndexes.getLast());
+    double backlogNanos = bucketIndexes.size() * taskNanos / owner.capacity;
+    if (!owner.isAvailable
+        || (taskNanos > copyNanos && backlogNanos > MIN_BACKLOG_NANOS + copyNanos)) {
+      victims.add(new Victim(owner, bucketIndexes, backlogNanos));
+    }
   }
 
-  private int getBacklog(Owner owner) {
-    return backlogs.getOrDefault(owner, 0);
+  private boolean tryTakeReplica(Owner owner) {
+    OptionalInt index = owner.replicaIndexes.stream().filter(this::isStealable).findFirst();
+    index.ifPresent(bucketIndex -> stealBucket(owner, bucketIndex));
+    return index.isPresent();
   }
 
-  private int countPendingTasks(Owner owner) {
-    return owner.bucketIndexes.stream().mapToInt(index -> pendingCounts[index]).sum();
+  private void stealBucket(Owner thief, int bucketIndex) {
+    thief.stolenBucketIndex = bucketIndex;
+    thief.replicaIndexes.set(bucketIndex);
+    stolenIndexes.set(bucketIndex);
+  }
+
+  private boolean isStealable(int bucketIndex) {
+    return backlog.hasPendingTask(bucketIndex) && !stolenIndexes.get(bucketIndex);
   }
 }

@@ -24,8 +24,8 @@ import java.util.stream.Collectors;
  *
  * <p>Such a worker's queue does not advance, so {@link TaskDispatcher} sends it nothing. The worker
  * shares its cores by time, however, and can run a short task beside the long ones. A query is
- * short until it has used more time per slot than the longest of those tasks, and has at most one
- * such launch on each worker.
+ * short until it needs more time per slot than the worker's oldest task, and has at most one such
+ * launch on each worker.
  */
 public final class ShortQueryDispatcher {
   private static final long LONG_ATTEMPT_MILLIS = 500;
@@ -36,10 +36,11 @@ public final class ShortQueryDispatcher {
   private final WorkerPool pool;
   private final TaskLauncher launcher;
 
-  /** The workers whose slots were all held by long attempts at the last tick. */
-  private List<WorkerState> stalledWorkers = List.of();
+  /** A worker whose slots are all held by long attempts, and the running time of the oldest. */
+  private record StalledWorker(WorkerState worker, long attemptNanos) {}
 
-  private long maxTaskNanosPerSlot;
+  /** As of the last tick. */
+  private List<StalledWorker> stalledWorkers = List.of();
 
   /** A query is considered once per tick, and when it has a new stage. */
   private final Set<StageExecution> visitedStages = new HashSet<>();
@@ -58,13 +59,8 @@ public final class ShortQueryDispatcher {
         workers.getWorkers().stream()
             .filter(this::isStalled)
             .sorted(Comparator.comparingLong(worker -> worker.getLoad()))
+            .map(worker -> new StalledWorker(worker, estimateOldestAttemptNanos(worker)))
             .toList();
-    long longestAttemptMillis =
-        stalledWorkers.stream()
-            .flatMap(worker -> launcher.getAttempts(worker).values().stream().limit(1))
-            .mapToLong(attempt -> context.getTickMillis() - attempt.launchMillis())
-            .reduce(MIN_TASK_MILLIS_PER_SLOT, Math::max);
-    maxTaskNanosPerSlot = TimeUnit.MILLISECONDS.toNanos(longestAttemptMillis);
   }
 
   public void dispatchTasks(Collection<QueryExecution> queries) {
@@ -75,18 +71,21 @@ public final class ShortQueryDispatcher {
 
   private void dispatchTasks(QueryExecution query) {
     if (!visitedStages.addAll(query.getRunnableStages())
-        || !launcher.shares.allowsAdditionalLaunch(query)
-        || query.getTaskNanos() + estimateCombinedTaskNanos(query)
-            > maxTaskNanosPerSlot * workers.getClusterShape().slotCount()) {
+        || !launcher.shares.allowsAdditionalLaunch(query)) {
       return;
     }
+    long nanosPerSlot =
+        (query.getTaskNanos() + estimatePendingTaskNanos(query))
+            / workers.getClusterShape().slotCount();
     Set<WorkerState> usedWorkers =
         query.getRunnableStages().stream()
             .flatMap(stage -> stage.tasks.getAttempts().stream())
             .map(Attempt::worker)
             .collect(Collectors.toSet());
-    for (WorkerState worker : stalledWorkers) {
-      if (usedWorkers.contains(worker)
+    for (StalledWorker stalled : stalledWorkers) {
+      WorkerState worker = stalled.worker();
+      if (nanosPerSlot > stalled.attemptNanos()
+          || usedWorkers.contains(worker)
           || !isActive(worker)
           || worker.getLoad() >= WorkerPool.EXCLUSIVE_WEIGHT) {
         continue;
@@ -96,12 +95,11 @@ public final class ShortQueryDispatcher {
   }
 
   /**
-   * Returns the remaining time of the stages whose launches combine many tasks. One such launch of
-   * each query would keep the queues too full for {@link TaskDispatcher} to prefer the oldest.
+   * Returns the remaining time of the measured stages. One launch of each long query would keep the
+   * queues too full for {@link TaskDispatcher} to prefer the oldest.
    */
-  private static long estimateCombinedTaskNanos(QueryExecution query) {
+  private static long estimatePendingTaskNanos(QueryExecution query) {
     return query.getRunnableStages().stream()
-        .filter(stage -> stage.layout.getTasksPerLaunch() > 1)
         .mapToLong(stage ->
             stage.tasks.getPendingTasks().countTasks()
                 * stage.counters.getMeanTaskNanos().orElse(0))
@@ -121,6 +119,20 @@ public final class ShortQueryDispatcher {
         }
       }
     }
+  }
+
+  /**
+   * The attempts of a worker take turns. Counting their whole age would make every query short once
+   * enough of them have an additional launch (journal/uneven-hosts.md).
+   */
+  private long estimateOldestAttemptNanos(WorkerState worker) {
+    long ageMillis =
+        context.getTickMillis()
+            - launcher.getAttempts(worker).firstEntry().getValue().launchMillis();
+    return TimeUnit.MILLISECONDS.toNanos(
+        Math.max(
+            MIN_TASK_MILLIS_PER_SLOT,
+            ageMillis * worker.entry.slotCount() * WorkerPool.SLOT_WEIGHT / worker.getLoad()));
   }
 
   private boolean isActive(WorkerState worker) {

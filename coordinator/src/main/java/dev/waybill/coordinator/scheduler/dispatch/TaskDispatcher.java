@@ -8,6 +8,7 @@ import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerPool;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
+import dev.waybill.protocol.message.TaskReport;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -54,7 +55,8 @@ public final class TaskDispatcher {
     }
   }
 
-  void onAttemptSucceeded(Attempt attempt) {
+  void onAttemptSucceeded(Attempt attempt, TaskReport.Success success) {
+    buckets.onAttemptSucceeded(attempt, success);
     WorkerPool.recordSuccess(attempt.worker());
   }
 

@@ -82,7 +82,7 @@ public final class TaskOutcomeHandler {
     }
     if (report.hasSuccess()) {
       launcher.recordProgress(attempt, report.getSuccess());
-      dispatcher.onAttemptSucceeded(attempt);
+      dispatcher.onAttemptSucceeded(attempt, report.getSuccess());
       attempt.stage().acceptAttempt(attempt, report.getSuccess());
       return;
     }

@@ -2,7 +2,6 @@ package dev.waybill.coordinator.scheduler.execution;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Table;
 import dev.waybill.common.error.ErrorCode;
@@ -34,8 +33,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,11 +50,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class BucketFills {
   private static final Logger LOGGER = LoggerFactory.getLogger(BucketFills.class);
-
-  /**
-   * Bounds the logged groups of a layout that no query reads, such as those of earlier snapshots.
-   */
-  private static final int MAX_UNREAD_GROUP_COUNT = 512;
 
   private static final int MAX_UNREAD_LAYOUT_COUNT = 64;
 
@@ -75,6 +71,10 @@ public final class BucketFills {
   private final StageScheduler stages;
   private final List<Wave> waves = new ArrayList<>();
   private final Table<BucketLayout, String, GroupHistory> histories = HashBasedTable.create();
+
+  /** The layouts whose holders have changed since the workers were told. */
+  private final Set<BucketLayout> changedLayouts = new LinkedHashSet<>();
+
   private BucketDemands demands;
   private boolean isPlanningDue;
 
@@ -198,7 +198,8 @@ public final class BucketFills {
       layouts.addAll(listLayoutsHeldBy(placement::isDraining));
     }
     placement.updateOwners(
-        layouts.stream().map(BucketLayout::bucketCount).collect(Collectors.toSet()));
+        layouts.stream().map(BucketLayout::bucketCount).collect(Collectors.toSet()),
+        stages.disks.getLayoutBytes());
     histories.rowKeySet().retainAll(layouts);
     demands = new BucketDemands(context, placement);
     readers.forEach(demands::addQuery);
@@ -213,11 +214,21 @@ public final class BucketFills {
           new WavePlanner(context, stages, placement, demands, workers.getClusterShape(), waves);
       planner.startFills();
       layouts.forEach(planner::startCopies);
+      sendChangedHolders();
     } else if (placement.hasEligibleWorker()) {
       var error =
           new WaybillException(
               ErrorCode.SHARED_SHUFFLE_FAILED, "No worker has a cache for buckets");
       demands.demands.forEach(demand -> demand.query().fail(error));
+    }
+  }
+
+  private void sendChangedHolders() {
+    for (BucketLayout layout : List.copyOf(changedLayouts)) {
+      if (waves.stream().noneMatch(wave -> wave.target.layout().equals(layout))) {
+        changedLayouts.remove(layout);
+        BucketPins.sendHeldBuckets(layout, getHolders(layout), workers.getWorkers());
+      }
     }
   }
 
@@ -235,7 +246,11 @@ public final class BucketFills {
         context.addToCounter(Metric.BUCKETS_RECOMPUTED, target.countBuckets());
       }
       List<PlacedRange> ranges = wave.listHolders(workers);
-      logHolders(target.layout(), target.groups(), holders -> holders.withRanges(ranges));
+      logHolders(
+          target.layout(),
+          target.groups(),
+          holders -> holders.withRanges(ranges),
+          wave::isInSnapshot);
       target
           .groups()
           .forEach(
@@ -261,10 +276,15 @@ public final class BucketFills {
   private void stopWave(Wave wave) {
     waves.remove(wave);
     isPlanningDue = true;
+    Stream<QueryExecution> readers =
+        demands.demands.stream()
+            .filter(demand -> demand.source().layout().equals(wave.target.layout()))
+            .map(Demand::query);
     wave.stop(
-        wave.requester == null || !wave.requester.hasEnded()
-            ? wave.requester
-            : Iterables.getFirst(listWaitingQueries(wave), null));
+        Stream.concat(Stream.ofNullable(wave.requester), readers)
+            .filter(query -> !query.hasEnded())
+            .findFirst()
+            .orElse(null));
   }
 
   private List<QueryExecution> listWaitingQueries(Wave wave) {
@@ -303,7 +323,10 @@ public final class BucketFills {
     }
     if (!heldGroups.isEmpty()) {
       logHolders(
-          layout, heldGroups, holders -> holders.withoutCaches(findLiveHolders(holders, range)));
+          layout,
+          heldGroups,
+          holders -> holders.withoutCaches(findLiveHolders(holders, range)),
+          _ -> true);
     }
     return maxLossCount;
   }
@@ -316,8 +339,13 @@ public final class BucketFills {
         .collect(Collectors.toSet());
   }
 
+  /** Also removes the groups that are neither current nor read by a query. */
   private void logHolders(
-      BucketLayout layout, List<FileGroup> groups, UnaryOperator<BucketHolders> change) {
+      BucketLayout layout,
+      List<FileGroup> groups,
+      UnaryOperator<BucketHolders> change,
+      Predicate<String> isCurrentGroup) {
+    changedLayouts.add(layout);
     Map<String, BucketHolders> previous = getHolders(layout);
     BucketHolders noHolders = BucketHolders.createEmpty(layout.bucketCount());
     Map<BucketHolders, BucketHolders> changedHolders = new HashMap<>();
@@ -329,7 +357,7 @@ public final class BucketFills {
     }
     Set<String> readIds = demands.readGroupIds.getOrDefault(layout, Set.of());
     previous.forEach((groupId, holders) -> {
-      if (readIds.contains(groupId) || holdersByGroupId.size() < MAX_UNREAD_GROUP_COUNT) {
+      if (readIds.contains(groupId) || isCurrentGroup.test(groupId)) {
         holdersByGroupId.putIfAbsent(groupId, holders);
       }
     });

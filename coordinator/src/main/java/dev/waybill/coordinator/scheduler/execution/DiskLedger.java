@@ -107,6 +107,10 @@ public final class DiskLedger {
     return reservedBytes;
   }
 
+  long getLayoutBytes() {
+    return layouts.sumReservedBytes();
+  }
+
   /** Returns whether {@code query} has a stage that waits for space. */
   public boolean isWaiting(QueryExecution query) {
     return waitingQueries.contains(query);

@@ -3,6 +3,7 @@ package dev.waybill.coordinator.scheduler.execution;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.TaskLayout;
+import dev.waybill.coordinator.planning.WavePlans;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
@@ -12,7 +13,9 @@ import dev.waybill.plan.bucket.PlacedRange;
 import dev.waybill.plan.stage.StageOutput;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,9 @@ final class Wave {
   private @Nullable WaybillException planningFailure;
   private boolean isStopped;
 
+  /** The ids of all groups of the scanned snapshot. */
+  private Set<String> snapshotGroupIds = Set.of();
+
   Wave(StageOutput.Cache target, @Nullable QueryExecution requester, double shuffleBytes) {
     this.target = target;
     this.requester = requester;
@@ -44,10 +50,14 @@ final class Wave {
   void start(SchedulerContext context, StageScheduler stages, Supplier<ExecutablePlan> planner) {
     context.runInBackground(
         context.environment.plannerPool(),
-        planner,
-        plan -> {
+        () -> {
+          ExecutablePlan plan = planner.get();
+          return Map.entry(plan, WavePlans.collectGroupIds(plan, target.layout()));
+        },
+        planned -> {
           if (!isStopped) {
-            execution = stages.startUnloggedQuery(plan);
+            snapshotGroupIds = planned.getValue();
+            execution = stages.startUnloggedQuery(planned.getKey());
             execution.hasDependents = true;
           }
         },
@@ -56,6 +66,11 @@ final class Wave {
 
   boolean isCopy() {
     return requester == null;
+  }
+
+  /** Returns false if the wave has scanned a snapshot without the group {@code groupId}. */
+  boolean isInSnapshot(String groupId) {
+    return isCopy() || snapshotGroupIds.contains(groupId);
   }
 
   Stream<String> streamGroupKeys() {

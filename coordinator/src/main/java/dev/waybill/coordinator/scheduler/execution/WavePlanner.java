@@ -30,7 +30,7 @@ final class WavePlanner {
   private static final double WAVE_ROWS_PER_SLOT = 2 << 20;
 
   /** The maps of later waves occupy the slots during the barriers of an earlier one. */
-  private static final int OVERLAPPING_WAVE_COUNT = 3;
+  private static final int OVERLAPPING_WAVE_COUNT = 5;
 
   private static final int MAX_WAVE_COUNT = 16;
 

@@ -14,6 +14,7 @@ import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
+import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.protocol.message.CoordinatorMessage;
 import dev.waybill.protocol.message.SealReply;
 import dev.waybill.protocol.message.StageDefinition;
@@ -61,6 +62,9 @@ public final class StageExecution {
 
   /** Null if the stage has only one consumer. */
   public final @Nullable ContentKey contentKey;
+
+  /** The mean row count of the entries that one task reads, or 0 if it reads no buckets. */
+  public final double rowsPerBucket;
 
   public final StageTasks tasks;
   public final StageOutputs outputs;
@@ -112,6 +116,11 @@ public final class StageExecution {
     layoutRecord = definition.layout();
     layout = plan.createLayout(layoutRecord);
     layoutChecksum = layout.computeChecksum();
+    rowsPerBucket =
+        plan.bucketSources().stream()
+            .mapToDouble(source ->
+                (double) FileGroup.sumRowCounts(source.groups()) / source.layout().bucketCount())
+            .sum();
     checkpoints = new CheckpointSchedule(layout.getTaskCount(), context.getTickMillis());
     rowLimit =
         layout.getRowLimit() == TaskLayout.NO_ROW_LIMIT

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +31,26 @@ public final class BucketPlacement {
   /** Exceeds the exclusion of a worker after a failed task. */
   private static final long EXCLUDED_OWNER_TIMEOUT_MILLIS = 5000;
 
+  /** The buckets of the fastest worker may fill this share of its cache. */
+  private static final double MAX_FILLED_SHARE = 0.8;
+
+  /** Even on full disks, a few slow workers can give away their buckets. */
+  private static final double MIN_SHARE_RATIO = 1.05;
+
+  public final WorkerSpeeds speeds = new WorkerSpeeds();
+
   private final SchedulerContext context;
   private final WorkerRegistry workers;
   private final WorkerPool pool;
   private final Map<Integer, BucketHolders> ownersByBucketCount = new HashMap<>();
   private final Map<Long, Long> lastEligibleMillis = new HashMap<>();
   private Map<Long, WorkerState> workersByCacheId = Map.of();
+
+  /** The caches whose disks have no room for the buckets of other workers. */
+  private Set<Long> fullCacheIds = Set.of();
+
+  /** The largest ratio of a worker's buckets per slot to the mean. */
+  private double maxShareRatio = MIN_SHARE_RATIO;
 
   /** The caches of recently removed workers, with the time at which each counts as lost. */
   private final Map<Long, Long> lossDeadlinesMillis = new HashMap<>();
@@ -72,6 +87,10 @@ public final class BucketPlacement {
 
   public boolean isEligible(long cacheId) {
     return pool.findCacheOwner(cacheId) != null;
+  }
+
+  public boolean hasSpaceForReplica(long cacheId) {
+    return !fullCacheIds.contains(cacheId);
   }
 
   public boolean isDraining(long cacheId) {
@@ -130,8 +149,28 @@ public final class BucketPlacement {
 
   /**
    * Moves the buckets of {@code bucketCounts} that require a new owner, and forgets other counts.
+   *
+   * @param layoutBytes the final size of the layouts that queries read
    */
-  public void updateOwners(Set<Integer> bucketCounts) {
+  public void updateOwners(Set<Integer> bucketCounts, long layoutBytes) {
+    if (!bucketCounts.isEmpty()) {
+      speeds.reviseSpeeds(context.getTickMillis());
+      fullCacheIds =
+          WorkerDisk.listDisks(workers.getWorkers()).stream()
+              .filter(disk ->
+                  (double) disk.status().getUnevictableBytes()
+                          > MAX_FILLED_SHARE * (double) disk.capacityBytes()
+                      || (double) disk.getPinnedBytes()
+                          > MAX_FILLED_SHARE * (double) disk.cacheCapacityBytes())
+              .map(disk -> disk.worker().getCacheId())
+              .collect(Collectors.toSet());
+      maxShareRatio =
+          Math.max(
+              MIN_SHARE_RATIO,
+              MAX_FILLED_SHARE
+                  * (double) workers.getClusterShape().cacheBytes()
+                  / (double) Math.max(1, layoutBytes));
+    }
     ownersByBucketCount.keySet().retainAll(bucketCounts);
     ownersByBucketCount.replaceAll((_, owners) -> assignOwners(owners));
   }
@@ -147,9 +186,7 @@ public final class BucketPlacement {
   }
 
   private BucketHolders assignOwners(BucketHolders owners) {
-    Map<Long, Double> weights = new LinkedHashMap<>();
-    pool.listCachingWorkers()
-        .forEach(worker -> weights.put(worker.getCacheId(), (double) worker.entry.slotCount()));
+    Map<Long, Double> weights = computeWeights();
     if (weights.isEmpty()) {
       return owners;
     }
@@ -159,6 +196,28 @@ public final class BucketPlacement {
     BucketShares.assignBuckets(ownerIds, weights);
     BucketHolders newOwners = BucketHolders.of(ownerIds);
     return newOwners.equals(owners) ? owners : newOwners;
+  }
+
+  /** Returns the capacities, closer to their mean if the fastest worker's disk requires it. */
+  private Map<Long, Double> computeWeights() {
+    List<WorkerState> candidates = pool.listCachingWorkers();
+    double meanSpeed =
+        candidates.stream().mapToDouble(speeds::getCapacity).sum()
+            / candidates.stream().mapToInt(worker -> worker.entry.slotCount()).sum();
+    double maxSpeed =
+        candidates.stream()
+            .mapToDouble(worker -> speeds.getCapacity(worker) / worker.entry.slotCount())
+            .max()
+            .orElse(0);
+    double speedShare =
+        maxSpeed > maxShareRatio * meanSpeed ? (maxShareRatio - 1) / (maxSpeed / meanSpeed - 1) : 1;
+    Map<Long, Double> weights = new LinkedHashMap<>();
+    candidates.forEach(worker ->
+        weights.put(
+            worker.getCacheId(),
+            speedShare * speeds.getCapacity(worker)
+                + (1 - speedShare) * meanSpeed * worker.entry.slotCount()));
+    return weights;
   }
 
   private boolean keepsBuckets(long cacheId) {

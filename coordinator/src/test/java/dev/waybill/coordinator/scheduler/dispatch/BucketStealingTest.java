@@ -3,31 +3,58 @@ package dev.waybill.coordinator.scheduler.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.coordinator.scheduler.dispatch.BucketOwnership.Owner;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BucketStealingTest {
+  /** Only the three buckets of the first owner have pending tasks. */
+  private record FirstOwnerBacklog(double taskNanos, double copyNanos)
+      implements BucketStealing.Backlog {
+    @Override
+    public boolean hasPendingTask(int bucketIndex) {
+      return bucketIndex < 3;
+    }
+
+    @Override
+    public double estimateTaskNanos(int bucketIndex) {
+      return taskNanos;
+    }
+
+    @Override
+    public double estimateCopyNanos(int bucketIndex) {
+      return copyNanos;
+    }
+  }
+
   private final List<Owner> owners =
       List.of(createOwner(1, 0, 1, 2), createOwner(2, 3), createOwner(3, 4));
-  private final List<Long> replicaIds = Arrays.asList(0L, 0L, 0L, 0L, 0L);
 
   @Test
   void givesIdleWorkersTheLastBucketsOfTheSlowestOwner() {
-    BucketStealing.assignBuckets(owners, new int[] {30, 30, 30, 0, 0}, 20, replicaIds);
+    BucketStealing.assignBuckets(owners, new FirstOwnerBacklog(1e9, 1e8));
 
-    assertThat(replicaIds).containsExactly(0L, 3L, 2L, 0L, 0L);
     assertThat(owners).extracting(owner -> owner.stolenBucketIndex).containsExactly(-1, 2, 1);
   }
 
-  @Test
-  void usesOnlyExistingReplicasForASmallBacklog() {
-    replicaIds.set(0, 3L);
+  @ParameterizedTest
+  @CsvSource({"1e8, 0", "1e9, 2e9"})
+  void usesOnlyExistingReplicasForASmallBacklogOrACostlyCopy(double taskNanos, double copyNanos) {
+    owners.getLast().replicaIndexes.set(0);
 
-    BucketStealing.assignBuckets(owners, new int[] {5, 5, 5, 0, 0}, 20, replicaIds);
+    BucketStealing.assignBuckets(owners, new FirstOwnerBacklog(taskNanos, copyNanos));
 
-    assertThat(replicaIds).containsExactly(3L, 0L, 0L, 0L, 0L);
     assertThat(owners).extracting(owner -> owner.stolenBucketIndex).containsExactly(-1, -1, 0);
+  }
+
+  @Test
+  void createsNoReplicaOnAFullDisk() {
+    owners.get(1).hasSpaceForReplica = false;
+
+    BucketStealing.assignBuckets(owners, new FirstOwnerBacklog(1e9, 0));
+
+    assertThat(owners).extracting(owner -> owner.stolenBucketIndex).containsExactly(-1, -1, 2);
   }
 
   private static Owner createOwner(long cacheId, Integer... bucketIndexes) {
