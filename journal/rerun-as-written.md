@@ -45,7 +45,7 @@ the rows of the modifications' inputs are unchanged. It now uses the clock key o
 
 The product lost 2,125 lines and gained 531, so it is 1,594 shorter; the target was 2,000. What remains is the guard against discarding
 another writer's rows, the comparison of inputs, the automatic repetition of staging tables and overwrites, and the recognition of earlier releases'
-commits. Each has a regression test for a loss or a duplicate. The rules take 2,543 characters of the manual.
+commits. Each has a regression test for a loss or a duplicate. The rules take 2,785 characters of the manual.
 
 ## Cost
 

@@ -79,6 +79,24 @@ abstract class RepeatedWriteContract extends WriteFixture {
   }
 
   @Test
+  void replacesADayInARerunAfterALaterNight() {
+    String[] night = {
+      CREATE,
+      "load: DELETE FROM @t WHERE day = :day; CREATE TEMP TABLE s AS SELECT v, day FROM (FROM feed WHERE day = :day) ANTI JOIN @t USING (v); INSERT INTO @t FROM s",
+      TOTAL
+    };
+    for (int day = 1; day <= 2; day++) {
+      writeFeed(day, day);
+      runNight(day, night);
+    }
+    writeFeed(1, 10);
+
+    assertThat(readTotal(runNight(1, List.of("load"), night))).isEqualTo("[[13]]");
+    assertThat(describeOutcomes(runNight(1, List.of("load"), night)))
+        .allMatch(outcome -> outcome.endsWith("reused"));
+  }
+
+  @Test
   void repeatsAnOverwriteUnlessItsPartitionChanged() {
     String[] night = {CREATE, OVERWRITE, TOTAL};
     writeFeed(1, 1);
