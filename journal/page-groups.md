@@ -63,3 +63,32 @@ instead of 28, for 27% more bytes. The run's size now assumes one plain string c
 Runs were merged before writing as soon as all files together exceeded the page cache's share. The readers of one stage run at the same
 time, so a shuffle that fits is read from the disk once in any case. Now the shuffle itself must exceed half of that share. This was
 not measured on a cold disk.
+
+A profile of the night on 32 workers still had 11 s of merging per worker, and 34 s in the server's threads, of 400. The largest shuffles
+were merged by their writers and then subdivided by their readers, so the threshold became the whole share. The server's time follows the
+number of pieces, one per run and chunk. Chunks now grow into free operator memory from any size, not only from 2 MiB: with 80 cached
+runs per source, chunks of 1 MiB instead of 256 KiB take 15 instead of 20 ns per row.
+
+## Rejected
+
+**Denser integers.** These are the megabytes that other encodings would have taken for the packed values of the largest shuffles.
+
+| Input | Today | Exact widths | Exceptions for outliers | Differences, with exceptions | The best per page |
+|---|---|---|---|---|---|
+| Files | 3,216 | 3,097 | 3,058 | 3,021 | 2,885 |
+| Buckets | 5,312 | 5,069 | 5,007 | 4,797 | 4,603 |
+
+A value has two bytes, so the best saves 0.26 bytes, or 2.5 ns on the network. Choosing it and decoding it would cost about as much.
+
+**Ranges of buckets as one task.** With 400 simulated workers and the terabyte night's row counts, the scheduler's thread took 63 s for 3.7 million
+tasks, a tenth of the night. On a worker, 41 of 58 stages on buckets end in a partial aggregate or top-N, and together these write 42 MB of 11 GB.
+A task of several buckets would save little of either, and would leave the cycle in which queries share the read of a bucket.
+
+**Runtime filters built once per partition.** Not built. A filter's memory limits it to about 26 million keys, which is 0.6% of the shipments at
+1 TB. By estimate, the 22 filters that 400 workers lose would save about 10 s per worker after their own cost.
+
+## The forced query
+
+20,000 × 20,000 with 100 million events on 20 workers of 384 MiB, both builds at the same time: the workers took 265, 110 and 105 CPU-seconds
+with `60ec7046`, and 268, 111 and 103 with page groups. The answers were equal. The night at scale 8 on 128 slots, which use page groups, has the
+release's 300 digests.

@@ -14,4 +14,8 @@ public record RangeFetch(
     int start,
     int end,
     int meanWidth,
-    long sourceBytes) {}
+    long sourceBytes) {
+  public RangeFetch withProjection(Projection newProjection) {
+    return new RangeFetch(input, newProjection, start, end, meanWidth, sourceBytes);
+  }
+}

@@ -169,9 +169,23 @@ public final class ShuffleService implements AutoCloseable {
     return new ShuffleInput(table.getPartitionCount(), sources);
   }
 
-  /** Returns whether a reader of {@code range} needs more memory than the fetch window. */
-  public boolean exceedsFetchWindow(ShuffleInput input, PartitionRange range) {
-    return range.getSliceCount() > 1 && !readerFactory.canBufferAllSources(input.sources().size());
+  public long getFetchWindowBytes() {
+    return readerFactory.windowBytes();
+  }
+
+  /**
+   * Returns a reader of {@code fetch} as one slice, which requests large chunks of a few sources at
+   * a time.
+   */
+  public ShuffleReader openReader(RangeFetch fetch, Runnable cancellationCheck) {
+    return readerFactory
+        .fitChunks(fetch.sourceBytes())
+        .createReader(
+            fetch.input().sources(),
+            fetch.projection(),
+            PartitionRange.ofSingleSlice(fetch.start(), fetch.end()),
+            new ReadPattern(fetch.meanWidth(), fetch.meanWidth()),
+            cancellationCheck);
   }
 
   /** Returns a reader whose methods throw {@link FetchFailedException} if a source fails. */
@@ -283,15 +297,7 @@ public final class ShuffleService implements AutoCloseable {
       Runnable cancellationCheck,
       BiFunction<ShuffleReader, RunStorage, List<Run>> copier) {
     RunStorage storage = storageFactory.createStorage(stageId, cancellationCheck);
-    try (ShuffleReader reader =
-        readerFactory
-            .fitChunks(fetch.sourceBytes())
-            .createReader(
-                fetch.input().sources(),
-                fetch.projection(),
-                PartitionRange.ofSingleSlice(fetch.start(), fetch.end()),
-                new ReadPattern(fetch.meanWidth(), fetch.meanWidth()),
-                cancellationCheck)) {
+    try (ShuffleReader reader = openReader(fetch, cancellationCheck)) {
       var runs = new RunSet(copier.apply(reader, storage), partitionCount, 0);
       return new StagedInput(storage, runs, projection, reader.getFetchedBytes(), readerFactory);
     } catch (RuntimeException | Error e) {

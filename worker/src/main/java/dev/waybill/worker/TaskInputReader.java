@@ -26,11 +26,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the shuffle inputs of one attempt. Closing it releases its share of the staged inputs. */
 final class TaskInputReader implements AutoCloseable {
-  private static final int CHUNKS_PER_SOURCE = 64;
-  private static final long MIN_LARGE_CHUNK_BYTES = 2 << 20;
+
   private static final long MAX_CHUNK_BYTES = 8 << 20;
   private static final long MAX_WINDOW_BYTES = 128 << 20;
 
@@ -137,13 +137,14 @@ final class TaskInputReader implements AutoCloseable {
     }
     var projection = new Projection(Column.getTypes(read.outputs()), read.columnIndexes());
     if (read.mode() == ShuffleRead.Mode.BROADCAST) {
+      int partitionCount = table.getPartitionCount();
+      long sourceBytes =
+          (long) (stage.estimateSourceBytesPerPartition(read, table) * partitionCount);
+      var fetch =
+          new RangeFetch(
+              stage.getInput(table), projection, 0, partitionCount, partitionCount, sourceBytes);
       return new InputReader(
-          shuffle.openReader(
-              stage.getInput(table),
-              projection,
-              PartitionRange.ofSingleSlice(0, table.getPartitionCount()),
-              cancellationCheck),
-          false);
+          shuffle.openReader(fetch, cancellationCheck), /* isLocalCopy= */ false);
     }
     ShuffleInput input =
         isSplit(read, task)
@@ -158,67 +159,23 @@ final class TaskInputReader implements AutoCloseable {
         shared == null
             ? Math.ceilDiv(table.getPartitionCount(), stage.getContext().taskCount())
             : end - start;
+    var fetch = new RangeFetch(input, projection, start, end, fetchWidth, sourceBytes);
     if (stage.getContext().subdivision().dividesPartitions()) {
-      var assigner =
-          new SliceAssigner(
-              projection,
-              Objects.requireNonNull(
-                  stage.getContext().subdivision().keysByInput().get(read.stageId())),
-              getSliceCount());
-      var fetch =
-          new RangeFetch(
-              input, assigner.getFetchedProjection(), start, end, fetchWidth, sourceBytes);
-      StagedInput slices =
-          resources.addResource(
-              shuffle.stageRows(
-                  stage.getContext().stageId(),
-                  fetch,
-                  projection.types(),
-                  getSliceCount(),
-                  assigner::writeBatch,
-                  cancellationCheck));
-      fetchedBytes += slices.getFetchedBytes();
-      return new InputReader(
-          slices.openReader(new PartitionRange(0, getSliceCount(), 1), cancellationCheck), true);
+      return openSubdividedReader(read, fetch, cancellationCheck);
     }
     var range =
         new PartitionRange(task.partitionStart(), task.partitionEnd(), task.partitionsPerSlice());
-
-    if (shared == null) {
-      boolean exceedsWindow = shuffle.exceedsFetchWindow(input, range);
-      int sourceCount = input.sources().size();
-      // A chunk has a piece of each run of its source, so the pieces of a fixed chunk size shrink
-      // as the input grows.
-      long extraBytes =
-          exceedsWindow
-              ? reserveChunks(
-                  Math.max(MIN_CHUNK_BYTES, 2 * Math.min(MAX_CHUNK_BYTES, sourceBytes)),
-                  MIN_CHUNK_BYTES,
-                  sourceCount,
-                  pool)
-              : reserveChunks(
-                  stage.getShuffleBytes(read) / Math.max(1, sourceCount) / CHUNKS_PER_SOURCE,
-                  MIN_LARGE_CHUNK_BYTES,
-                  sourceCount,
-                  pool);
-      if (extraBytes > 0 || !exceedsWindow) {
-        return new InputReader(
-            shuffle.openReader(
-                input,
-                projection,
-                range,
-                new ReadPattern(fetchWidth, Math.min(range.sliceWidth(), fetchWidth)),
-                extraBytes,
-                cancellationCheck),
-            false);
-      }
+    ShuffleReader directReader =
+        shared == null ? tryOpenDirectReader(fetch, range, pool, cancellationCheck) : null;
+    if (directReader != null) {
+      return new InputReader(directReader, /* isLocalCopy= */ false);
     }
     Supplier<StagedInput> copier =
         () -> {
           StagedInput pages =
               shuffle.stagePartitions(
                   stage.getContext().stageId(),
-                  new RangeFetch(input, projection, start, end, fetchWidth, sourceBytes),
+                  fetch,
                   Math.min(range.sliceWidth(), range.end() - range.start()),
                   cancellationCheck);
           fetchedBytes += pages.getFetchedBytes();
@@ -228,25 +185,62 @@ final class TaskInputReader implements AutoCloseable {
         shared == null
             ? resources.addResource(copier.get())
             : shared.copy().getValue(true, StagedInput.class, copier, cancellationCheck);
-    return new InputReader(copy.openReader(range, cancellationCheck), true);
+    return new InputReader(copy.openReader(range, cancellationCheck), /* isLocalCopy= */ true);
+  }
+
+  /** Fetches the task's rows once, into a local copy that is ordered by slice. */
+  private InputReader openSubdividedReader(
+      ShuffleRead read, RangeFetch fetch, Runnable cancellationCheck) {
+    int sliceCount = getSliceCount();
+    var assigner =
+        new SliceAssigner(
+            fetch.projection(),
+            Objects.requireNonNull(
+                stage.getContext().subdivision().keysByInput().get(read.stageId())),
+            sliceCount);
+    StagedInput slices =
+        resources.addResource(
+            shuffle.stageRows(
+                stage.getContext().stageId(),
+                fetch.withProjection(assigner.getFetchedProjection()),
+                fetch.projection().types(),
+                sliceCount,
+                assigner::writeBatch,
+                cancellationCheck));
+    fetchedBytes += slices.getFetchedBytes();
+    return new InputReader(
+        slices.openReader(new PartitionRange(0, sliceCount, 1), cancellationCheck),
+        /* isLocalCopy= */ true);
   }
 
   /**
-   * Reserves two chunks per source, and returns their size or 0. The chunks are the largest from
-   * {@code preferredBytes} down to {@code minBytes} that fit.
+   * Returns a reader of the sources, or null if memory does not suffice for two chunks of each. A
+   * chunk has a piece of each run of its source, and each piece costs a read, so chunks are as
+   * large as memory permits.
    */
-  private long reserveChunks(long preferredBytes, long minBytes, int sourceCount, MemoryPool pool) {
+  private @Nullable ShuffleReader tryOpenDirectReader(
+      RangeFetch fetch, PartitionRange range, MemoryPool pool, Runnable cancellationCheck) {
+    if (range.getSliceCount() == 1) {
+      return shuffle.openReader(fetch, cancellationCheck);
+    }
+    long chunkCount = 2L * fetch.input().sources().size();
+    var pattern =
+        new ReadPattern(fetch.meanWidth(), Math.min(range.sliceWidth(), fetch.meanWidth()));
     MemoryReservation reservation = resources.addResource(pool.createReservation());
-    for (long chunkBytes = Long.highestOneBit(Math.min(MAX_CHUNK_BYTES, preferredBytes));
-        chunkBytes >= minBytes;
+    for (long chunkBytes =
+            Long.highestOneBit(
+                2 * Math.clamp(fetch.sourceBytes(), MIN_CHUNK_BYTES / 2, MAX_CHUNK_BYTES / 2));
+        chunkBytes >= MIN_CHUNK_BYTES;
         chunkBytes /= 2) {
-      long windowBytes = 2 * chunkBytes * sourceCount;
-      if (windowBytes <= MAX_WINDOW_BYTES
-          && reservation.tryResize(OPERATOR_HEADROOM_FACTOR * windowBytes)) {
-        reservation.forceResize(windowBytes);
-        break;
+      long extraBytes = Math.max(0, chunkCount * chunkBytes - shuffle.getFetchWindowBytes());
+      if (extraBytes == 0
+          || (extraBytes <= MAX_WINDOW_BYTES
+              && reservation.tryResize(OPERATOR_HEADROOM_FACTOR * extraBytes))) {
+        reservation.forceResize(extraBytes);
+        return shuffle.openReader(
+            fetch.input(), fetch.projection(), range, pattern, extraBytes, cancellationCheck);
       }
     }
-    return reservation.getBytes();
+    return null;
   }
 }

@@ -70,9 +70,6 @@ public final class RunMerger {
   /** A disk reads blocks of this size about as fast as larger ones. */
   private static final int LARGE_BLOCK_BYTES = 64 * 1024;
 
-  /** Several shuffles are read at a time, so each may use this part of the page cache. */
-  private static final int PAGE_CACHE_SHARE_DIVISOR = 2;
-
   /** The shuffle whose runs are merged. {@code releaseCheck} throws once it is released. */
   record Target(List<Type> types, int partitionCount, RunStorage storage, Runnable releaseCheck) {}
 
@@ -164,9 +161,7 @@ public final class RunMerger {
         (long) LARGE_CHUNK_FACTOR
             * readerFactory.getMaxChunkBytes(ASSUMED_SOURCE_COUNT)
             / (storedRunCount + 1);
-    boolean exceedsPageCache =
-        isPageCacheFull()
-            && precedingBytes >= cachedFileBytes.getAsLong() / PAGE_CACHE_SHARE_DIVISOR;
+    boolean exceedsPageCache = precedingBytes >= cachedFileBytes.getAsLong() && isPageCacheFull();
     return run.blockCount() >= MIN_SLICE_COUNT
         && blockBytes < LARGE_BLOCK_BYTES
         && (exceedsPageCache || (!isAligned && isFragmented(blockBytes, chunkBytesPerRun)));

@@ -37,13 +37,8 @@ public record ReaderFactory(
     return new ReaderFactory(
         pool,
         windowBytes,
-        (int) Math.clamp(2 * sourceBytes, MIN_CHUNK_BYTES, maxBytes),
+        (int) Math.min(2 * Math.clamp(sourceBytes, MIN_CHUNK_BYTES / 2, MAX_CHUNK_BYTES), maxBytes),
         chunkLimitBytes);
-  }
-
-  /** Returns whether a reader of several slices, which buffers all sources, fits in the window. */
-  public boolean canBufferAllSources(int sourceCount) {
-    return 2L * sourceCount * MIN_CHUNK_BYTES <= windowBytes;
   }
 
   /** Returns the size limit of the chunks that a reader of {@code sourceCount} sources requests. */
