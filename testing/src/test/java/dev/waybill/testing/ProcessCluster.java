@@ -1,5 +1,6 @@
 package dev.waybill.testing;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.cli.batch.BatchReport;
@@ -16,19 +17,22 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** Runs {@code cluster start} with small workers, which {@code options} may override. */
   public ProcessCluster(Path directory, Object dataLocation, int workerCount, String... options) {
-    this.directory = directory;
-    CommandProcess.run(
-            "cluster",
-            "start",
+this(Map.of(), directory, dataLocation, workerCount, options);
+}
+
+/** Passes the additional variables {@code environment} to the processes. */
+public ProcessCluster(Map<String, String> environment, Path directory, Object dataLocation, int workerCount, String... options) {
+this.directory = directory;
+try (var command = CommandProcess.startWithEnvironment(environment, "cluster", "start",
             directory,
             "--data",
             dataLocation,
             "--workers",
             workerCount,
             "--worker-threads=2",
-            "--worker-memory=512m",
-            List.of(options))
-        .assertSuccess();
+            "--worker-memory=512m", List.of(options))) {
+command.waitForExit().assertSuccess();
+}
   }
 
   public Path getDirectory() {

@@ -61,7 +61,7 @@ final class CauseAnalyzer {
     var speeds = new WorkerSpeeds(workers);
     analyzer.addLostWorkers(workers, speeds);
     analyzer.addSlowWorkers(workers, speeds);
-    analyzer.addStageCauses(stages);
+    analyzer.addStageCauses(stages, workers);
     analyzer.addGeneralCauses(otherRunSeconds);
     return analyzer.causes.stream()
         .sorted(Comparator.comparingDouble(Cause::slotSeconds).reversed())
@@ -124,11 +124,12 @@ final class CauseAnalyzer {
   private double takeSlowWorkerCost(RunMeasurements.Worker worker, WorkerSpeeds speeds) {
     return takeSeconds(speeds.computeExcessSeconds(worker), CPU_WAIT, DISPATCH, MISSING_WORKER, CPU)
         + takeSeconds(worker.getAwaitedSeconds(), AWAITING_STATES)
++ takeSeconds(worker.getReaderSeconds(), SlotState.NETWORK)
         + takeSeconds(worker.getUnavailableSeconds(), EXCLUDED_WORKER, MISSING_WORKER);
   }
 
   /** The idle slots that waited for a stage count for the cause of its longest task. */
-  private void addStageCauses(List<RunProfile.Stage> stages) {
+  private void addStageCauses(List<RunProfile.Stage> stages, List<RunMeasurements.Worker> workers) {
     addTaskCause(
         stages, TaskCause.SKEW, CauseKind.SKEW, 0, "Some tasks have more work than others");
     addTaskCause(
@@ -137,14 +138,13 @@ final class CauseAnalyzer {
         stages,
         TaskCause.STORE,
         CauseKind.STORE,
-        takeAll(SlotState.STORE),
-        "Tasks wait for source tables or the store");
+        takeAll(SlotState.STORE, COMMIT), "Tasks and commits wait for source tables or the store");
     addTaskCause(
         stages,
         TaskCause.NETWORK,
         CauseKind.NETWORK,
         takeAll(SlotState.NETWORK),
-        "Tasks wait for data of other workers");
+        "Tasks wait for data of other workers" + describeSlowestSource(workers));
     addTaskCause(
         stages,
         TaskCause.DISK,
@@ -218,8 +218,7 @@ final class CauseAnalyzer {
         "Slots wait until tables are listed and queries are planned");
     addCause(
         CauseKind.COORDINATION,
-        takeAll(DISPATCH, SEAL, ADMISSION, COMMIT),
-        "Slots wait for messages, limits and commits");
+        takeAll(DISPATCH, SEAL, ADMISSION), "Slots wait for messages and limits");
     addCause(
         CauseKind.MISSING_WORKERS,
         takeAll(MISSING_WORKER, EXCLUDED_WORKER),
@@ -265,7 +264,13 @@ final class CauseAnalyzer {
     return "Worker %d (%s)".formatted(worker.getWorkerId(), worker.getAddress());
   }
 
-  private static String describeOthers(int workerCount) {
+  /** Names the worker, if any, that readers waited for longer than for all others together. */
+private static String describeSlowestSource(List<RunMeasurements.Worker> workers) {
+double totalSeconds = workers.stream().mapToDouble(RunMeasurements.Worker::getReaderSeconds).sum();
+return workers.stream().filter(worker -> 2 * worker.getReaderSeconds() > totalSeconds).findAny().map(worker -> ", mostly of worker %d (%s)".formatted(worker.getWorkerId(), worker.getAddress())).orElse("");
+}
+
+private static String describeOthers(int workerCount) {
     return workerCount == 1 ? "" : "; %d workers in all".formatted(workerCount);
   }
 }

@@ -273,7 +273,7 @@ final class SimulatedWorker implements WorkerBackend {
             .toList();
     var activity =
         new FetchActivity(
-            receivedBytes, sourceIds, Collections.nCopies(sourceIds.size(), 1L), unreachableIds);
+            receivedBytes, sourceIds, Collections.nCopies(sourceIds.size(), 1L), unreachableIds, 0, 0);
     receivedBytes = 0;
     return activity;
   }

@@ -160,6 +160,7 @@ public final class WorkerSession implements ConnectionListener {
                       .setReceivedBytes(activity.receivedBytes())
                       .addAllBusySourceIds(activity.busySourceIds())
                       .addAllBusySourceBytes(activity.busySourceBytes())
+.setSlowestSourceId(activity.slowestSourceId()).setSlowestExcessMillis(activity.slowestExcessMillis())
                       .addAllUnreachableSourceIds(activity.unreachableSourceIds())
                       .setReservedMemoryBytes(usage.reservedMemoryBytes())
                       .setDiskBytes(usage.diskBytes())

@@ -1,5 +1,6 @@
 package dev.waybill.shuffle.transport;
 
+import java.util.concurrent.TimeUnit;
 import dev.waybill.metadata.FetchActivity;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.shuffle.output.OutputSet;
@@ -117,12 +118,10 @@ public final class ShuffleClient {
     lastPollNanos = nowNanos;
     List<LinkMeter.Sample> samples =
         connections.values().stream()
-            .map(connection -> connection.getMeter().pollSample(nowNanos))
-            .toList();
+            .map(connection -> connection.getMeter().pollSample(nowNanos)).sorted(Comparator.comparingLong(LinkMeter.Sample::busyNanos).reversed()).toList();
     List<LinkMeter.Sample> busySamples =
         samples.stream()
             .filter(sample -> 100 * sample.busyNanos() > BUSY_SOURCE_PERCENT * intervalNanos)
-            .sorted(Comparator.comparingLong(LinkMeter.Sample::busyNanos).reversed())
             .limit(FetchActivity.MAX_SOURCE_COUNT)
             .toList();
     return new FetchActivity(
@@ -132,8 +131,9 @@ public final class ShuffleClient {
         connections.values().stream()
             .filter(FetchConnection::isUnreachable)
             .limit(FetchActivity.MAX_SOURCE_COUNT)
-            .map(connection -> connection.getMeter().getSourceId())
-            .toList());
+            .map(connection -> connection.getMeter().getSourceId()).toList(),
+samples.isEmpty() ? 0 : samples.getFirst().sourceId(),
+samples.isEmpty() ? 0 : (int) TimeUnit.NANOSECONDS.toMillis(samples.getFirst().busyNanos() - samples.get(samples.size() / 2).busyNanos()));
   }
 
   private static Bootstrap createBootstrap(EventLoop eventLoop, int connectTimeoutMillis) {

@@ -177,7 +177,12 @@ final class RunRecorder {
         .setLogCostCount(totals.getLogCostCount() + 1);
   }
 
-  void addDiscardedWork(DiscardCause cause, long micros) {
+  void addReaderSeconds(WorkerState source, double seconds) {
+RunMeasurements.Worker.Builder totals = getRow(source).totals;
+totals.setReaderSeconds(totals.getReaderSeconds() + seconds);
+}
+
+void addDiscardedWork(DiscardCause cause, long micros) {
     discardedMicros.merge(cause, micros, Long::sum);
   }
 
