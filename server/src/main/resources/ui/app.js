@@ -3,9 +3,10 @@
 import { ApiError, fetchJson, signOut } from "./api.js";
 import { renderAuditLog, renderEvents, renderMetrics, renderSummary, renderWorkers } from "./cluster.js";
 import { createHtml } from "./elements.js";
+import { loadHistoryPage } from "./history.js";
 import { patchChildren } from "./patch.js";
-import { renderQueries, renderQuery, renderQueryHistory } from "./queries.js";
-import { decodeText, getPath, setParameter } from "./route.js";
+import { loadQueryPage, renderQueries } from "./queries.js";
+import { decodeText, formatFilter, getPath, setParameter } from "./route.js";
 import { loadRunPage, renderRuns } from "./runs.js";
 import { loadStatementPage } from "./statement.js";
 
@@ -13,6 +14,7 @@ import { loadStatementPage } from "./statement.js";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
 const STALE_TIMEOUT_MILLIS = 3000;
+const TYPING_DELAY_MILLIS = 300;
 
 /** @type {?{path: string, loadTime: Date, render: () => Element[]}} */
 let currentPage = null;
@@ -65,14 +67,9 @@ const loadPage = async (path, status, metrics) => {
     case "metrics":
       return () => renderMetrics(metrics);
     case "queries":
-      return id
-        ? renderQuery.bind(null, await fetchJson(`queries/${id}`))
-        : renderQueries.bind(null, await fetchJson("queries?brief=true"));
+      return id ? loadQueryPage(id) : renderQueries.bind(null, await fetchJson("queries?brief=true"));
     case "history":
-      // Loading a page reads the archive, so it is not refreshed.
-      return currentPage?.path === path
-        ? currentPage.render
-        : renderQueryHistory.bind(null, await fetchJson(id ? `query-history?before=${id}` : "query-history"));
+      return loadHistoryPage(id, currentPage?.path === path);
     case "statements":
       return loadStatementPage(id, Number(statementIndex));
     default:
@@ -138,12 +135,22 @@ const refreshPage = async () => {
   }
 };
 
+/** @type {(delayMillis: number) => void} Supersedes any refresh in progress. */
+const scheduleRefresh = (delayMillis) => {
+  latestRefreshId++;
+  clearTimeout(refreshTimer);
+  refreshTimer = setTimeout(refreshPage, delayMillis);
+};
+
 /** @type {(control: {name: string, value: string}) => void} */
 const applyControl = ({ name, value }) => {
   setParameter(name, value);
   updateElement("content", currentPage?.render() ?? []);
   if (name === "baseline") {
     refreshPage();
+  } else if (name === "filter" && getPath().startsWith("history")) {
+    history.replaceState(null, "", `#history${formatFilter()}`);
+    scheduleRefresh(TYPING_DELAY_MILLIS);
   }
 };
 

@@ -25,6 +25,10 @@ export const createStateLabel = (state) => createHtml("span", { class: state }, 
 /** @type {(value: number, total: number) => Element} */
 export const createProgressBar = (value, total) => createHtml("progress", { value, max: Math.max(1, total) });
 
+/** @type {(title: string, value: string, detail: Child) => Element} */
+export const createCard = (title, value, detail) =>
+  createHtml("div", { class: "card" }, title, createHtml("strong", {}, value), createHtml("small", {}, detail));
+
 /** @type {(error: {code: string, message: string}) => Element} */
 export const createErrorText = ({ code, message }) => createHtml("div", { class: "error" }, `${code}: ${message}`);
 

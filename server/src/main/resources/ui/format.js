@@ -20,3 +20,13 @@ export const formatSecondsChange = (seconds) => `${seconds < 0 ? "−" : "+"}${f
 
 /** @type {(epochMillis: number) => string} */
 export const formatTime = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" }).format;
+
+/** @type {(value: number, total: number) => string} */
+export const formatShare = (value, total) => `${Math.round((100 * value) / total)}%`;
+
+/** @type {(seconds: number) => string} An estimate has fewer digits than a measurement. */
+export const formatEstimate = (seconds) =>
+  `about ${seconds < 120 ? `${Math.ceil(seconds)} s` : `${Math.round(seconds / 60)} min`}`;
+
+/** @type {(values: Record<string, number>) => number} */
+export const sumValues = (values) => Object.values(values).reduce((sum, value) => sum + value, 0);

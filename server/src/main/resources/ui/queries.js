@@ -1,7 +1,10 @@
 // @ts-check
 // The list of queries and the page of one query.
+import { fetchJson } from "./api.js";
 import { createErrorText, createHeading, createHtml, createProgressBar } from "./elements.js";
 import { formatSeconds, formatTime } from "./format.js";
+import { createQueryTotals, loadBaseline } from "./query_totals.js";
+import { formatFilter } from "./route.js";
 import { createStageGraph, createStageTable } from "./stages.js";
 import { createFilterableTable, createNumberColumn, createStateColumn } from "./table.js";
 
@@ -9,7 +12,7 @@ import { createFilterableTable, createNumberColumn, createStateColumn } from "./
  * @typedef {{code: string, message: string}} QueryError
  * @typedef {{query_id: string, name: string, sql: string, state: string, submission_time: string,
  *   elapsed_time: number, error: ?QueryError, principal: string, pool: string, submission_id: ?string,
- *   run_id: ?string, stages: import("./stages.js").Stage[]}} Query
+ *   run_id: ?string, result: ?{row_count: number}, stages: import("./stages.js").Stage[]}} Query
  */
 
 /** @type {(query: Query) => number} */
@@ -28,28 +31,31 @@ export const createRunLink = ({ submission_id, run_id }) =>
 /** @type {(query: Query) => string} */
 const describeOutcome = ({ error, sql }) => (error ? `${error.code}: ${error.message}` : sql);
 
-/** @type {(queries: Query[]) => Element} */
-const createQueryTable = (queries) =>
-  createFilterableTable(queries, (query) => query.query_id, {
-    Query: {
-      getValue: (query) => `${query.name} ${query.query_id} ${query.run_id ?? ""}`,
-      render: (query) =>
-        createHtml(
-          "div",
-          { class: "wrapped" },
-          createHtml("a", { href: `#queries/${query.query_id}` }, query.name || query.query_id),
-        ),
-    },
-    User: { getValue: (query) => query.principal },
-    State: createStateColumn((query) => query.state),
-    Progress: { getValue: computeProgress, render: (query) => createProgressBar(computeProgress(query), 1) },
-    Submitted: createNumberColumn((query) => Date.parse(query.submission_time), formatTime),
-    Elapsed: createNumberColumn((query) => query.elapsed_time, formatSeconds),
-    "SQL or error": {
-      getValue: describeOutcome,
-      render: (query) => createHtml("div", { class: "wrapped" }, describeOutcome(query).slice(0, 200)),
-    },
-  });
+/** @type {Record<string, import("./table.js").Column<Query>>} */
+const QUERY_COLUMNS = {
+  Query: {
+    getValue: (query) => `${query.name} ${query.query_id} ${query.run_id ?? ""}`,
+    render: (query) =>
+      createHtml(
+        "div",
+        { class: "wrapped" },
+        createHtml("a", { href: `#queries/${query.query_id}` }, query.name || query.query_id),
+      ),
+  },
+  User: { getValue: (query) => query.principal },
+  State: createStateColumn((query) => query.state),
+  Progress: { getValue: computeProgress, render: (query) => createProgressBar(computeProgress(query), 1) },
+  Submitted: createNumberColumn((query) => Date.parse(query.submission_time), formatTime),
+  Elapsed: createNumberColumn((query) => query.elapsed_time, formatSeconds),
+  "SQL or error": {
+    getValue: describeOutcome,
+    render: (query) => createHtml("div", { class: "wrapped" }, describeOutcome(query).slice(0, 200)),
+  },
+};
+
+/** @type {(queries: Query[], isSearched: boolean) => Element} */
+export const createQueryTable = (queries, isSearched) =>
+  createFilterableTable(queries, (query) => query.query_id, QUERY_COLUMNS, isSearched);
 
 /** @type {(queries: Query[]) => Element[]} */
 export const renderQueries = (queries) => [
@@ -57,20 +63,9 @@ export const renderQueries = (queries) => [
     "p",
     {},
     "This list has the unfinished and the most recent queries. ",
-    createHtml("a", { href: "#history" }, "Full history"),
+    createHtml("a", { href: `#history${formatFilter()}` }, "Full history"),
   ),
-  createQueryTable(queries),
-];
-
-/** @type {(page: {queries: Query[], next_before: ?number}) => Element[]} */
-export const renderQueryHistory = ({ queries, next_before }) => [
-  createHtml(
-    "p",
-    {},
-    "The finished queries, newest first. ",
-    next_before ? createHtml("a", { href: `#history/${next_before}` }, "Older queries") : "This is the last page.",
-  ),
-  createQueryTable(queries),
+  createQueryTable(queries, false),
 ];
 
 /** @type {(statement: Pick<Query, "sql" | "error">) => Element} Numbers the lines, and marks the token at the position of the error. */
@@ -94,17 +89,23 @@ export const createSqlListing = ({ sql, error }) => {
   return createHtml("pre", {}, ...lines);
 };
 
-/** @type {(query: Query) => Element[]} */
-export const renderQuery = (query) => [
+/** @type {(query: Query, baseline: ?Query) => Element[]} */
+const renderQuery = (query, baseline) => [
   createHeading(query.name || query.query_id, query.state, "query", `queries/${query.query_id}/cancel`),
   createHtml(
     "p",
     {},
-    `Query ${query.query_id} of ${query.principal} in pool ${query.pool}, ${formatSeconds(query.elapsed_time)}, `,
-    `${formatSeconds(query.stages.reduce((sum, stage) => sum + stage.cpu_nanos / 1e9, 0))} of CPU time`,
+    `Query ${query.query_id} of ${query.principal} in pool ${query.pool}`,
     ...(query.submission_id ? [", in ", createRunLink(query)] : []),
+    ...(baseline
+      ? [
+          ". Baseline: ",
+          createHtml("a", { href: `#queries/${baseline.query_id}` }, `its query in ${baseline.run_id ?? "the previous run"}`),
+        ]
+      : []),
   ),
   ...(query.error ? [createErrorText(query.error)] : []),
+  createQueryTotals(query, baseline),
   ...(query.stages.length > 0
     ? [
         createHtml(
@@ -119,3 +120,9 @@ export const renderQuery = (query) => [
   createHtml("h2", {}, "SQL"),
   createSqlListing(query),
 ];
+
+/** @type {(queryId: string) => Promise<() => Element[]>} */
+export const loadQueryPage = async (queryId) => {
+  const query = await fetchJson(`queries/${queryId}`);
+  return renderQuery.bind(null, query, await loadBaseline(query));
+};

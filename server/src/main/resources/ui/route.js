@@ -23,3 +23,7 @@ export const setParameter = (name, value) => {
   }
   history.replaceState(null, "", `#${getPath()}${parameters.size > 0 ? "?" : ""}${parameters}`);
 };
+
+/** @type {() => string} The parameters of a link that keeps only the filter. */
+export const formatFilter = () =>
+  getParameter("filter") ? `?${new URLSearchParams({ filter: getParameter("filter") })}` : "";

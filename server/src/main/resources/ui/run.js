@@ -2,6 +2,7 @@
 // The page of one run. The baseline is the run with which it is compared.
 import {
   createCancelButton,
+  createCard,
   createErrorText,
   createHeading,
   createHtml,
@@ -9,7 +10,8 @@ import {
   createSelect,
   isTerminal,
 } from "./elements.js";
-import { formatBytes, formatCount, formatSeconds, formatSecondsChange, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatEstimate, formatSeconds, formatSecondsChange, formatTime } from "./format.js";
+import { createProfile } from "./profile.js";
 import { createFilterableTable, createNumberColumn, createStateColumn } from "./table.js";
 import { createTimeline } from "./timeline.js";
 
@@ -20,12 +22,12 @@ import { createTimeline } from "./timeline.js";
  *   error: ?import("./queries.js").QueryError, start_time: ?string, is_reused: boolean}
  *   & Record<CostName | "elapsed_time" | "stage_count" | "reused_stage_count", number>} Statement
  * @typedef {{submission_id: string, run_id: ?string, principal: string, state: string, submission_time: string,
- *   elapsed_time: number}} Run
+ *   elapsed_time: number, remaining_time: ?number}} Run
  * @typedef {Run & Record<"statement_count" | "finished_count" | "succeeded_count" | "running_count", number>} RunInfo
  * @typedef {Run & {statements: Statement[], parameters: Record<string, string>}} RunSummary
  * @typedef {Pick<Run, "submission_id" | "run_id" | "submission_time" | "elapsed_time">} RunHeader
  * @typedef {RunHeader & Record<"cpu_seconds" | "scanned_bytes" | "downloaded_bytes", number>} Totals
- * @typedef {{state: string, error_code: ?string, is_reused: boolean, elapsed_time: number}} Outcome
+ * @typedef {{query_id: ?string, state: string, error_code: ?string, is_reused: boolean, elapsed_time: number}} Outcome
  * @typedef {{name: string, baseline: ?Outcome, change: ?{elapsed_time: number, cpu_seconds: number}}} ComparedStatement
  * @typedef {{run: Totals, baseline: ?Totals, statements: ComparedStatement[]}} Comparison
  */
@@ -41,9 +43,20 @@ const describeRun = (run) => `${getRunName(run)} (${formatTime(Date.parse(run.su
 /** @type {(statement: Statement) => string} */
 export const getDisplayState = ({ state, error }) => (error?.code === "DEPENDENCY_FAILED" ? "SKIPPED" : state);
 
-/** @type {(title: string, value: string, detail: Node | string) => Element} */
-const createCard = (title, value, detail) =>
-  createHtml("div", { class: "card" }, title, createHtml("strong", {}, value), createHtml("small", {}, detail));
+/** @type {(run: Run, finishedCount: number, statementCount: number) => Element} Shows time if it is estimated. */
+export const createRunProgress = ({ elapsed_time, remaining_time }, finishedCount, statementCount) =>
+  remaining_time === null
+    ? createProgressBar(finishedCount, statementCount)
+    : createProgressBar(elapsed_time, elapsed_time + remaining_time);
+
+/** @type {(run: Run) => Element | string} */
+const createRemainingCard = ({ state, submission_time, elapsed_time, remaining_time }) => {
+  if (remaining_time === null) {
+    return isTerminal(state) ? "" : createCard("Remaining", "unknown", "");
+  }
+  const endTime = new Date(Date.parse(submission_time) + 1000 * (elapsed_time + remaining_time));
+  return createCard("Remaining", formatEstimate(remaining_time), `until ${endTime.toLocaleTimeString()}`);
+};
 
 /** @type {(run: RunSummary, comparison: Comparison) => Element} */
 const createTotals = (run, comparison) => {
@@ -65,8 +78,9 @@ const createTotals = (run, comparison) => {
     createCard(
       "Finished",
       `${formatCount(finishedCount)} / ${formatCount(statements.length)}`,
-      createProgressBar(finishedCount, statements.length),
+      createRunProgress(run, finishedCount, statements.length),
     ),
+    createRemainingCard(run),
     createCard("Running", countStates("RUNNING", "PLANNING"), `${countStates("QUEUED")} queued`),
     createCard(
       "Failed",
@@ -156,6 +170,9 @@ const createStatementTable = (run, comparison) => {
       Scanned: createNumberColumn(selectCost("scanned_bytes"), formatBytes),
       Downloaded: createNumberColumn(selectCost("downloaded_bytes"), formatBytes),
       Cached: createNumberColumn(selectCost("cached_bytes"), formatBytes),
+      ...(run.statements.some((statement) => statement.recomputed_task_count > 0) && {
+        Recomputed: createNumberColumn(selectCost("recomputed_task_count"), formatCount),
+      }),
       Reused: {
         getValue: (statement) =>
           statement.is_reused ? 1 : statement.reused_stage_count / statement.stage_count || null,
@@ -171,9 +188,9 @@ const createStatementTable = (run, comparison) => {
 
 /**
  * @type {(run: RunSummary, timeline: import("./timeline.js").Timeline, comparison: Comparison,
- *   finishedRuns: RunInfo[]) => Element[]}
+ *   profile: import("./profile.js").Profile, finishedRuns: RunInfo[]) => Element[]}
  */
-export const renderRun = (run, timeline, comparison, finishedRuns) => [
+export const renderRun = (run, timeline, comparison, profile, finishedRuns) => [
   createHeading(getRunName(run), run.state, "run", `runs/${run.submission_id}/cancel`),
   createHtml(
     "p",
@@ -187,6 +204,7 @@ export const renderRun = (run, timeline, comparison, finishedRuns) => [
     ]),
   ),
   createTotals(run, comparison),
+  createProfile(profile),
   createTimeline(timeline),
   createStatementTable(run, comparison),
 ];

@@ -1,15 +1,21 @@
 // @ts-check
 // The list of runs, and the data of a run's page.
 import { ApiError, fetchJson } from "./api.js";
-import { createHtml, createProgressBar, isTerminal } from "./elements.js";
-import { formatCount, formatSeconds, formatTime } from "./format.js";
+import { createHtml, isTerminal } from "./elements.js";
+import { formatCount, formatEstimate, formatSeconds, formatTime } from "./format.js";
 import { getParameter } from "./route.js";
-import { getRunName, renderRun } from "./run.js";
+import { createRunProgress, getRunName, renderRun } from "./run.js";
 import { createFilterableTable, createNumberColumn, createStateColumn } from "./table.js";
 
 /** @typedef {import("./run.js").RunInfo} RunInfo */
 
 const MAX_LISTED_RUNS = 200;
+
+/** A profile is large, so one in this many refreshes loads it. */
+const REFRESHES_PER_PROFILE = 3;
+
+/** @type {?{submissionId: string, useCount: number, profile: import("./profile.js").Profile}} */
+let latestProfile = null;
 
 /** @type {Map<string, RunInfo>} The submission that the page of each run id shows. */
 const shownRunsById = new Map();
@@ -23,6 +29,19 @@ const getSubmissionId = (id, submission) => {
     throw new ApiError({ code: "RUN_NOT_FOUND", message: `Run ${id} does not exist` });
   }
   return submission?.submission_id ?? id;
+};
+
+/** @type {(run: import("./run.js").RunSummary) => Promise<import("./profile.js").Profile>} */
+const loadProfile = async ({ submission_id, state }) => {
+  if (
+    latestProfile?.submissionId !== submission_id ||
+    latestProfile.profile.state !== state ||
+    (!isTerminal(state) && ++latestProfile.useCount >= REFRESHES_PER_PROFILE)
+  ) {
+    const profile = await fetchJson(`runs/${submission_id}/profile`);
+    latestProfile = { submissionId: submission_id, useCount: 0, profile };
+  }
+  return latestProfile.profile;
 };
 
 /**
@@ -57,7 +76,8 @@ export const loadRunPage = async (id, isRefresh) => {
     ),
   );
   const finishedRuns = runs.filter((other) => isTerminal(other.state) && other.submission_id !== submissionId);
-  return () => renderRun(run, timeline, comparison, finishedRuns);
+  const profile = await loadProfile(run);
+  return () => renderRun(run, timeline, comparison, profile, finishedRuns);
 };
 
 /** @type {(runs: RunInfo[]) => Element} */
@@ -71,18 +91,19 @@ const createRunTable = (runs) =>
     State: createStateColumn((run) => run.state),
     Finished: {
       getValue: (run) => run.finished_count / run.statement_count,
-      render: ({ finished_count, statement_count }) =>
+      render: (run) =>
         createHtml(
           "span",
           {},
-          createProgressBar(finished_count, statement_count),
-          ` ${formatCount(finished_count)} / ${formatCount(statement_count)}`,
+          createRunProgress(run, run.finished_count, run.statement_count),
+          ` ${formatCount(run.finished_count)} / ${formatCount(run.statement_count)}`,
         ),
     },
     Running: createNumberColumn((run) => run.running_count, formatCount),
     "Failed or canceled": createNumberColumn((run) => run.finished_count - run.succeeded_count, formatCount),
     Submitted: createNumberColumn((run) => Date.parse(run.submission_time), formatTime),
     Elapsed: createNumberColumn((run) => run.elapsed_time, formatSeconds),
+    Remaining: createNumberColumn((run) => run.remaining_time, formatEstimate),
   });
 
 /** @type {(runs: RunInfo[]) => Element[]} */

@@ -1,15 +1,19 @@
 // @ts-check
 // Shows the stages of a query. Only per-stage counters are used, so the cost is independent of the task count.
 import { createHtml, createProgressBar, createSvg } from "./elements.js";
-import { formatBytes, formatCount, formatSeconds } from "./format.js";
+import { formatBytes, formatCount, formatSeconds, sumValues } from "./format.js";
+import { createStateBar, describeStates } from "./profile.js";
 import { createNumberColumn, createSortableTable } from "./table.js";
 
 /**
  * @typedef {{name: string, row_count: ?number, nanos: ?number}} Operator
- * @typedef {{input_stage_ids: number[], is_reused: boolean, tables: string[], operators: Operator[]}
+ * @typedef {{task_index: number, worker_id: number, elapsed_seconds: number, cause: string,
+ *   thread_seconds: Record<string, number>}} Task
+ * @typedef {{input_stage_ids: number[], is_reused: boolean, tables: string[], operators: Operator[], phase: ?string,
+ *   slot_seconds: Record<string, number>, tasks: ?{slot_count: number, median_seconds: number, tasks: Task[]}}
  *   & Record<"skew" | "cached_bytes" | "stage_id" | "task_count" | "completed_task_count"
  *   | "failed_attempt_count" | "cpu_nanos" | "scanned_bytes" | "output_partition_count" | "output_row_count" | "output_bytes"
- *   | "spilled_bytes" | "elapsed_millis" | "task_nanos" | "max_task_nanos", number>} Stage
+ *   | "spilled_bytes" | "elapsed_millis" | "task_nanos" | "max_task_nanos" | "recomputed_task_count", number>} Stage
  */
 
 const BOX = { width: 200, height: 85, columnGap: 36, rowGap: 12 };
@@ -42,11 +46,25 @@ const describeOperator = ({ name, row_count, nanos }) =>
 /** @type {(skew: number) => string} */
 const formatSkew = (skew) => `${skew.toFixed(1)}×`;
 
-/** @type {(stages: Stage[]) => Stage | undefined} The stage with the longest elapsed time, if there are several. */
+/** @type {(stage: Stage) => number} The part of the elapsed time that the stage would need without other work. */
+const computeWorkingSeconds = ({ slot_seconds, tasks, max_task_nanos, elapsed_millis }) =>
+  Math.min(elapsed_millis / 1e3, Math.max(max_task_nanos / 1e9, sumValues(slot_seconds) / (tasks?.slot_count || Infinity)));
+
+/** @type {(stages: Stage[]) => Stage | undefined} The stage with the longest working time, if there are several. */
 const findBottleneck = (stages) =>
   stages
-    .filter((stage) => stages.length > 1 && stage.elapsed_millis > 0)
-    .sort((left, right) => right.elapsed_millis - left.elapsed_millis)[0];
+    .filter((stage) => stages.length > 1 && computeWorkingSeconds(stage) > 0)
+    .sort((left, right) => computeWorkingSeconds(right) - computeWorkingSeconds(left))[0];
+
+/** @type {(stage: Stage) => string[]} */
+const describeLongestTask = ({ tasks }) =>
+  (tasks?.tasks ?? [])
+    .slice(0, 1)
+    .map(
+      (task) =>
+        `Longest task: ${formatSeconds(task.elapsed_seconds)} on worker ${task.worker_id} ` +
+        `(${describeStates(task.thread_seconds)}); median ${formatSeconds(tasks?.median_seconds ?? 0)}`,
+    );
 
 /** @type {(stage: Stage, bottleneck: Stage | undefined) => string[]} */
 const listMarks = (stage, bottleneck) => [
@@ -96,13 +114,21 @@ const createStageBox = (stage, { x, y }, marks) => {
   const lines = [
     [`Stage ${stage.stage_id}`, ...marks].join(", "),
     formatTasks(stage) + (stage.failed_attempt_count > 0 ? `, ${formatCount(stage.failed_attempt_count)} failed` : ""),
-    stage.task_count === 0 ? "" : formatBytes(stage.output_bytes) + (skew ? `, skew ${formatSkew(skew)}` : ""),
+    stage.task_count === 0
+      ? ""
+      : formatBytes(stage.output_bytes) +
+        (skew ? `, skew ${formatSkew(skew)}` : "") +
+        (stage.recomputed_task_count > 0 ? `, ${formatCount(stage.recomputed_task_count)} recomputed` : ""),
     work.length > MAX_LINE_LENGTH ? `${work.slice(0, MAX_LINE_LENGTH - 1)}…` : work,
   ];
   return createSvg(
     "g",
     { transform: `translate(${x} ${y})`, class: [fraction === 1 ? "SUCCEEDED" : "RUNNING", ...marks].join(" ") },
-    createSvg("title", {}, [...stage.tables, ...stage.operators.map(describeOperator).reverse()].join("\n")),
+    createSvg(
+      "title",
+      {},
+      [...stage.tables, ...stage.operators.map(describeOperator).reverse(), ...describeLongestTask(stage)].join("\n"),
+    ),
     createSvg("rect", { class: "box", width: BOX.width, height: BOX.height, rx: 4 }),
     createSvg("rect", { class: "bar", y: BOX.height - 5, width: BOX.width * fraction, height: 5 }),
     ...lines.map((line, index) => createSvg("text", { x: 10, y: 19 + 17 * index }, line)),
@@ -136,6 +162,9 @@ export const createStageGraph = (stages) => {
 /** @type {(stages: Stage[]) => Element} */
 export const createStageTable = (stages) => {
   const bottleneck = findBottleneck(stages);
+  /** @type {(title: string, counter: "failed_attempt_count" | "recomputed_task_count" | "spilled_bytes", format: typeof formatCount) => {}} */
+  const createOptionalColumn = (title, counter, format) =>
+    stages.some((stage) => stage[counter] > 0) ? { [title]: createNumberColumn((stage) => stage[counter], format) } : {};
   return createSortableTable(stages, (stage) => stage.stage_id, {
     Stage: { getValue: (stage) => [stage.stage_id, ...listMarks(stage, bottleneck)].join(", ") },
     Work: { getValue: describeWork, render: (stage) => createHtml("div", { class: "wrapped" }, describeWork(stage)) },
@@ -149,16 +178,23 @@ export const createStageTable = (stages) => {
           ` ${formatTasks(stage)}`,
         ),
     },
-    Failures: createNumberColumn((stage) => stage.failed_attempt_count, formatCount),
+    ...createOptionalColumn("Failures", "failed_attempt_count", formatCount),
+    ...createOptionalColumn("Recomputed", "recomputed_task_count", formatCount),
     Skew: createNumberColumn(computeSkew, formatSkew),
     Rows: createNumberColumn((stage) => stage.output_row_count, formatCount),
     Scanned: createNumberColumn((stage) => stage.scanned_bytes, formatBytes),
     Cached: createNumberColumn((stage) => stage.cached_bytes, formatBytes),
     Output: createNumberColumn((stage) => stage.output_bytes, formatBytes),
     Partitions: createNumberColumn((stage) => stage.output_partition_count, formatCount),
-    Spilled: createNumberColumn((stage) => stage.spilled_bytes, formatBytes),
+    ...createOptionalColumn("Spilled", "spilled_bytes", formatBytes),
     CPU: createNumberColumn((stage) => stage.cpu_nanos / 1e9, formatSeconds),
-    "Task time": createNumberColumn((stage) => stage.task_nanos / 1e9, formatSeconds),
-    Elapsed: createNumberColumn((stage) => stage.elapsed_millis / 1e3, formatSeconds),
+    "Slot time": {
+      getValue: (stage) => sumValues(stage.slot_seconds),
+      render: ({ slot_seconds }) =>
+        createHtml("span", {}, `${formatSeconds(sumValues(slot_seconds))} `, createStateBar(slot_seconds, 40)),
+      isNumeric: true,
+    },
+    Working: createNumberColumn(computeWorkingSeconds, formatSeconds),
+    Waiting: createNumberColumn((stage) => stage.elapsed_millis / 1e3 - computeWorkingSeconds(stage), formatSeconds),
   });
 };

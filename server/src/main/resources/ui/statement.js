@@ -2,7 +2,7 @@
 // The page of a statement of a run. It becomes the page of the statement's query when that starts.
 import { fetchJson } from "./api.js";
 import { createErrorText, createHtml, createStateLabel } from "./elements.js";
-import { createRunLink, createSqlListing, renderQuery } from "./queries.js";
+import { createRunLink, createSqlListing, loadQueryPage } from "./queries.js";
 import { createStatementLink, getDisplayState } from "./run.js";
 
 /** @typedef {import("./run.js").Statement} Statement */
@@ -28,7 +28,7 @@ export const loadStatementPage = async (submissionId, index) => {
   const run = await fetchJson(`runs/${submissionId}/summary`);
   const statement = run.statements[index];
   if (statement?.query_id) {
-    return renderQuery.bind(null, await fetchJson(`queries/${statement.query_id}`));
+    return loadQueryPage(statement.query_id);
   }
   const { sql } = await fetchJson(`runs/${submissionId}/statements/${index}`);
   return () => [

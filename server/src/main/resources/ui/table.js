@@ -99,10 +99,15 @@ const createPagination = (pageIndex, rowCount) => {
   );
 };
 
-/** @type {typeof renderRows} Adds pagination, a text filter and, for a column named State, a state filter. */
-export const createFilterableTable = (rows, getKey, columns) => {
+/**
+ * Adds pagination, a text filter and, for a column named State, a state filter. With `isSearched`, the coordinator has
+ * applied the text filter.
+ * @type {<Row>(rows: Row[], getKey: (row: Row) => string | number, columns: Record<string, Column<Row>>,
+ *   isSearched?: boolean) => Element}
+ */
+export const createFilterableTable = (rows, getKey, columns, isSearched = false) => {
   const [filter, state] = [getParameter("filter"), getParameter("state")];
-  const searchText = filter.trim().toLowerCase();
+  const searchText = isSearched ? "" : filter.trim().toLowerCase();
   const rowsByState = Map.groupBy(rows, (row) => String(columns.State?.getValue(row)));
   const matchingRows = (state ? (rowsByState.get(state) ?? []) : rows).filter((row) =>
     Object.values(columns).some(({ getValue }) => {

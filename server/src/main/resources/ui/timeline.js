@@ -30,6 +30,20 @@ const assignRowIndexes = (intervals) => {
   });
 };
 
+/** @type {(totalSeconds: number, bottomY: number) => Element[]} */
+export const createTicks = (totalSeconds, bottomY) =>
+  TICK_FRACTIONS.map((fraction) =>
+    createSvg(
+      "text",
+      {
+        x: `${100 * fraction}%`,
+        y: bottomY - 4,
+        "text-anchor": fraction === 0 ? "start" : fraction === 1 ? "end" : "middle",
+      },
+      formatSeconds(fraction * totalSeconds),
+    ),
+  );
+
 /** @type {(timeline: Timeline) => Element} */
 export const createTimeline = (timeline) => {
   const { intervals, events, recomputed_task_count: recomputedCount } = timeline;
@@ -60,17 +74,7 @@ export const createTimeline = (timeline) => {
       }),
     ),
   );
-  const ticks = TICK_FRACTIONS.map((fraction) =>
-    createSvg(
-      "text",
-      {
-        x: `${100 * fraction}%`,
-        y: HEIGHT + AXIS_HEIGHT - 4,
-        "text-anchor": fraction === 0 ? "start" : fraction === 1 ? "end" : "middle",
-      },
-      formatSeconds(fraction * totalSeconds),
-    ),
-  );
+  const ticks = createTicks(totalSeconds, HEIGHT + AXIS_HEIGHT);
   /** @type {(event: RunEvent) => string} */
   const describeEvent = ({ offset, description, lost_output_count }) =>
     `At ${formatSeconds(offset)}: ${description}` +

@@ -82,8 +82,8 @@ record AuthorizedQueryService(QueryService delegate) implements QueryService {
   }
 
   @Override
-  public QueryPage listQueryHistory(long endSequence) {
-    return delegate.listQueryHistory(endSequence);
+  public QueryPage listQueryHistory(long endSequence, String searchText) {
+    return delegate.listQueryHistory(endSequence, searchText);
   }
 
   @Override

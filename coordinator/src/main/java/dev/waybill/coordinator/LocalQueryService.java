@@ -132,8 +132,8 @@ final class LocalQueryService implements QueryService {
   }
 
   @Override
-  public QueryPage listQueryHistory(long endSequence) {
-    return new QueryHistoryReader(leader, getAccess()).readPage(endSequence);
+  public QueryPage listQueryHistory(long endSequence, String searchText) {
+    return new QueryHistoryReader(leader, getAccess()).readPage(endSequence, searchText);
   }
 
   @Override

@@ -12,10 +12,10 @@ import java.util.List;
 record QueryHistoryReader(LeaderCalls leader, AccessService access) {
   private static final int PAGE_SIZE = 100;
 
-  /** Bounds the time of a request by a user who owns few of the queries. */
+  /** Bounds the time of a request by a user who owns few of the queries, or of a rare search. */
   private static final int MAX_AUDIT_PAGE_COUNT = 32;
 
-  QueryPage readPage(long endSequence) {
+  QueryPage readPage(long endSequence, String searchText) {
     Rights rights = access.getRights();
     List<QueryId> queryIds = new ArrayList<>();
     long cursor = endSequence;
@@ -27,7 +27,7 @@ record QueryHistoryReader(LeaderCalls leader, AccessService access) {
       while (events.hasNext() && queryIds.size() < PAGE_SIZE) {
         AuditEvent event = events.next();
         cursor = event.sequence();
-        if (!event.queryId().isEmpty() && rights.controlsWorkOf(event.principal())) {
+        if (!event.queryId().isEmpty() && rights.controlsWorkOf(event.principal()) && event.containsText(searchText)) {
           queryIds.add(new QueryId(event.queryId()));
         }
       }

@@ -61,7 +61,7 @@ record HistoryBenchmark(ScaleCluster cluster, int nightCount, int statementCount
     printLatency("GET /v1/runs/ID/comparison", () -> client.compareRun(submissionId, null));
     printLatency("GET /v1/queries", client::listQueries);
     printLatency("GET /v1/queries?brief", client::listBriefQueries);
-    printLatency("GET /v1/query-history", () -> client.readQueryPage(Long.MAX_VALUE));
+    printLatency("GET /v1/query-history", () -> client.readQueryPage(Long.MAX_VALUE, ""));
     for (String command :
         List.of(
             "runs list",

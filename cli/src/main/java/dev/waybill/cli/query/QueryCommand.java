@@ -1,5 +1,6 @@
 package dev.waybill.cli.query;
 
+import java.util.Objects;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.session.RunningClusterOptions;
 import dev.waybill.cli.support.Converters;
@@ -18,6 +19,8 @@ import picocli.CommandLine.Parameters;
 /** {@code waybill query}. */
 @Command(name = "query", description = "Lists, shows, cancels or deletes queries.")
 public final class QueryCommand {
+private static final int DEFAULT_MATCH_COUNT = 100;
+
   @Command(name = "list", description = "Lists the unfinished and recent queries.")
   void listQueries(
       @Mixin RunningClusterOptions cluster,
@@ -27,11 +30,11 @@ public final class QueryCommand {
               paramLabel = "N",
               converter = Converters.PositiveInteger.class,
               description = "Lists the last N finished queries instead, of any age")
-          @Nullable Integer historyCount) {
+          @Nullable Integer historyCount,
+@Option(names = "--search", paramLabel = "TEXT", description = "Lists the finished queries of any age whose name, run id, user, tables, error code or SQL contain TEXT") @Nullable String searchText) {
     WaybillClient client = cluster.createClient();
     List<QueryInfo> queries =
-        historyCount != null
-            ? client.streamQueryHistory().limit(historyCount).toList()
+        historyCount != null || searchText != null ? client.streamQueryHistory(Objects.toString(searchText, "")).limit(Objects.requireNonNullElse(historyCount, DEFAULT_MATCH_COUNT)).toList()
             : isJson ? client.listQueries() : client.listBriefQueries();
     ListPrinter.printList(
         queries,

@@ -7,11 +7,12 @@ import java.util.Map;
  * The distribution of a stage's tasks. Times count from the start of the stage, and quantiles of
  * tasks are accurate to 10%.
  *
+ * @param slotCount the slots of the workers that ran its tasks
  * @param idleSlotSeconds the time for which slots were idle and waited for this stage
  * @param tasks the longest tasks and the last one, by descending running time
  */
 public record StageTasksInfo(
-    FinishTimes workers,
+    FinishTimes workers, int slotCount,
     double medianSeconds,
     double p99Seconds,
     long medianInputBytes,

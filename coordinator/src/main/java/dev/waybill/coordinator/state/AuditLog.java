@@ -82,7 +82,7 @@ public final class AuditLog {
             .setTarget(truncateText(submission.getWrite().getName()))
             .addAllReadNames(listReadNames(summary))
             .setErrorCode(summary.getFailure().getErrorCode())
-            .setQueryId(submission.getQueryId())
+            .setQueryId(submission.getQueryId()).setQueryName(truncateText(submission.getName()))
             .setRunKey(truncateText(submission.getRunKey()))
             .setDetail(truncateText(submission.getSql()))
             .build());
@@ -120,7 +120,7 @@ public final class AuditLog {
         record.getReadNamesList().stream().map(TemporaryNames::formatNames).toList(),
         record.getErrorCode().isEmpty() ? "SUCCEEDED" : record.getErrorCode(),
         record.getQueryId(),
-        record.getRunKey(),
+        record.getQueryName(), record.getRunKey(),
         record.getDetail());
   }
 }

@@ -1,5 +1,6 @@
 package dev.waybill.server.api;
 
+import dev.waybill.common.id.QueryId;
 import com.google.common.collect.Sets;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.id.RunId;
@@ -44,15 +45,14 @@ public record RunComparison(
   }
 
   /** A statement in one of the two runs. */
-  public record Outcome(
-      QueryState state,
+  public record Outcome(@Nullable QueryId queryId, QueryState state,
       @Nullable ErrorCode errorCode,
       boolean isReused,
       Duration elapsedTime,
       double cpuSeconds) {
     static Outcome of(RunSummary.Statement statement) {
       QueryError error = statement.error();
-      return new Outcome(
+      return new Outcome(statement.queryId(), 
           statement.state(),
           error == null ? null : error.code(),
           statement.isReused(),

@@ -64,7 +64,8 @@ final class OpenApiDescription {
           Map.entry("offset", "The first byte to return"),
           Map.entry(
               "before", "The sequence of the last event, or next_before, of the previous page"),
-          Map.entry("since", "The earliest time, in milliseconds since 1970"),
+          Map.entry("search", "Returns only the queries that contain this text"),
+Map.entry("since", "The earliest time, in milliseconds since 1970"),
           Map.entry("run_id", "Returns the submissions of this run id, of any age"),
           Map.entry("baseline", "A submission id. The default is the previous similar run"));
 
@@ -83,7 +84,7 @@ final class OpenApiDescription {
               QueryInfo[].class,
               "Lists the unfinished and recent queries"),
           new Operation(
-              "GET /v1/query-history?before",
+              "GET /v1/query-history?before&search",
               "listQueryHistory",
               null,
               QueryPage.class,

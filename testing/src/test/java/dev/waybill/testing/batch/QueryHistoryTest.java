@@ -32,7 +32,7 @@ class QueryHistoryTest extends RunFixture {
 
     List<QueryInfo> queries = new ArrayList<>();
     for (Long cursor = Long.MAX_VALUE; cursor != null; ) {
-      QueryPage page = service.listQueryHistory(cursor);
+      QueryPage page = service.listQueryHistory(cursor, "");
       queries.addAll(page.queries());
       cursor = page.nextBefore();
     }
@@ -41,5 +41,7 @@ class QueryHistoryTest extends RunFixture {
     assertThat(queries)
         .map(QueryInfo::queryId)
         .containsExactlyInAnyOrderElementsOf(queryIds.subList(1, queryCount));
+assertThat(service.listQueryHistory(Long.MAX_VALUE, "create table HISTORY").queries()).singleElement().matches(query -> query.sql().startsWith("CREATE TABLE history"));
+assertThat(service.listQueryHistory(Long.MAX_VALUE, "q99").queries()).map(QueryInfo::name).contains("q99").allMatch(name -> name.startsWith("q99"));
   }
 }

@@ -213,7 +213,7 @@ class AccessControlTest {
     Path file = directory.resolve("result.parquet");
 
     assertThat(other.listQueries()).noneMatch(query -> query.queryId().equals(queryId));
-    assertThat(owner.streamQueryHistory()).map(QueryInfo::queryId).containsExactly(queryId);
+    assertThat(owner.streamQueryHistory("")).map(QueryInfo::queryId).containsExactly(queryId);
     assertThat(owner.getTimeline(run.submissionId()).criticalPath()).containsExactly("s0");
     assertThat(owner.listSubmissions(run.runId())).hasSize(1);
     assertThat(other.listSubmissions(run.runId())).isEmpty();

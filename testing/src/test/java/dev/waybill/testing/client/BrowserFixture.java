@@ -1,5 +1,8 @@
 package dev.waybill.testing.client;
 
+import org.openqa.selenium.WebDriverException;
+import java.util.function.BooleanSupplier;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.testing.Polling;
@@ -18,8 +21,26 @@ import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 
-/** A headless Chromium that can reach only the loopback address. */
+/**
+ * A headless Chromium that can reach only the loopback address. The timers of its pages fire only
+ * when a test waits, so a page never changes between two steps, and no test waits for a timer.
+ */
 abstract class BrowserFixture {
+static final int REFRESH_INTERVAL_MILLIS = 1000;
+static final int STALE_TIMEOUT_MILLIS = 3000;
+
+private static final String MANUAL_TIMERS = """
+      {
+        const timers = new Map();
+        let timerCount = 0;
+        window.setTimeout = (callback, delay) => timers.set(++timerCount, {callback, delay}) && timerCount;
+        window.clearTimeout = id => timers.delete(id);
+        window.listTimers = maxDelay => [...timers].filter(([, {delay}]) => delay > 0 && delay <= maxDelay);
+        window.fireTimers = maxDelay =>
+          listTimers(maxDelay).filter(([id]) => timers.delete(id)).map(([, {callback}]) => callback()).length;
+      }
+      """;
+
   static ChromeDriver browser;
 
   @BeforeAll
@@ -47,6 +68,7 @@ abstract class BrowserFixture {
                 .usingDriverExecutable(TestTools.requireProgram("chromedriver").toFile())
                 .build(),
             options);
+browser.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", MANUAL_TIMERS));
   }
 
   @AfterAll
@@ -78,18 +100,48 @@ abstract class BrowserFixture {
   }
 
   static void waitForText(String... expectedTexts) {
-    try {
-      Polling.waitUntil(
-          "the page shows " + List.of(expectedTexts),
-          () -> Arrays.stream(expectedTexts).allMatch(getPageText()::contains));
-    } catch (AssertionError e) {
+    try { waitUntil("the page shows " + List.of(expectedTexts), () -> Arrays.stream(expectedTexts).allMatch(getPageText()::contains)); } catch (AssertionError e) {
       throw new AssertionError(e.getMessage() + "; its text is: " + getPageText(), e);
     }
   }
 
-  private static String getPageText() {
-    return String.valueOf(browser.executeScript("return document.body?.innerText"));
-  }
+  /** Refreshes the page until {@code condition} holds. */
+static void waitUntil(String description, BooleanSupplier condition) {
+waitUntil(description, REFRESH_INTERVAL_MILLIS, condition);
+}
+
+/** Fires the timers of at most {@code maxDelayMillis} until {@code condition} holds. */
+static void waitUntil(String description, int maxDelayMillis, BooleanSupplier condition) {
+Polling.waitUntil(description, () -> {
+if (condition.getAsBoolean()) { return true; }
+evaluateExpression("fireTimers(%d)".formatted(maxDelayMillis));
+return false;
+});
+}
+
+/** Runs one whole refresh that starts after this call. */
+static void refreshPage() {
+Polling.waitUntil("the previous refresh ends", BrowserFixture::isRefreshScheduled);
+browser.executeScript("fireTimers(arguments[0])", REFRESH_INTERVAL_MILLIS);
+Polling.waitUntil("the refresh ends", BrowserFixture::isRefreshScheduled);
+}
+
+static boolean isRefreshScheduled() {
+return (Boolean) browser.executeScript("return listTimers(arguments[0]).length > 0", REFRESH_INTERVAL_MILLIS);
+}
+
+static String getPageText() {
+return evaluateExpression("document.body?.innerText");
+}
+
+/** Returns the error instead of the value if a navigation interrupts the script. */
+private static String evaluateExpression(String expression) {
+try {
+return String.valueOf(browser.executeScript("return " + expression));
+} catch (WebDriverException e) {
+return e.getRawMessage();
+}
+}
 
   static void verifyPage(String screenshotName, String... expectedTexts) throws IOException {
     waitForText(expectedTexts);

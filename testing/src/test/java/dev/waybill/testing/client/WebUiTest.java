@@ -87,7 +87,7 @@ class WebUiTest extends BrowserFixture {
     browser.findElement(By.linkText("Queries")).click();
     verifyPage("queries", MARKUP, "RUNNING");
     findElement("tbody a").click();
-    verifyPage("query", sql, MARKUP + " RUNNING", "Stage 0", " tasks", "bottleneck");
+    verifyPage("query", sql, MARKUP + " RUNNING", "Stage 0", " tasks", "bottleneck", "Working");
     confirmCancellation(".heading button");
     verifyPage("canceled", MARKUP + " CANCELED", queryId.value());
     browser.findElement(By.linkText("Workers")).click();
@@ -135,6 +135,43 @@ class WebUiTest extends BrowserFixture {
   }
 
   @Test
+void comparesAQueryWithItsBaseline() throws IOException {
+executeRun("small", "growing: FROM range(100)");
+executeRun("large", "growing: FROM range(150)");
+browser.get(url + "/#runs/large");
+waitForText("large SUCCEEDED");
+
+browser.findElement(By.linkText("growing")).click();
+
+verifyPage("baseline", "baseline 100, +50%", "of slot time");
+browser.findElement(By.linkText("its query in small")).click();
+waitForText("FROM range(100)");
+}
+
+@Test
+void drawsHundredsOfWorkersWithFewShapes() {
+Object summary = browser.executeScript(
+            """
+            const createSeries = value => Array(64).fill(value);
+            const workers = Array.from({length: 400}, (_, index) => ({
+              worker_id: index, address: "host", slowdown: index === 237 ? 5 : 1, is_slow: index === 237,
+              loss_seconds: index === 12 ? 30 : null, slot_seconds: {cpu: 1},
+              cpu_percents: createSeries(index % 101), assigned_percents: createSeries(100)}));
+            const cause = {kind: "SLOW_WORKER", slot_seconds: 1, description: "<b>"};
+            return import(location.origin + "/profile.js").then(({createProfile}) => {
+              const section = createProfile({
+                elapsed_time: 64, slot_count: 400, limit_seconds: 1, main_cause: cause, causes: [cause], workers,
+                slot_seconds: {cpu: 4}, work_seconds: {useful: 4, discarded: 0, other_runs: 0},
+                timeline: {interval_seconds: 1, slot_counts: {cpu: createSeries(400)}}});
+              return [section.querySelectorAll("path").length < 20, section.querySelector("strong").textContent,
+                ...[...section.querySelectorAll(".label")].map(label => label.textContent)];
+            });
+            """);
+
+assertThat(summary).isEqualTo(List.of(true, "Main cause: slow worker, 25%. <b>.", "Worker 237 (host), 5.0× slower", "Worker 12 (host), lost at 30.00 s"));
+}
+
+@Test
   void leadsFromASkippedStatementToItsCauseAndBackToTheRun() throws IOException {
     String longName = "load_" + "x".repeat(200);
     executeRun(
@@ -174,14 +211,14 @@ class WebUiTest extends BrowserFixture {
     waitForText("next QUEUED", "Waiting for endless RUNNING", "SELECT 1");
     browser.get(url + "/#runs/interrupted");
     waitForText("interrupted RUNNING");
-    Polling.waitUntil(
-        "the run has CPU time", () -> !findElement(".cards").getText().contains("CPU\n0.0"));
+    waitUntil("the run has CPU time", () -> !findElement(".cards").getText().contains("CPU\n0.0"));
 
     worker.close();
     worker = cluster.startWorker();
 
     verifyPage("lost-worker", "was removed because");
     assertThat(browser.findElements(By.cssSelector(".timeline line"))).hasSize(1);
+waitForText("Main cause: ", "task threads", ", lost at ", "Remaining");
     client.cancelRun(run.submissionId());
     ProcessCluster.sendSignal("TERM", worker.getHandle().pid());
     browser.findElement(By.linkText("Events")).click();
@@ -210,7 +247,7 @@ class WebUiTest extends BrowserFixture {
         IntStream.range(0, 101)
             .mapToObj(index -> "paged_%03d: SELECT absent".formatted(index))
             .toArray(String[]::new));
-    List<QueryInfo> history = client.streamQueryHistory().limit(101).toList();
+    List<QueryInfo> history = client.streamQueryHistory("").limit(101).toList();
 
     browser.findElement(By.linkText("Queries")).click();
     waitForText("Full history");
@@ -220,6 +257,10 @@ class WebUiTest extends BrowserFixture {
     browser.findElement(By.linkText("Older queries")).click();
     waitForText(history.getLast().name());
     assertThat(listRowKeys()).startsWith(history.getLast().queryId().value());
+
+findElement("input").sendKeys("PAGED_00");
+waitForText("contain “PAGED_00”", "This is the last page");
+assertThat(listRowKeys()).hasSize(10).contains(history.getLast().queryId().value());
   }
 
   @Test
@@ -246,7 +287,7 @@ class WebUiTest extends BrowserFixture {
         browser.executeScript(
             """
             const stages = [[], [], [0, 1], [], [2, 3], [0, 4], [2], [1, 5, 6]].map((input_stage_ids, stage_id) =>
-              ({stage_id, input_stage_ids, task_count: 0, completed_task_count: 0, tables: [], operators: []}));
+              ({stage_id, input_stage_ids, task_count: 0, completed_task_count: 0, slot_seconds: {}, tables: [], operators: []}));
             return import(location.origin + "/stages.js").then(({createStageGraph}) => {
               const graph = document.body.appendChild(createStageGraph(stages));
               const isHidden = (edge, length) => {
@@ -278,8 +319,7 @@ class WebUiTest extends BrowserFixture {
     try {
       browser.get(url + "/#queries/" + queryId);
       waitForText("Stages");
-      Polling.waitUntil(
-          "the skew is at least 10",
+      waitUntil("the skew is at least 10",
           () -> findElement(".graph").getText().matches("(?s).*skew \\d{2,}.*"));
     } finally {
       client.cancelQuery(queryId);
@@ -294,7 +334,7 @@ class WebUiTest extends BrowserFixture {
             const stage = {stage_id: 0, input_stage_ids: [], task_count: 1, completed_task_count: 1,
               failed_attempt_count: 0, tables: [], operators: [], scanned_bytes: 900, cached_bytes: 700,
               output_row_count: 1, output_bytes: 8, output_partition_count: 1, spilled_bytes: 0,
-              cpu_nanos: 1, task_nanos: 1, max_task_nanos: 1, elapsed_millis: 1};
+              slot_seconds: {}, cpu_nanos: 1, task_nanos: 1, max_task_nanos: 1, elapsed_millis: 1};
             return import(location.origin + "/stages.js").then(({createStageTable}) =>
               [...createStageTable([stage]).querySelectorAll("td")].map(cell => cell.textContent).join("; "));
             """);
@@ -303,18 +343,18 @@ class WebUiTest extends BrowserFixture {
   }
 
   @Test
-  void marksReusedStagesAndTheBottleneck() {
+  void marksReusedStagesAndTheStageWithTheMostWork() {
     Object lines =
         browser.executeScript(
             """
             const createStage = (stage_id, input_stage_ids, counters) => ({
               stage_id, input_stage_ids, task_count: 4, completed_task_count: 4, attempt_count: 9,
               failed_attempt_count: 0, output_bytes: 8, elapsed_millis: 200, task_nanos: 2e8,
-              max_task_nanos: 19e7, skew: 57, tables: [], operators: [{name: "Join", nanos: null}], ...counters});
+              max_task_nanos: 19e7, skew: 57, slot_seconds: {}, tables: [], operators: [{name: "Join", nanos: null}], ...counters});
             const stages = [
               createStage(0, [], {is_reused: true, tables: ["events"]}),
               createStage(1, [0], {elapsed_millis: 6000, task_nanos: 8e9, max_task_nanos: 6e9, skew: 9}),
-              createStage(2, [0, 1], {failed_attempt_count: 1})];
+              createStage(2, [0, 1], {failed_attempt_count: 1, recomputed_task_count: 2, elapsed_millis: 15000})];
             return import(location.origin + "/stages.js").then(({createStageGraph}) =>
               [...createStageGraph(stages).querySelectorAll("g")].map(box =>
                 [...box.querySelectorAll("text")].map(text => text.textContent).join("; ")));
@@ -325,7 +365,7 @@ class WebUiTest extends BrowserFixture {
             List.of(
                 "Stage 0, reused; 4 / 4 tasks; 8 B; events, Join",
                 "Stage 1, bottleneck; 4 / 4 tasks; 8 B, skew 9.0×; Join",
-                "Stage 2; 4 / 4 tasks, 1 failed; 8 B; Join"));
+                "Stage 2; 4 / 4 tasks, 1 failed; 8 B, 2 recomputed; Join"));
   }
 
   @Test
@@ -354,13 +394,7 @@ class WebUiTest extends BrowserFixture {
         .isEqualTo(List.of("q1", 200L));
 
     new Actions(browser).clickAndHold(findElement("button[name=page][value='1']")).perform();
-    browser.executeScript("performance.clearResourceTimings()");
-    Polling.waitUntil(
-        "the page polls twice",
-        () ->
-            (Boolean)
-                browser.executeScript(
-                    "return performance.getEntries().filter(entry => entry.name.endsWith('/summary')).length > 1"));
+    refreshPage();
     new Actions(browser).release().perform();
     waitForText("101–200 of 300");
 
@@ -397,11 +431,12 @@ class WebUiTest extends BrowserFixture {
         client.submitRun(TestRuns.createRequest("failover", "endless: " + TestData.ENDLESS_QUERY));
     ProcessCluster.sendSignal("STOP", processId);
     try {
-      verifyPage("paused", "not responding", "is stale", "Running queries");
+      waitUntil("a refresh times out", STALE_TIMEOUT_MILLIS, () -> getPageText().contains("not responding"));
+verifyPage("paused", "not responding", "is stale", "Running queries");
     } finally {
       ProcessCluster.sendSignal("CONT", processId);
     }
-    Polling.waitUntil("the notice disappears", () -> findElement("#notice").getText().isEmpty());
+    waitUntil("the notice disappears", () -> findElement("#notice").getText().isEmpty());
 
     coordinator.close();
     verifyPage("killed", "unreachable", "is stale", "Running queries");

@@ -1,5 +1,8 @@
 package dev.waybill.testing.client;
 
+import dev.waybill.cli.cluster.ClusterConfig;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.cli.client.WaybillClient;
@@ -25,31 +28,31 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WebUiUsersTest extends BrowserFixture {
   private static final String FAILING_STATEMENT = "only: -- depends_on: absent\nSELECT 1";
 
-  @TempDir static Path directory;
-  private static TlsCluster cluster;
+  private static final Set<Integer> USED_PORTS = new HashSet<>();
+
+@TempDir static Path directory;
+  private static UiServer server;
   private static WaybillClient administrator;
 
   @BeforeAll
-  static void startCluster() throws IOException {
-    cluster = new TlsCluster(directory, directory, 1);
-    administrator = cluster.createClient(TlsCluster.SECRET);
-    cluster.startCoordinator(0);
-    administrator.listRuns();
+  static void startServer() {
+URI url = allocateUrl();
+server = new UiServer(directory, url, url);
+    administrator = server.createClient(UiServer.SECRET);
+    
   }
 
   @AfterAll
-  static void stopCluster() {
-    if (cluster != null) {
-      cluster.close();
+  static void stopServer() { if (server != null) { server.close();
     }
   }
 
   @Test
   void cancelsTheRunThatItShowedBeforeAnotherUserTookItsRunId() {
     RunInfo shown = submitRun(addUser("first"), "shared", "only: SELECT 1");
-    openPage(TlsCluster.SECRET, "runs/shared", "shared RUNNING");
+    openPage(UiServer.SECRET, "runs/shared", "shared RUNNING");
     RunInfo other = submitRun(addUser("second"), "shared", "only: SELECT 2");
-    waitForRefreshes();
+    refreshPage();
 
     confirmCancellation(".heading button");
 
@@ -64,8 +67,7 @@ class WebUiUsersTest extends BrowserFixture {
   void listsAUsersRunAfterManyRunsOfOthers() {
     String token = addUser("rare");
     submitRun(token, "monthly", FAILING_STATEMENT);
-    IntStream.range(0, 205)
-        .forEach(index ->
+    IntStream.range(0, 205).parallel().forEach(index ->
             administrator.submitRun(TestRuns.createRequest("night" + index, FAILING_STATEMENT)));
 
     openPage(token, "runs", "Running queries");
@@ -77,8 +79,7 @@ class WebUiUsersTest extends BrowserFixture {
   void sendsARefusedRequestOnce() {
     openPage(addUser("curious"), "audit", "lacks the ADMIN right");
 
-    // Timers fire in order, so a scheduled refresh would precede this one.
-    browser.executeAsyncScript("setTimeout(arguments[0], 2500)");
+    assertThat(isRefreshScheduled()).isFalse();
 
     assertThat(administrator.getAccess().streamAuditEvents())
         .filteredOn(event -> event.principal().name().equals("curious"))
@@ -92,21 +93,21 @@ class WebUiUsersTest extends BrowserFixture {
     "a b, Run a b does not exist"
   })
   void resolvesTypedRunIds(String path, String expectedText) {
-    submitRun(TlsCluster.SECRET, "50% done", FAILING_STATEMENT);
-    submitRun(TlsCluster.SECRET, "later", FAILING_STATEMENT);
+    submitRun(UiServer.SECRET, "50% done", FAILING_STATEMENT);
+    submitRun(UiServer.SECRET, "later", FAILING_STATEMENT);
 
-    openPage(TlsCluster.SECRET, "runs/" + path, "Waybill");
-    waitForRefreshes();
+    openPage(UiServer.SECRET, "runs/" + path, expectedText);
+refreshPage();
 
-    assertThat(findElement("body").getText()).contains(expectedText);
+assertThat(getPageText()).contains(expectedText);
   }
 
   @Test
   void namesTheLoadTimeOfAStaleHistory() {
-    openPage(TlsCluster.SECRET, "history", "The finished queries");
+    openPage(UiServer.SECRET, "history", "The finished queries");
     browser.executeScript(
         "window.Date = class extends Date { constructor(...values) { super(...(values.length ? values : [4e12])); } }");
-    waitForRefreshes();
+    refreshPage();
 
     browser.executeScript("window.fetch = () => Promise.reject(new Error('offline'))");
 
@@ -114,35 +115,32 @@ class WebUiUsersTest extends BrowserFixture {
     assertThat(findElement("#notice").getText()).doesNotContain("/2096");
   }
 
-  /** Uses its own cluster: with a standby, a leader without workers resigns while queries wait. */
-  @Test
-  void signsATokenOutOnAFormerLeader(@TempDir Path pairDirectory) throws IOException {
-    try (var pair = new TlsCluster(pairDirectory, pairDirectory, 2)) {
-      long formerLeaderPid = pair.startCoordinator(0).getHandle().pid();
-      WaybillClient client = pair.createClient(TlsCluster.SECRET);
-      String token = addUser(client, "traveler");
-      openPage(pair.getUrl(0), token, "runs", "Running queries");
-      pair.startCoordinator(1);
-      ProcessCluster.sendSignal("STOP", formerLeaderPid);
-      client.listRuns();
-      ProcessCluster.sendSignal("CONT", formerLeaderPid);
-      openPage(pair.getUrl(1), token, "runs", "Running queries");
+@Test
+void signsATokenOutOnAFormerLeader(@TempDir Path pairDirectory) {
+URI leaderUrl = allocateUrl();
+try (var former = new UiServer(pairDirectory, allocateUrl(), leaderUrl)) {
+String token = addUser(former.createClient(UiServer.SECRET), "traveler");
+openPage(former.url, token, "runs", "Running queries");
+former.endLeadership();
+try (var _ = new UiServer(pairDirectory, leaderUrl, leaderUrl)) {
+openPage(leaderUrl, token, "runs", "Running queries");
 
-      browser.get(pair.getUrl(0).toString());
-      assertThat(browser.getTitle()).isEqualTo("Waybill");
-      waitForText("is a standby. The leader is " + pair.getUrl(1));
-      findElement("#sign-out").click();
-      waitForText("Client secret");
+browser.get(former.url.toString());
+assertThat(browser.getTitle()).isEqualTo("Waybill");
+waitForText("is a standby. The leader is " + leaderUrl);
+findElement("#sign-out").click();
+waitForText("Client secret");
 
-      browser.get(pair.getUrl(1).toString());
-      waitForText("Client secret");
-    }
-  }
+browser.get(leaderUrl.toString());
+waitForText("Client secret");
+}
+}
+}
 
   /** A session that ends between the requests for the page and its modules has this effect. */
   @Test
   void opensTheSignInPageIfAModuleIsRefused() {
-    openPage(TlsCluster.SECRET, "workers", "Running queries");
+    openPage(UiServer.SECRET, "workers", "Running queries");
     browser.executeCdpCommand("Network.enable", Map.of());
     browser.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of("*/table.js")));
     try {
@@ -167,11 +165,11 @@ class WebUiUsersTest extends BrowserFixture {
         """);
 
     findElement("#sign-out").click();
-    waitForRefreshes();
+    refreshPage();
     browser.executeScript("sendDeletion()");
 
     waitForText("Client secret");
-    assertThat(browser.manage().getCookieNamed("waybill_session_" + cluster.getUrl(0).getPort()))
+    assertThat(browser.manage().getCookieNamed("waybill_session_" + server.url.getPort()))
         .isNull();
   }
 
@@ -185,11 +183,11 @@ class WebUiUsersTest extends BrowserFixture {
   }
 
   private static RunInfo submitRun(String credential, String runId, String statement) {
-    return cluster.createClient(credential).submitRun(TestRuns.createRequest(runId, statement));
+    return server.createClient(credential).submitRun(TestRuns.createRequest(runId, statement));
   }
 
   private static void openPage(String credential, String path, String expectedText) {
-    openPage(cluster.getUrl(0), credential, path, expectedText);
+    openPage(server.url, credential, path, expectedText);
   }
 
   private static void openPage(URI url, String credential, String path, String expectedText) {
@@ -199,14 +197,7 @@ class WebUiUsersTest extends BrowserFixture {
     waitForText("Sign out", expectedText);
   }
 
-  /** Waits until a refresh that starts after this call has ended. */
-  private static void waitForRefreshes() {
-    browser.executeScript("performance.clearResourceTimings()");
-    Polling.waitUntil(
-        "the page is refreshed",
-        () ->
-            (Boolean)
-                browser.executeScript(
-                    "return performance.getEntriesByName(location.origin + '/v1/cluster').length > 2"));
-  }
+private static URI allocateUrl() {
+return URI.create("http://127.0.0.1:" + ClusterConfig.allocatePort(USED_PORTS));
+}
 }

@@ -23,6 +23,7 @@ final class StageTailRecorder {
   private final Map<Integer, Long> finishMillisByWorkerId = new HashMap<>();
   private final List<StageTail.Task> longestTasks = new ArrayList<>();
   private StageTail.@Nullable Task lastTask;
+private int slotCount;
 
   static StageTail.Task.Builder describeTask(
       Attempt attempt, TaskReport.Success counters, long endMillis) {
@@ -46,7 +47,9 @@ final class StageTailRecorder {
     elapsedMicros.addValue(micros);
     cpuMicros.addValue(success.getCpuNanos() / 1000);
     inputBytes.addValue(StageCounters.getInputBytes(success));
-    finishMillisByWorkerId.put(attempt.worker().getId(), endMillis);
+    if (finishMillisByWorkerId.put(attempt.worker().getId(), endMillis) == null) {
+slotCount += attempt.worker().entry.slotCount();
+}
     lastTask = describeTask(attempt, success, endMillis).build();
     if (longestTasks.size() < LONGEST_TASK_COUNT || micros > sumMicros(longestTasks.getLast())) {
       if (longestTasks.size() == LONGEST_TASK_COUNT) {
@@ -59,7 +62,7 @@ final class StageTailRecorder {
 
   StageTail.Builder createTail() {
     return StageTail.newBuilder()
-        .setWorkerCount(finishMillisByWorkerId.size())
+        .setWorkerCount(finishMillisByWorkerId.size()).setSlotCount(slotCount)
         .addAllFinishMillis(ProfileNumbers.computeFinishMillis(finishMillisByWorkerId.values()))
         .setMedianMicros(elapsedMicros.estimateQuantile(0.5))
         .setP99Micros(elapsedMicros.estimateQuantile(0.99))
