@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.planning;
 
+import dev.waybill.plan.bucket.FileGroup;
 import com.google.protobuf.ByteString;
 import dev.waybill.common.encoding.OutputSummary;
 import dev.waybill.common.encoding.ValueSummary;
@@ -124,7 +125,17 @@ public record PlannedStage(
                 : scan.buckets().selectionDigest());
   }
 
-  public boolean readsBuckets() {
+  /** Returns the rows times the columns of the files and buckets that the stage will read. */
+public long countInputValues() {
+long valueCount = 0;
+for (Scan scan : stage.findNodes(Scan.class)) {
+long rowCount = scan.buckets() != null ? FileGroup.sumRowCounts(scan.buckets().groups()) : scanLayout == null ? 0 : scanLayout.splits().getFiles().getRowCount();
+valueCount += rowCount * Math.max(1, scan.outputs().size());
+}
+return valueCount;
+}
+
+public boolean readsBuckets() {
     return !bucketSources.isEmpty();
   }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param startTime null unless this submission has started a query for the statement
  * @param isReused whether an earlier submission of the run computed the result
  * @param changedInputs the inputs that changed since a write that was not repeated
+ * @param plannedValueCount until it has stages: their input size in a preliminary plan, or 0
  * @param stages empty until the statement is planned
  */
 public record StatementInfo(
@@ -36,7 +37,7 @@ public record StatementInfo(
     @Nullable Instant startTime,
     Duration elapsedTime,
     boolean isReused,
-    List<String> changedInputs,
+    List<String> changedInputs, long plannedValueCount,
     List<StageInfo> stages) {
   /** Returns whether the statement changes a table or view, and so has no rows to download. */
   public boolean isWrite() {

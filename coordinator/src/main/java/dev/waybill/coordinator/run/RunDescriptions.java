@@ -52,7 +52,7 @@ final class RunDescriptions {
         new TreeMap<>(parameters),
         state,
         Instant.ofEpochMilli(run.getTimeMillis()),
-        Duration.ofMillis(Math.max(0, endMillis - run.getTimeMillis())),
+        Duration.ofMillis(Math.max(0, endMillis - run.getTimeMillis())), null,
         overview.getStatementCount(),
         finishedCount,
         overview.getSucceededCount(),
@@ -71,16 +71,14 @@ final class RunDescriptions {
             : QueryState.SUCCEEDED;
     return describeStatement(
         run,
-        outcome,
-        state,
-        outcome.getStagesList().stream()
+        outcome, state, 0, outcome.getStagesList().stream()
             .map(stage -> QueryRecords.decodeStage(stage, outcome.getStartTimeMillis()))
             .toList());
   }
 
   /** Describes an unfinished statement. {@code query} is null if it has not started. */
   static StatementInfo describeUnfinishedStatement(
-      RunRecord run, int index, @Nullable QueryInfo query) {
+      RunRecord run, int index, @Nullable QueryInfo query, long plannedValueCount) {
     var progress = StatementOutcome.newBuilder().setStatementIndex(index);
     if (query != null) {
       progress
@@ -92,11 +90,11 @@ final class RunDescriptions {
         run,
         progress.build(),
         query == null ? QueryState.QUEUED : query.state(),
-        query == null ? List.of() : query.stages());
+        plannedValueCount, query == null ? List.of() : query.stages());
   }
 
   private static StatementInfo describeStatement(
-      RunRecord run, StatementOutcome outcome, QueryState state, List<StageInfo> stages) {
+      RunRecord run, StatementOutcome outcome, QueryState state, long plannedValueCount, List<StageInfo> stages) {
     RunStatement statement = run.getStatements(outcome.getStatementIndex());
     boolean isDrop = statement.getWrite().getKind() == TableWrite.Kind.DROP;
     boolean isInPlace = statement.getWrite().getKind() == TableWrite.Kind.MODIFY_IN_PLACE;
@@ -124,8 +122,7 @@ final class RunDescriptions {
                 ? Math.max(0, outcome.getEndTimeMillis() - outcome.getStartTimeMillis())
                 : 0),
         outcome.getIsReused(),
-        outcome.getChangedInputsList().stream().map(TemporaryNames::formatNames).toList(),
-        stages);
+        outcome.getChangedInputsList().stream().map(TemporaryNames::formatNames).toList(), plannedValueCount, stages);
   }
 
   private static QueryState getTerminalState(RunOverview overview) {

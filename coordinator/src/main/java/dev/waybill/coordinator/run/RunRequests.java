@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.run;
 
+import java.util.function.IntToLongFunction;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
@@ -92,7 +93,7 @@ public final class RunRequests {
         ? run.submissionDurable.thenApply(_ -> describeActiveRun(run, finishedCount))
         : readArchivedRun(submissionId)
             .thenApply(logged ->
-                describeRun(logged, logged.getOutcomes().size(), Map.of(), finishedCount));
+                describeRun(logged, logged.getOutcomes().size(), Map.of(), _ -> 0, finishedCount));
   }
 
   public CompletableFuture<String> getStatementText(SubmissionId submissionId, int statementIndex) {
@@ -224,14 +225,13 @@ public final class RunRequests {
           .flatMap(queries::describeUnfinishedQuery)
           .ifPresent(query -> runningQueries.put(statement.index, query));
     }
-    return describeRun(run.logged, run.getDurableOutcomeCount(), runningQueries, finishedCount);
+    return describeRun(run.logged, run.getDurableOutcomeCount(), runningQueries, index -> run.statements.get(index).plannedValueCount, finishedCount);
   }
 
   private RunInfo describeRun(
       LoggedRun run,
       int outcomeCount,
-      Map<Integer, QueryInfo> runningQueries,
-      OptionalInt finishedCount) {
+      Map<Integer, QueryInfo> runningQueries, IntToLongFunction plannedValueCounts, OptionalInt finishedCount) {
     RunRecord record = run.getRecord();
     Map<Integer, StatementInfo> statements =
         finishedCount.isPresent() ? new LinkedHashMap<>() : new TreeMap<>();
@@ -242,7 +242,7 @@ public final class RunRequests {
     for (int index = 0; finishedCount.isEmpty() && index < record.getStatementsCount(); index++) {
       statements.computeIfAbsent(
           index,
-          key -> RunDescriptions.describeUnfinishedStatement(record, key, runningQueries.get(key)));
+          key -> RunDescriptions.describeUnfinishedStatement(record, key, runningQueries.get(key), plannedValueCounts.applyAsLong(key)));
     }
     return RunDescriptions.describeRun(
         run.createOverview(outcomeCount),

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.run;
 
+import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings;
@@ -91,7 +92,8 @@ final class StatementPlanner {
   CompletableFuture<ExecutablePlan> startAnalysis(ActiveStatement statement) {
     CompletableFuture<ExecutablePlan> plan = startPlanning(statement, List.of());
     preparedPlans.put(statement, plan);
-    return plan;
+var _ = plan.thenAccept(analyzed -> statement.plannedValueCount = analyzed.stages().stream().mapToLong(PlannedStage::countInputValues).sum());
+return plan;
   }
 
   /** Retains the analyzed plan if the query can use it and it fits. */

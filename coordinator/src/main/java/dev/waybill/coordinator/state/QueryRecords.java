@@ -312,7 +312,7 @@ public final class QueryRecords {
             .mapToObj(index -> decodeOperator(stage, index))
             .toList(),
         stage.hasPhase() ? StagePhase.values()[stage.getPhase()] : null,
-        ProfileNumbers.describeStates(stage.getThreadMicrosList()),
+        stage.getPlannedValueCount(), ProfileNumbers.describeStates(stage.getThreadMicrosList()),
         ProfileNumbers.describeStates(stage.getSlotMicrosList()),
         StageTails.describeTasks(stage));
   }

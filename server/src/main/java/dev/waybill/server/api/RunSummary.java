@@ -26,9 +26,7 @@ public record RunSummary(
     Principal principal,
     Map<String, String> parameters,
     QueryState state,
-    Instant submissionTime,
-    Duration elapsedTime,
-    List<Statement> statements) {
+    Instant submissionTime, Duration elapsedTime, @Nullable Duration remainingTime, List<Statement> statements) {
   /**
    * A {@link StatementInfo} with the same costs as in the report of a run. {@code sharedBytes} are
    * the outputs of the stages that another query started.
@@ -68,7 +66,7 @@ public record RunSummary(
         run.parameters(),
         run.state(),
         run.submissionTime(),
-        run.elapsedTime(),
+        run.elapsedTime(), run.remainingTime(),
         run.statements().stream().map(RunSummary::summarizeStatement).toList());
   }
 
