@@ -10,7 +10,7 @@ import { formatCount, formatSeconds } from "./format.js";
  *   recomputed_task_count: number}} Timeline
  */
 
-const HEIGHT = 144;
+const HEIGHT = 180;
 const MAX_ROW_HEIGHT = 18;
 const AXIS_HEIGHT = 18;
 const TICK_FRACTIONS = [0, 0.25, 0.5, 0.75, 1];

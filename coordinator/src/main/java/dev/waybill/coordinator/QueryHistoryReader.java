@@ -27,7 +27,9 @@ record QueryHistoryReader(LeaderCalls leader, AccessService access) {
       while (events.hasNext() && queryIds.size() < PAGE_SIZE) {
         AuditEvent event = events.next();
         cursor = event.sequence();
-        if (!event.queryId().isEmpty() && rights.controlsWorkOf(event.principal()) && event.containsText(searchText)) {
+        if (!event.queryId().isEmpty()
+            && rights.controlsWorkOf(event.principal())
+            && event.containsText(searchText)) {
           queryIds.add(new QueryId(event.queryId()));
         }
       }

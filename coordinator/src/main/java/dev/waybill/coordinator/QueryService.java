@@ -50,8 +50,8 @@ public interface QueryService extends StatementService {
   /**
    * Returns the page at the cursor {@code endSequence}; {@link Long#MAX_VALUE} selects the first.
    * It has only the queries whose audit event contains {@code searchText}.
- */
- QueryPage listQueryHistory(long endSequence, String searchText);
+   */
+  QueryPage listQueryHistory(long endSequence, String searchText);
 
   /** Deletes a finished query and its saved result. */
   void deleteQuery(QueryId queryId);

@@ -15,13 +15,22 @@ public record FetchActivity(
     long receivedBytes,
     List<Integer> busySourceIds,
     List<Long> busySourceBytes,
-    List<Integer> unreachableSourceIds, int slowestSourceId, int slowestExcessMillis) {
+    List<Integer> unreachableSourceIds,
+    int slowestSourceId,
+    int slowestExcessMillis) {
   /** Keeps the size of a heartbeat independent of the number of workers. */
   public static final int MAX_SOURCE_COUNT = 8;
 
-  public static final FetchActivity NONE = new FetchActivity(0, List.of(), List.of(), List.of(), 0, 0);
+  public static final FetchActivity NONE =
+      new FetchActivity(0, List.of(), List.of(), List.of(), 0, 0);
 
   public FetchActivity withoutBusySources() {
-    return new FetchActivity(receivedBytes, List.of(), List.of(), unreachableSourceIds, slowestSourceId, slowestExcessMillis);
+    return new FetchActivity(
+        receivedBytes,
+        List.of(),
+        List.of(),
+        unreachableSourceIds,
+        slowestSourceId,
+        slowestExcessMillis);
   }
 }

@@ -1,6 +1,5 @@
 package dev.waybill.testing;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.cli.batch.BatchReport;
@@ -10,6 +9,7 @@ import dev.waybill.cli.cluster.LocalClusterStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** A cluster of separate processes, driven through the command-line interface. */
 public final class ProcessCluster implements AutoCloseable {
@@ -17,22 +17,32 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** Runs {@code cluster start} with small workers, which {@code options} may override. */
   public ProcessCluster(Path directory, Object dataLocation, int workerCount, String... options) {
-this(Map.of(), directory, dataLocation, workerCount, options);
-}
+    this(Map.of(), directory, dataLocation, workerCount, options);
+  }
 
-/** Passes the additional variables {@code environment} to the processes. */
-public ProcessCluster(Map<String, String> environment, Path directory, Object dataLocation, int workerCount, String... options) {
-this.directory = directory;
-try (var command = CommandProcess.startWithEnvironment(environment, "cluster", "start",
+  /** Passes the additional variables {@code environment} to the processes. */
+  public ProcessCluster(
+      Map<String, String> environment,
+      Path directory,
+      Object dataLocation,
+      int workerCount,
+      String... options) {
+    this.directory = directory;
+    try (var command =
+        CommandProcess.startWithEnvironment(
+            environment,
+            "cluster",
+            "start",
             directory,
             "--data",
             dataLocation,
             "--workers",
             workerCount,
             "--worker-threads=2",
-            "--worker-memory=512m", List.of(options))) {
-command.waitForExit().assertSuccess();
-}
+            "--worker-memory=512m",
+            List.of(options))) {
+      command.waitForExit().assertSuccess();
+    }
   }
 
   public Path getDirectory() {

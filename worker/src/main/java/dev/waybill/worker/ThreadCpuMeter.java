@@ -32,7 +32,8 @@ final class ThreadCpuMeter {
           "C1 Compiler", ThreadKind.COMPILER,
           "C2 Compiler", ThreadKind.COMPILER);
 
-  private record Sample(ThreadKind kind, long cpuNanos) {}
+  /** A new thread has the name of its creator until it runs, so its name is read again. */
+  private record Sample(ThreadKind kind, boolean isNew, long cpuNanos) {}
 
   private final OperatingSystemMXBean system =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -46,11 +47,13 @@ final class ThreadCpuMeter {
       try {
         Sample previous = samplesByThreadId.get(threadId);
         ThreadKind kind =
-            previous == null ? classifyThread(readAttribute(threadId, "comm")) : previous.kind();
+            previous == null || previous.isNew()
+                ? classifyThread(readAttribute(threadId, "comm"))
+                : previous.kind();
         long usedNanos = kind == ThreadKind.OTHER ? 0 : readCpuNanos(threadId);
         cpuNanos[kind.ordinal()] +=
             Math.max(0, usedNanos - (previous == null ? 0 : previous.cpuNanos()));
-        samples.put(threadId, new Sample(kind, usedNanos));
+        samples.put(threadId, new Sample(kind, previous == null, usedNanos));
       } catch (IOException _) {
         // The thread has ended since the listing.
       }

@@ -105,7 +105,7 @@ public record BatchReport(
 
   private static Map<String, Double> addClientTime(RunProfile profile, Duration makespan) {
     Map<String, Double> slotSeconds = new LinkedHashMap<>(profile.slotSeconds());
-    long clientMillis = Math.max(0, makespan.minus(profile.elapsedTime()).toMillis());
+    long clientMillis = makespan.minus(profile.elapsedTime()).toMillis();
     slotSeconds.put(SlotState.CLIENT.getKey(), profile.slotCount() * clientMillis / 1e3);
     return slotSeconds;
   }

@@ -1,5 +1,6 @@
 package dev.waybill.cli.batch;
 
+import com.google.common.collect.Comparators;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
@@ -120,8 +121,13 @@ final class BatchRunner {
         output.completeOutputs();
       }
       Duration makespan = progress.getElapsedTime();
+      RunProfile profile = includesProfile && pollingError == null ? findProfile() : null;
+      // The clock of a command that waits for an earlier submission starts late, by one response.
       return BatchReport.of(
-          run, makespan, includesProfile && pollingError == null ? findProfile() : null, queries);
+          run,
+          Comparators.max(makespan, profile == null ? run.elapsedTime() : profile.elapsedTime()),
+          profile,
+          queries);
     }
   }
 

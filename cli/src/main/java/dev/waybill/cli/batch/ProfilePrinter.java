@@ -7,6 +7,7 @@ import dev.waybill.coordinator.query.RunProfile;
 import dev.waybill.coordinator.query.SlotState;
 import dev.waybill.coordinator.query.StageInfo;
 import dev.waybill.coordinator.query.StageTasksInfo;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The text output of {@code runs profile}. */
 final class ProfilePrinter {
@@ -32,9 +34,9 @@ final class ProfilePrinter {
     capacitySeconds = ProfileNumbers.sumSeconds(profile.slotSeconds());
   }
 
-  static void printProfile(RunProfile profile) {
+  static void printProfile(RunProfile profile, @Nullable Duration remainingTime) {
     var printer = new ProfilePrinter(profile);
-    printer.printSummary();
+    printer.printSummary(remainingTime);
     printer.printSlots();
     printer.printPhases();
     printer.printCosts();
@@ -43,7 +45,7 @@ final class ProfilePrinter {
     printer.printWorkers();
   }
 
-  private void printSummary() {
+  private void printSummary(@Nullable Duration remainingTime) {
     printLine(
         "Run %s is %s after %s on %d task threads"
             .formatted(
@@ -51,6 +53,9 @@ final class ProfilePrinter {
                 profile.state(),
                 Terminals.formatDuration(profile.elapsedTime()),
                 profile.slotCount()));
+    if (remainingTime != null) {
+      printLine("Remaining: " + Terminals.formatEstimate(remainingTime));
+    }
     RunProfile.Cause mainCause = profile.mainCause();
     if (mainCause == null) {
       printLine("The run has no measurements of slots");

@@ -8,14 +8,20 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 
-/** Prints one line per finished query to standard error and, on a terminal, a live status line. */
+/**
+ * Prints one line per finished query to standard error and a status line. On a terminal that line
+ * is live; otherwise it is printed periodically.
+ */
 final class ProgressDisplay {
   private static final String ERASE_LINE = "\r\033[K";
+
+  private static final Duration STATUS_INTERVAL = Duration.ofSeconds(30);
 
   private final boolean isTerminal = Terminals.isInteractive();
   private final Map<String, Path> pathsByName;
   private final long startNanos;
   private String statusLine = "";
+  private Duration nextStatusTime = STATUS_INTERVAL;
 
   /** {@code elapsedTime} has passed since the submission. */
   ProgressDisplay(Map<String, Path> pathsByName, Duration elapsedTime) {
@@ -28,17 +34,24 @@ final class ProgressDisplay {
   }
 
   synchronized void refreshStatus(RunInfo run) {
+    String status =
+        "%d/%d queries finished, %d in flight with %d/%d tasks complete, %d s%s"
+            .formatted(
+                run.finishedCount(),
+                run.statementCount(),
+                run.runningCount(),
+                run.completedTaskCount(),
+                run.taskCount(),
+                getElapsedTime().toSeconds(),
+                run.remainingTime() == null
+                    ? ""
+                    : ", " + Terminals.formatEstimate(run.remainingTime()) + " remaining");
     if (isTerminal) {
-      statusLine =
-          "%d/%d queries finished, %d in flight with %d/%d tasks complete, %d s"
-              .formatted(
-                  run.finishedCount(),
-                  run.statementCount(),
-                  run.runningCount(),
-                  run.completedTaskCount(),
-                  run.taskCount(),
-                  getElapsedTime().toSeconds());
+      statusLine = status;
       System.err.print(ERASE_LINE + statusLine);
+    } else if (!run.state().isTerminal() && getElapsedTime().compareTo(nextStatusTime) >= 0) {
+      nextStatusTime = getElapsedTime().plus(STATUS_INTERVAL);
+      printLine(status);
     }
   }
 

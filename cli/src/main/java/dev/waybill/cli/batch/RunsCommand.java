@@ -46,7 +46,8 @@ public final class RunsCommand {
             "running",
             "submitted",
             "elapsed",
-            "user"),
+            "user",
+            "remaining"),
         run ->
             List.of(
                 run.submissionId().value(),
@@ -57,7 +58,8 @@ public final class RunsCommand {
                 Integer.toString(run.runningCount()),
                 run.submissionTime().toString(),
                 Terminals.formatDuration(run.elapsedTime()),
-                run.principal()));
+                run.principal(),
+                run.remainingTime() == null ? "" : Terminals.formatEstimate(run.remainingTime())));
   }
 
   @Command(name = "show", description = "Prints a run's latest submission and statements as JSON.")
@@ -94,11 +96,14 @@ public final class RunsCommand {
       @Option(names = "--json", description = "Prints JSON") boolean isJson,
       @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id) {
     WaybillClient client = cluster.createClient();
-    RunProfile profile = client.getProfile(findSubmissions(client, id).getFirst());
+    SubmissionId submissionId = findSubmissions(client, id).getFirst();
+    RunProfile profile = client.getProfile(submissionId);
     if (isJson) {
       System.out.println(ApiJson.formatIndented(profile));
     } else {
-      ProfilePrinter.printProfile(profile);
+      ProfilePrinter.printProfile(
+          profile,
+          profile.state().isTerminal() ? null : client.getRun(submissionId).remainingTime());
     }
   }
 

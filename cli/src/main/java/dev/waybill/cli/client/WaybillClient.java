@@ -119,18 +119,25 @@ public final class WaybillClient implements StatementService {
   }
 
   /**
-   * Returns the finished queries that contain {@code searchText}, newest first, and requests each page when the stream reaches it.
+   * Returns the finished queries that contain {@code searchText}, newest first, and requests each
+   * page when the stream reaches it.
    */
   public Stream<QueryInfo> streamQueryHistory(String searchText) {
     return Stream.iterate(
             Optional.of(readQueryPage(Long.MAX_VALUE, searchText)),
             Optional::isPresent,
-            page -> page.map(QueryPage::nextBefore).map(before -> readQueryPage(before, searchText)))
+            page ->
+                page.map(QueryPage::nextBefore).map(before -> readQueryPage(before, searchText)))
         .flatMap(page -> page.orElseThrow().queries().stream());
   }
 
   public QueryPage readQueryPage(long endSequence, String searchText) {
-    return exchangeJson("GET", "/v1/query-history?before=%d&search=%s".formatted(endSequence, URLEncoder.encode(searchText, StandardCharsets.UTF_8)), null, QueryPage.class);
+    return exchangeJson(
+        "GET",
+        "/v1/query-history?before=%d&search=%s"
+            .formatted(endSequence, URLEncoder.encode(searchText, StandardCharsets.UTF_8)),
+        null,
+        QueryPage.class);
   }
 
   @Override

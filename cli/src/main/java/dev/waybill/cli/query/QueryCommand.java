@@ -1,6 +1,5 @@
 package dev.waybill.cli.query;
 
-import java.util.Objects;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.session.RunningClusterOptions;
 import dev.waybill.cli.support.Converters;
@@ -10,6 +9,7 @@ import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.server.api.ApiJson;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 /** {@code waybill query}. */
 @Command(name = "query", description = "Lists, shows, cancels or deletes queries.")
 public final class QueryCommand {
-private static final int DEFAULT_MATCH_COUNT = 100;
+  private static final int DEFAULT_MATCH_COUNT = 100;
 
   @Command(name = "list", description = "Lists the unfinished and recent queries.")
   void listQueries(
@@ -31,10 +31,19 @@ private static final int DEFAULT_MATCH_COUNT = 100;
               converter = Converters.PositiveInteger.class,
               description = "Lists the last N finished queries instead, of any age")
           @Nullable Integer historyCount,
-@Option(names = "--search", paramLabel = "TEXT", description = "Lists the finished queries of any age whose name, run id, user, tables, error code or SQL contain TEXT") @Nullable String searchText) {
+      @Option(
+              names = "--search",
+              paramLabel = "TEXT",
+              description =
+                  "Lists the finished queries of any age whose name, run id, user, tables, error code or SQL contain TEXT")
+          @Nullable String searchText) {
     WaybillClient client = cluster.createClient();
     List<QueryInfo> queries =
-        historyCount != null || searchText != null ? client.streamQueryHistory(Objects.toString(searchText, "")).limit(Objects.requireNonNullElse(historyCount, DEFAULT_MATCH_COUNT)).toList()
+        historyCount != null || searchText != null
+            ? client
+                .streamQueryHistory(Objects.toString(searchText, ""))
+                .limit(Objects.requireNonNullElse(historyCount, DEFAULT_MATCH_COUNT))
+                .toList()
             : isJson ? client.listQueries() : client.listBriefQueries();
     ListPrinter.printList(
         queries,

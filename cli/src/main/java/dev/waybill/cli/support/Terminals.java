@@ -31,6 +31,13 @@ public final class Terminals {
                 }));
   }
 
+  /** Formats an estimate with fewer digits than a measurement. */
+  public static String formatEstimate(Duration duration) {
+    return duration.toMinutes() < 2
+        ? "about %d s".formatted(Math.ceilDiv(duration.toMillis(), 1000))
+        : "about %d min".formatted(duration.plusSeconds(30).toMinutes());
+  }
+
   public static String formatDuration(Duration duration) {
     return String.format(Locale.ROOT, "%.2f s", duration.toMillis() / 1000.0);
   }

@@ -13,10 +13,10 @@ import java.util.function.LongUnaryOperator;
  * synchronizes on this object.
  */
 public final class SlotClock {
+  final LongSupplier nanoClock;
   final LongUnaryOperator threadCpuClock;
 
   private final int slotCount;
-  private final LongSupplier nanoClock;
   private int activeCount;
   private int waitingCount;
   private long nowNanos;
@@ -32,7 +32,7 @@ public final class SlotClock {
 
   /** Returns whether a task in {@code state} may be using a core. */
   static boolean isActive(TaskState state) {
-    return state == TaskState.CPU_WAIT || state == TaskState.DISK;
+    return state == TaskState.CPU_WAIT;
   }
 
   /** Integrates the shares up to the current time, and returns that time. */

@@ -37,6 +37,29 @@ class TaskTimerTest {
     assertThat(times.slotMicros()).isEqualTo(times.threadMicros());
   }
 
+  @Test
+  void countsOnlyTheBlockedTimeOfSlowTransfersAsDisk() {
+    var timer = new TaskTimer(createClock(1));
+
+    TaskTimes times =
+        timer.runTimed(() -> {
+          try (var _ = TaskTimer.enterState(TaskState.DISK)) {
+            advanceTime(50, 50);
+          }
+          try (var _ = TaskTimer.enterState(TaskState.DISK)) {
+            advanceTime(1000, 100);
+          }
+          advanceTime(300, 0);
+          try (var _ = TaskTimer.enterState(TaskState.DISK)) {
+            advanceTime(5000, 0);
+            return timer.measureTimes();
+          }
+        });
+
+    assertThat(times.threadMicros()).containsExactly(150L, 300L, 0L, 5900L, 0L, 0L, 0L);
+    assertThat(times.slotMicros()).isEqualTo(times.threadMicros());
+  }
+
   /** The model counts, for each interval, the slots that active and waiting tasks occupy. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 5})

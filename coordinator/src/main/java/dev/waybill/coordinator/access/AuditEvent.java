@@ -25,18 +25,22 @@ public record AuditEvent(
     List<String> readNames,
     String outcome,
     String queryId,
-    String queryName, String runKey,
+    String queryName,
+    String runKey,
     String detail) {
   /** Ends {@code readNames} if a statement names more tables than an event holds. */
   public static final String OMITTED_NAMES = "*";
 
   /** Returns whether any text of this event contains {@code searchText}, in any letter case. */
-public boolean containsText(String searchText) {
-String lowerCaseText = searchText.toLowerCase(Locale.ROOT);
-return Stream.concat(Stream.of(principal.name(), target, outcome, queryId, queryName, runKey, detail), readNames.stream()).anyMatch(text -> text.toLowerCase(Locale.ROOT).contains(lowerCaseText));
-}
+  public boolean containsText(String searchText) {
+    String lowerCaseText = searchText.toLowerCase(Locale.ROOT);
+    return Stream.concat(
+            Stream.of(principal.name(), target, outcome, queryId, queryName, runKey, detail),
+            readNames.stream())
+        .anyMatch(text -> text.toLowerCase(Locale.ROOT).contains(lowerCaseText));
+  }
 
-/** Returns whether the action may have read or changed the table or view {@code name}. */
+  /** Returns whether the action may have read or changed the table or view {@code name}. */
   public boolean mayConcernTable(String name) {
     String storedName = TableReferences.resolveName(name.toLowerCase(Locale.ROOT), _ -> false);
     return (action.equals("DROP") && new Grant(Privilege.WRITE, target).coversName(storedName))

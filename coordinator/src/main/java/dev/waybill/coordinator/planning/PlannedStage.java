@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.planning;
 
-import dev.waybill.plan.bucket.FileGroup;
 import com.google.protobuf.ByteString;
 import dev.waybill.common.encoding.OutputSummary;
 import dev.waybill.common.encoding.ValueSummary;
@@ -10,6 +9,7 @@ import dev.waybill.common.type.TypeCodec;
 import dev.waybill.coordinator.record.ScanParameters;
 import dev.waybill.coordinator.record.StageLayout;
 import dev.waybill.plan.PlanCodec;
+import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.BucketSource;
 import dev.waybill.plan.node.PlanStageId;
@@ -126,16 +126,19 @@ public record PlannedStage(
   }
 
   /** Returns the rows times the columns of the files and buckets that the stage will read. */
-public long countInputValues() {
-long valueCount = 0;
-for (Scan scan : stage.findNodes(Scan.class)) {
-long rowCount = scan.buckets() != null ? FileGroup.sumRowCounts(scan.buckets().groups()) : scanLayout == null ? 0 : scanLayout.splits().getFiles().getRowCount();
-valueCount += rowCount * Math.max(1, scan.outputs().size());
-}
-return valueCount;
-}
+  public long countInputValues() {
+    long valueCount = 0;
+    for (Scan scan : stage.findNodes(Scan.class)) {
+      long rowCount =
+          scan.buckets() != null
+              ? FileGroup.sumRowCounts(scan.buckets().groups())
+              : scanLayout == null ? 0 : scanLayout.splits().getFiles().getRowCount();
+      valueCount += rowCount * Math.max(1, scan.outputs().size());
+    }
+    return valueCount;
+  }
 
-public boolean readsBuckets() {
+  public boolean readsBuckets() {
     return !bucketSources.isEmpty();
   }
 

@@ -124,7 +124,7 @@ final class CauseAnalyzer {
   private double takeSlowWorkerCost(RunMeasurements.Worker worker, WorkerSpeeds speeds) {
     return takeSeconds(speeds.computeExcessSeconds(worker), CPU_WAIT, DISPATCH, MISSING_WORKER, CPU)
         + takeSeconds(worker.getAwaitedSeconds(), AWAITING_STATES)
-+ takeSeconds(worker.getReaderSeconds(), SlotState.NETWORK)
+        + takeSeconds(worker.getReaderSeconds(), SlotState.NETWORK)
         + takeSeconds(worker.getUnavailableSeconds(), EXCLUDED_WORKER, MISSING_WORKER);
   }
 
@@ -138,7 +138,8 @@ final class CauseAnalyzer {
         stages,
         TaskCause.STORE,
         CauseKind.STORE,
-        takeAll(SlotState.STORE, COMMIT), "Tasks and commits wait for source tables or the store");
+        takeAll(SlotState.STORE, COMMIT),
+        "Tasks and commits wait for source tables or the store");
     addTaskCause(
         stages,
         TaskCause.NETWORK,
@@ -218,7 +219,8 @@ final class CauseAnalyzer {
         "Slots wait until tables are listed and queries are planned");
     addCause(
         CauseKind.COORDINATION,
-        takeAll(DISPATCH, SEAL, ADMISSION), "Slots wait for messages and limits");
+        takeAll(DISPATCH, SEAL, ADMISSION),
+        "Slots wait for messages and limits");
     addCause(
         CauseKind.MISSING_WORKERS,
         takeAll(MISSING_WORKER, EXCLUDED_WORKER),
@@ -265,12 +267,18 @@ final class CauseAnalyzer {
   }
 
   /** Names the worker, if any, that readers waited for longer than for all others together. */
-private static String describeSlowestSource(List<RunMeasurements.Worker> workers) {
-double totalSeconds = workers.stream().mapToDouble(RunMeasurements.Worker::getReaderSeconds).sum();
-return workers.stream().filter(worker -> 2 * worker.getReaderSeconds() > totalSeconds).findAny().map(worker -> ", mostly of worker %d (%s)".formatted(worker.getWorkerId(), worker.getAddress())).orElse("");
-}
+  private static String describeSlowestSource(List<RunMeasurements.Worker> workers) {
+    double totalSeconds =
+        workers.stream().mapToDouble(RunMeasurements.Worker::getReaderSeconds).sum();
+    return workers.stream()
+        .filter(worker -> 2 * worker.getReaderSeconds() > totalSeconds)
+        .findAny()
+        .map(worker ->
+            ", mostly of worker %d (%s)".formatted(worker.getWorkerId(), worker.getAddress()))
+        .orElse("");
+  }
 
-private static String describeOthers(int workerCount) {
+  private static String describeOthers(int workerCount) {
     return workerCount == 1 ? "" : "; %d workers in all".formatted(workerCount);
   }
 }

@@ -23,7 +23,8 @@ public final class StageTails {
         ? null
         : new StageTasksInfo(
             ProfileNumbers.describeFinishTimes(tail.getWorkerCount(), tail.getFinishMillisList()),
-            tail.getSlotCount(), tail.getMedianMicros() / 1e6,
+            tail.getSlotCount(),
+            tail.getMedianMicros() / 1e6,
             tail.getP99Micros() / 1e6,
             tail.getMedianInputBytes(),
             tail.getIdleSlotMillis() / 1e3,

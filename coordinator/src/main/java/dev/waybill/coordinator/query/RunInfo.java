@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param state RUNNING until every statement has ended; then SUCCEEDED if all did, CANCELED if a
  *     client canceled the run, and otherwise FAILED
  * @param parameters the values of the parameters; none for a finished run in a list
- * @param remainingTime an estimate that the HTTP API adds to an unfinished run that has done some work
+ * @param remainingTime an estimate that the HTTP API adds to an unfinished run that has done some
+ *     work
  * @param taskCount the tasks of the started stages of the running statements
  * @param refreshedTables how often each source table got a new snapshot because a file was
  *     rewritten
@@ -30,7 +31,8 @@ public record RunInfo(
     Map<String, String> parameters,
     QueryState state,
     Instant submissionTime,
-    Duration elapsedTime, @Nullable Duration remainingTime,
+    Duration elapsedTime,
+    @Nullable Duration remainingTime,
     int statementCount,
     int finishedCount,
     int succeededCount,
@@ -40,7 +42,24 @@ public record RunInfo(
     Map<String, Integer> refreshedTables,
     Map<String, Integer> skippedFiles,
     List<StatementInfo> statements) {
-public RunInfo withRemainingTime(@Nullable Duration estimate) {
-return new RunInfo(submissionId, runId, principal, parameters, state, submissionTime, elapsedTime, estimate, statementCount, finishedCount, succeededCount, runningCount, taskCount, completedTaskCount, refreshedTables, skippedFiles, statements);
-}
+  public RunInfo withRemainingTime(@Nullable Duration estimate) {
+    return new RunInfo(
+        submissionId,
+        runId,
+        principal,
+        parameters,
+        state,
+        submissionTime,
+        elapsedTime,
+        estimate,
+        statementCount,
+        finishedCount,
+        succeededCount,
+        runningCount,
+        taskCount,
+        completedTaskCount,
+        refreshedTables,
+        skippedFiles,
+        statements);
+  }
 }

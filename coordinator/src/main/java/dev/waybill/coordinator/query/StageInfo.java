@@ -46,7 +46,8 @@ public record StageInfo(
     double skew,
     List<String> tables,
     List<Operator> operators,
-    @Nullable StagePhase phase, long plannedValueCount,
+    @Nullable StagePhase phase,
+    long plannedValueCount,
     Map<String, Double> threadSeconds,
     Map<String, Double> slotSeconds,
     @Nullable StageTasksInfo tasks) {

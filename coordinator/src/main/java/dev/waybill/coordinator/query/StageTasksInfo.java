@@ -12,7 +12,8 @@ import java.util.Map;
  * @param tasks the longest tasks and the last one, by descending running time
  */
 public record StageTasksInfo(
-    FinishTimes workers, int slotCount,
+    FinishTimes workers,
+    int slotCount,
     double medianSeconds,
     double p99Seconds,
     long medianInputBytes,

@@ -37,7 +37,8 @@ public record StatementInfo(
     @Nullable Instant startTime,
     Duration elapsedTime,
     boolean isReused,
-    List<String> changedInputs, long plannedValueCount,
+    List<String> changedInputs,
+    long plannedValueCount,
     List<StageInfo> stages) {
   /** Returns whether the statement changes a table or view, and so has no rows to download. */
   public boolean isWrite() {

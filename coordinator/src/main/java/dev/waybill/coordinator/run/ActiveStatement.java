@@ -51,8 +51,8 @@ final class ActiveStatement {
   /** Set when the statement ends, and read by the planner's threads. */
   volatile boolean isPlanningCanceled;
 
-/** The input size of its analyzed plan, which a planner thread sets. */
-volatile long plannedValueCount;
+  /** The input size of its analyzed plan, which a planner thread sets. */
+  volatile long plannedValueCount;
 
   @Nullable QueryId queryId;
   @Nullable StatementOutcome outcome;

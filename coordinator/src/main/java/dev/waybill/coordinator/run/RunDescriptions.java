@@ -52,7 +52,8 @@ final class RunDescriptions {
         new TreeMap<>(parameters),
         state,
         Instant.ofEpochMilli(run.getTimeMillis()),
-        Duration.ofMillis(Math.max(0, endMillis - run.getTimeMillis())), null,
+        Duration.ofMillis(Math.max(0, endMillis - run.getTimeMillis())),
+        null,
         overview.getStatementCount(),
         finishedCount,
         overview.getSucceededCount(),
@@ -71,7 +72,10 @@ final class RunDescriptions {
             : QueryState.SUCCEEDED;
     return describeStatement(
         run,
-        outcome, state, 0, outcome.getStagesList().stream()
+        outcome,
+        state,
+        0,
+        outcome.getStagesList().stream()
             .map(stage -> QueryRecords.decodeStage(stage, outcome.getStartTimeMillis()))
             .toList());
   }
@@ -90,11 +94,16 @@ final class RunDescriptions {
         run,
         progress.build(),
         query == null ? QueryState.QUEUED : query.state(),
-        plannedValueCount, query == null ? List.of() : query.stages());
+        plannedValueCount,
+        query == null ? List.of() : query.stages());
   }
 
   private static StatementInfo describeStatement(
-      RunRecord run, StatementOutcome outcome, QueryState state, long plannedValueCount, List<StageInfo> stages) {
+      RunRecord run,
+      StatementOutcome outcome,
+      QueryState state,
+      long plannedValueCount,
+      List<StageInfo> stages) {
     RunStatement statement = run.getStatements(outcome.getStatementIndex());
     boolean isDrop = statement.getWrite().getKind() == TableWrite.Kind.DROP;
     boolean isInPlace = statement.getWrite().getKind() == TableWrite.Kind.MODIFY_IN_PLACE;
@@ -122,7 +131,9 @@ final class RunDescriptions {
                 ? Math.max(0, outcome.getEndTimeMillis() - outcome.getStartTimeMillis())
                 : 0),
         outcome.getIsReused(),
-        outcome.getChangedInputsList().stream().map(TemporaryNames::formatNames).toList(), plannedValueCount, stages);
+        outcome.getChangedInputsList().stream().map(TemporaryNames::formatNames).toList(),
+        plannedValueCount,
+        stages);
   }
 
   private static QueryState getTerminalState(RunOverview overview) {

@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.run;
 
-import java.util.function.IntToLongFunction;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -225,13 +225,20 @@ public final class RunRequests {
           .flatMap(queries::describeUnfinishedQuery)
           .ifPresent(query -> runningQueries.put(statement.index, query));
     }
-    return describeRun(run.logged, run.getDurableOutcomeCount(), runningQueries, index -> run.statements.get(index).plannedValueCount, finishedCount);
+    return describeRun(
+        run.logged,
+        run.getDurableOutcomeCount(),
+        runningQueries,
+        index -> run.statements.get(index).plannedValueCount,
+        finishedCount);
   }
 
   private RunInfo describeRun(
       LoggedRun run,
       int outcomeCount,
-      Map<Integer, QueryInfo> runningQueries, IntToLongFunction plannedValueCounts, OptionalInt finishedCount) {
+      Map<Integer, QueryInfo> runningQueries,
+      IntToLongFunction plannedValueCounts,
+      OptionalInt finishedCount) {
     RunRecord record = run.getRecord();
     Map<Integer, StatementInfo> statements =
         finishedCount.isPresent() ? new LinkedHashMap<>() : new TreeMap<>();
@@ -242,7 +249,9 @@ public final class RunRequests {
     for (int index = 0; finishedCount.isEmpty() && index < record.getStatementsCount(); index++) {
       statements.computeIfAbsent(
           index,
-          key -> RunDescriptions.describeUnfinishedStatement(record, key, runningQueries.get(key), plannedValueCounts.applyAsLong(key)));
+          key ->
+              RunDescriptions.describeUnfinishedStatement(
+                  record, key, runningQueries.get(key), plannedValueCounts.applyAsLong(key)));
     }
     return RunDescriptions.describeRun(
         run.createOverview(outcomeCount),

@@ -1,11 +1,11 @@
 package dev.waybill.coordinator.run;
 
-import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.thread.Cancellation;
 import dev.waybill.coordinator.planning.ExecutablePlan;
+import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.coordinator.record.RunTable;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.LoggedRun;
@@ -92,8 +92,11 @@ final class StatementPlanner {
   CompletableFuture<ExecutablePlan> startAnalysis(ActiveStatement statement) {
     CompletableFuture<ExecutablePlan> plan = startPlanning(statement, List.of());
     preparedPlans.put(statement, plan);
-var _ = plan.thenAccept(analyzed -> statement.plannedValueCount = analyzed.stages().stream().mapToLong(PlannedStage::countInputValues).sum());
-return plan;
+    var _ =
+        plan.thenAccept(analyzed ->
+            statement.plannedValueCount =
+                analyzed.stages().stream().mapToLong(PlannedStage::countInputValues).sum());
+    return plan;
   }
 
   /** Retains the analyzed plan if the query can use it and it fits. */

@@ -82,7 +82,8 @@ public final class AuditLog {
             .setTarget(truncateText(submission.getWrite().getName()))
             .addAllReadNames(listReadNames(summary))
             .setErrorCode(summary.getFailure().getErrorCode())
-            .setQueryId(submission.getQueryId()).setQueryName(truncateText(submission.getName()))
+            .setQueryId(submission.getQueryId())
+            .setQueryName(truncateText(submission.getName()))
             .setRunKey(truncateText(submission.getRunKey()))
             .setDetail(truncateText(submission.getSql()))
             .build());
@@ -120,7 +121,8 @@ public final class AuditLog {
         record.getReadNamesList().stream().map(TemporaryNames::formatNames).toList(),
         record.getErrorCode().isEmpty() ? "SUCCEEDED" : record.getErrorCode(),
         record.getQueryId(),
-        record.getQueryName(), record.getRunKey(),
+        record.getQueryName(),
+        record.getRunKey(),
         record.getDetail());
   }
 }

@@ -312,7 +312,8 @@ public final class QueryRecords {
             .mapToObj(index -> decodeOperator(stage, index))
             .toList(),
         stage.hasPhase() ? StagePhase.values()[stage.getPhase()] : null,
-        stage.getPlannedValueCount(), ProfileNumbers.describeStates(stage.getThreadMicrosList()),
+        stage.getPlannedValueCount(),
+        ProfileNumbers.describeStates(stage.getThreadMicrosList()),
         ProfileNumbers.describeStates(stage.getSlotMicrosList()),
         StageTails.describeTasks(stage));
   }

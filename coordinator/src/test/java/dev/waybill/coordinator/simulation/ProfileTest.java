@@ -69,7 +69,11 @@ class ProfileTest {
 
     RunProfile profile = awaitProfile(submissionId);
 
-long taskCount = cluster.completedTasks.stream().map(task -> List.of(task.getId().stageId(), task.getId().taskIndex())).distinct().count();
+    long taskCount =
+        cluster.completedTasks.stream()
+            .map(task -> List.of(task.getId().stageId(), task.getId().taskIndex()))
+            .distinct()
+            .count();
     RunProfile.Worker lost =
         profile.workers().stream().filter(worker -> worker.lossSeconds() != null).findAny().get();
     assertThat(profile.mainCause().kind()).isEqualTo(CauseKind.LOST_WORKER);

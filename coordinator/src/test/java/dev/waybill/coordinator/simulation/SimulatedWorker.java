@@ -273,7 +273,12 @@ final class SimulatedWorker implements WorkerBackend {
             .toList();
     var activity =
         new FetchActivity(
-            receivedBytes, sourceIds, Collections.nCopies(sourceIds.size(), 1L), unreachableIds, 0, 0);
+            receivedBytes,
+            sourceIds,
+            Collections.nCopies(sourceIds.size(), 1L),
+            unreachableIds,
+            0,
+            0);
     receivedBytes = 0;
     return activity;
   }

@@ -1,8 +1,8 @@
 package dev.waybill.server.api;
 
-import dev.waybill.common.id.QueryId;
 import com.google.common.collect.Sets;
 import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.id.QueryId;
 import dev.waybill.common.id.RunId;
 import dev.waybill.common.id.SubmissionId;
 import dev.waybill.coordinator.query.QueryError;
@@ -45,14 +45,17 @@ public record RunComparison(
   }
 
   /** A statement in one of the two runs. */
-  public record Outcome(@Nullable QueryId queryId, QueryState state,
+  public record Outcome(
+      @Nullable QueryId queryId,
+      QueryState state,
       @Nullable ErrorCode errorCode,
       boolean isReused,
       Duration elapsedTime,
       double cpuSeconds) {
     static Outcome of(RunSummary.Statement statement) {
       QueryError error = statement.error();
-      return new Outcome(statement.queryId(), 
+      return new Outcome(
+          statement.queryId(),
           statement.state(),
           error == null ? null : error.code(),
           statement.isReused(),

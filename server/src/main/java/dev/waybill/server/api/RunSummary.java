@@ -5,6 +5,7 @@ import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.id.RunId;
 import dev.waybill.common.id.SubmissionId;
+import dev.waybill.coordinator.profile.ProfileNumbers;
 import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
@@ -26,10 +27,14 @@ public record RunSummary(
     Principal principal,
     Map<String, String> parameters,
     QueryState state,
-    Instant submissionTime, Duration elapsedTime, @Nullable Duration remainingTime, List<Statement> statements) {
+    Instant submissionTime,
+    Duration elapsedTime,
+    @Nullable Duration remainingTime,
+    List<Statement> statements) {
   /**
    * A {@link StatementInfo} with the same costs as in the report of a run. {@code sharedBytes} are
-   * the outputs of the stages that another query started.
+   * the outputs of the stages that another query started. {@code slotSeconds} omit the filling of
+   * buckets.
    */
   public record Statement(
       String name,
@@ -41,6 +46,7 @@ public record RunSummary(
       @Nullable Instant startTime,
       Duration elapsedTime,
       double cpuSeconds,
+      double slotSeconds,
       long scannedBytes,
       long downloadedBytes,
       long cachedBytes,
@@ -52,6 +58,19 @@ public record RunSummary(
     public boolean hasComputedResult() {
       return state == QueryState.SUCCEEDED && !isReused;
     }
+  }
+
+  public RunSummary withRemainingTime(@Nullable Duration estimate) {
+    return new RunSummary(
+        submissionId,
+        runId,
+        principal,
+        parameters,
+        state,
+        submissionTime,
+        elapsedTime,
+        estimate,
+        statements);
   }
 
   public Map<String, Statement> indexStatementsByName() {
@@ -66,7 +85,8 @@ public record RunSummary(
         run.parameters(),
         run.state(),
         run.submissionTime(),
-        run.elapsedTime(), run.remainingTime(),
+        run.elapsedTime(),
+        run.remainingTime(),
         run.statements().stream().map(RunSummary::summarizeStatement).toList());
   }
 
@@ -81,6 +101,9 @@ public record RunSummary(
         statement.startTime(),
         statement.elapsedTime(),
         statement.sumCost(StageInfo::cpuNanos) / 1e9,
+        statement.isReused()
+            ? 0
+            : ProfileNumbers.roundToMillis(RemainingWork.sumOwnSeconds(statement)),
         statement.sumCost(StageInfo::scannedBytes),
         statement.sumCost(StageInfo::downloadedBytes),
         statement.sumCost(StageInfo::cachedBytes),

@@ -65,7 +65,7 @@ final class OpenApiDescription {
           Map.entry(
               "before", "The sequence of the last event, or next_before, of the previous page"),
           Map.entry("search", "Returns only the queries that contain this text"),
-Map.entry("since", "The earliest time, in milliseconds since 1970"),
+          Map.entry("since", "The earliest time, in milliseconds since 1970"),
           Map.entry("run_id", "Returns the submissions of this run id, of any age"),
           Map.entry("baseline", "A submission id. The default is the previous similar run"));
 

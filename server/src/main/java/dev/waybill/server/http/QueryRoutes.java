@@ -32,7 +32,13 @@ final class QueryRoutes {
         Route.of(
             "GET",
             "/v1/query-history",
-            call -> call.sendJson(200, call.service().listQueryHistory(call.parseEndSequence(), call.findQueryParameter("search").orElse("")))),
+            call ->
+                call.sendJson(
+                    200,
+                    call.service()
+                        .listQueryHistory(
+                            call.parseEndSequence(),
+                            call.findQueryParameter("search").orElse("")))),
         Route.of("GET", QUERY_PATH, call -> sendQuery(call, getQueryId(call), call.parseWait())),
         Route.of("DELETE", QUERY_PATH, this::deleteQuery),
         Route.of(

@@ -3,6 +3,7 @@ package dev.waybill.server.http;
 import dev.waybill.common.id.RunId;
 import dev.waybill.common.id.SubmissionId;
 import dev.waybill.common.setting.SettingParsers;
+import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.server.TableAccessPolicy;
 import dev.waybill.server.api.RunComparison;
@@ -21,6 +22,7 @@ final class RunRoutes {
 
   private final TableAccessPolicy tablePolicy;
   private final RunSummaries summaries = new RunSummaries();
+  private final RunForecasts forecasts = new RunForecasts(summaries);
 
   RunRoutes(TableAccessPolicy tablePolicy) {
     this.tablePolicy = tablePolicy;
@@ -36,18 +38,9 @@ final class RunRoutes {
             "POST",
             "/v1/runs/check",
             call -> call.sendJson(200, call.service().checkRun(readRequest(call)))),
-        Route.of(
-            "GET",
-            "/v1/runs",
-            call ->
-                call.sendJson(
-                    200,
-                    call.findQueryParameter("run_id")
-                        .map(RunId::new)
-                        .map(call.service()::listSubmissions)
-                        .orElseGet(call.service()::listRuns))),
+        Route.of("GET", "/v1/runs", this::sendRuns),
         Route.of("GET", RUN_PATH, this::sendRun),
-        Route.of("GET", RUN_PATH + "/summary", call -> call.sendJson(200, loadSummary(call))),
+        Route.of("GET", RUN_PATH + "/summary", this::sendSummary),
         Route.of(
             "GET",
             RUN_PATH + "/timeline",
@@ -77,13 +70,39 @@ final class RunRoutes {
             call -> call.sendJson(200, call.service().cancelRun(getSubmissionId(call)))));
   }
 
+  private void sendRuns(HttpCall call) throws IOException {
+    List<RunInfo> runs =
+        call.findQueryParameter("run_id")
+            .map(RunId::new)
+            .map(call.service()::listSubmissions)
+            .orElseGet(call.service()::listRuns);
+    call.sendJson(
+        200, runs.stream().map(run -> forecasts.addRemainingTime(call.service(), run)).toList());
+  }
+
+  private void sendSummary(HttpCall call) throws IOException {
+    RunSummary run = loadSummary(call);
+    call.sendJson(
+        200,
+        run.state().isTerminal()
+            ? run
+            : run.withRemainingTime(
+                forecasts
+                    .addRemainingTime(
+                        call.service(), call.service().getRunOverview(run.submissionId()))
+                    .remainingTime()));
+  }
+
   private void sendRun(HttpCall call) throws IOException {
     OptionalInt finishedCount =
         call.findQueryParameter("after").stream()
             .mapToInt(text -> SettingParsers.parseInteger(text, 0, Integer.MAX_VALUE))
             .findFirst();
     call.sendJson(
-        200, call.service().awaitRun(getSubmissionId(call), finishedCount, call.parseWait()));
+        200,
+        forecasts.addRemainingTime(
+            call.service(),
+            call.service().awaitRun(getSubmissionId(call), finishedCount, call.parseWait())));
   }
 
   private void sendComparison(HttpCall call) throws IOException {

@@ -1,6 +1,5 @@
 package dev.waybill.shuffle.transport;
 
-import java.util.concurrent.TimeUnit;
 import dev.waybill.metadata.FetchActivity;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.shuffle.output.OutputSet;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -118,7 +118,9 @@ public final class ShuffleClient {
     lastPollNanos = nowNanos;
     List<LinkMeter.Sample> samples =
         connections.values().stream()
-            .map(connection -> connection.getMeter().pollSample(nowNanos)).sorted(Comparator.comparingLong(LinkMeter.Sample::busyNanos).reversed()).toList();
+            .map(connection -> connection.getMeter().pollSample(nowNanos))
+            .sorted(Comparator.comparingLong(LinkMeter.Sample::busyNanos).reversed())
+            .toList();
     List<LinkMeter.Sample> busySamples =
         samples.stream()
             .filter(sample -> 100 * sample.busyNanos() > BUSY_SOURCE_PERCENT * intervalNanos)
@@ -131,9 +133,14 @@ public final class ShuffleClient {
         connections.values().stream()
             .filter(FetchConnection::isUnreachable)
             .limit(FetchActivity.MAX_SOURCE_COUNT)
-            .map(connection -> connection.getMeter().getSourceId()).toList(),
-samples.isEmpty() ? 0 : samples.getFirst().sourceId(),
-samples.isEmpty() ? 0 : (int) TimeUnit.NANOSECONDS.toMillis(samples.getFirst().busyNanos() - samples.get(samples.size() / 2).busyNanos()));
+            .map(connection -> connection.getMeter().getSourceId())
+            .toList(),
+        samples.isEmpty() ? 0 : samples.getFirst().sourceId(),
+        samples.isEmpty()
+            ? 0
+            : (int)
+                TimeUnit.NANOSECONDS.toMillis(
+                    samples.getFirst().busyNanos() - samples.get(samples.size() / 2).busyNanos()));
   }
 
   private static Bootstrap createBootstrap(EventLoop eventLoop, int connectTimeoutMillis) {

@@ -408,7 +408,7 @@ final class DirectoryStore implements DatedStore {
 
     @Override
     public void write(byte[] source, int offset, int length) {
-      try (var _ = TaskTimer.enterState(TaskState.STORE)) {
+      try (var _ = TaskTimer.startTransfer(TaskState.STORE)) {
         int writtenBytes = 0;
         while (writtenBytes < length) {
           int transferBytes = Math.min(length - writtenBytes, MAX_TRANSFER_BYTES);

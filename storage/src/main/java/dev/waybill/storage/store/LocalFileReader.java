@@ -24,7 +24,7 @@ final class LocalFileReader implements ObjectReader {
 
   @Override
   public void readFully(long position, byte[] target, int targetOffset, int length) {
-    try (var _ = TaskTimer.enterState(TaskState.STORE)) {
+    try (var _ = TaskTimer.startTransfer(TaskState.STORE)) {
       DirectoryStore.readChannel(channel, path, position, target, targetOffset, length);
     } catch (IOException e) {
       throw DirectoryStore.translateFailure("read", path, e);

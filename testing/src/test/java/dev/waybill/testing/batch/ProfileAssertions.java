@@ -38,13 +38,14 @@ final class ProfileAssertions {
 
   static void assertMainCause(RunProfile profile, RunProfile.CauseKind kind, String description) {
     assertThat(profile.state()).isEqualTo(QueryState.SUCCEEDED);
-    assertThat(profile.mainCause().kind()).as("the main one of %s", profile.causes()).isEqualTo(kind);
+    assertThat(profile.mainCause().kind())
+        .as("the main one of %s", profile.causes())
+        .isEqualTo(kind);
     assertThat(profile.mainCause().description()).contains(description);
     double capacitySeconds = profile.slotCount() * profile.elapsedTime().toMillis() / 1e3;
     assertThat(ProfileNumbers.sumSeconds(profile.slotSeconds()))
         .isCloseTo(capacitySeconds, withinPercentage(1));
     assertThat(profile.causes().stream().mapToDouble(RunProfile.Cause::slotSeconds).sum())
         .isCloseTo(capacitySeconds, withinPercentage(1));
-    System.out.println("CAUSES " + kind + " " + capacitySeconds + " " + profile.causes().stream().limit(4).map(c -> c.kind() + "=" + Math.round(100 * c.slotSeconds() / capacitySeconds)).toList());
   }
 }

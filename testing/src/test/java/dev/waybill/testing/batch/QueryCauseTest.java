@@ -60,7 +60,8 @@ class QueryCauseTest {
           SELECT row_number() OVER (PARTITION BY event_id ORDER BY md5(event_id::VARCHAR)) AS n
           FROM shipment_events)
         """;
-    try (var cluster = new EmbeddedCluster(directory, TestData.NIGHTLY.getDataDirectory(), 0, 1, 0)) {
+    try (var cluster =
+        new EmbeddedCluster(directory, TestData.NIGHTLY.getDataDirectory(), 0, 1, 0)) {
       cluster.addWorker(4, 256L << 20, new MemoryPool(4 << 20, 4), List.of(), 24L << 20);
       profileRun(cluster, createRequest(sql, 1, Map.of()));
 

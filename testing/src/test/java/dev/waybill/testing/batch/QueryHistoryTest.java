@@ -41,7 +41,12 @@ class QueryHistoryTest extends RunFixture {
     assertThat(queries)
         .map(QueryInfo::queryId)
         .containsExactlyInAnyOrderElementsOf(queryIds.subList(1, queryCount));
-assertThat(service.listQueryHistory(Long.MAX_VALUE, "create table HISTORY").queries()).singleElement().matches(query -> query.sql().startsWith("CREATE TABLE history"));
-assertThat(service.listQueryHistory(Long.MAX_VALUE, "q99").queries()).map(QueryInfo::name).contains("q99").allMatch(name -> name.startsWith("q99"));
+    assertThat(service.listQueryHistory(Long.MAX_VALUE, "create table HISTORY").queries())
+        .singleElement()
+        .matches(query -> query.sql().startsWith("CREATE TABLE history"));
+    assertThat(service.listQueryHistory(Long.MAX_VALUE, "q99").queries())
+        .map(QueryInfo::name)
+        .contains("q99")
+        .allMatch(name -> name.startsWith("q99"));
   }
 }

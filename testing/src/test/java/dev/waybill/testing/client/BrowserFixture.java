@@ -1,8 +1,5 @@
 package dev.waybill.testing.client;
 
-import org.openqa.selenium.WebDriverException;
-import java.util.function.BooleanSupplier;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.testing.Polling;
@@ -12,10 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -26,10 +26,11 @@ import org.openqa.selenium.chrome.ChromeOptions;
  * when a test waits, so a page never changes between two steps, and no test waits for a timer.
  */
 abstract class BrowserFixture {
-static final int REFRESH_INTERVAL_MILLIS = 1000;
-static final int STALE_TIMEOUT_MILLIS = 3000;
+  static final int REFRESH_INTERVAL_MILLIS = 1000;
+  static final int STALE_TIMEOUT_MILLIS = 3000;
 
-private static final String MANUAL_TIMERS = """
+  private static final String MANUAL_TIMERS =
+      """
       {
         const timers = new Map();
         let timerCount = 0;
@@ -68,7 +69,8 @@ private static final String MANUAL_TIMERS = """
                 .usingDriverExecutable(TestTools.requireProgram("chromedriver").toFile())
                 .build(),
             options);
-browser.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", MANUAL_TIMERS));
+    browser.executeCdpCommand(
+        "Page.addScriptToEvaluateOnNewDocument", Map.of("source", MANUAL_TIMERS));
   }
 
   @AfterAll
@@ -100,48 +102,58 @@ browser.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("sourc
   }
 
   static void waitForText(String... expectedTexts) {
-    try { waitUntil("the page shows " + List.of(expectedTexts), () -> Arrays.stream(expectedTexts).allMatch(getPageText()::contains)); } catch (AssertionError e) {
+    try {
+      waitUntil(
+          "the page shows " + List.of(expectedTexts),
+          () -> Arrays.stream(expectedTexts).allMatch(getPageText()::contains));
+    } catch (AssertionError e) {
       throw new AssertionError(e.getMessage() + "; its text is: " + getPageText(), e);
     }
   }
 
   /** Refreshes the page until {@code condition} holds. */
-static void waitUntil(String description, BooleanSupplier condition) {
-waitUntil(description, REFRESH_INTERVAL_MILLIS, condition);
-}
+  static void waitUntil(String description, BooleanSupplier condition) {
+    waitUntil(description, REFRESH_INTERVAL_MILLIS, condition);
+  }
 
-/** Fires the timers of at most {@code maxDelayMillis} until {@code condition} holds. */
-static void waitUntil(String description, int maxDelayMillis, BooleanSupplier condition) {
-Polling.waitUntil(description, () -> {
-if (condition.getAsBoolean()) { return true; }
-evaluateExpression("fireTimers(%d)".formatted(maxDelayMillis));
-return false;
-});
-}
+  /** Fires the timers of at most {@code maxDelayMillis} until {@code condition} holds. */
+  static void waitUntil(String description, int maxDelayMillis, BooleanSupplier condition) {
+    Polling.waitUntil(
+        description,
+        () -> {
+          if (condition.getAsBoolean()) {
+            return true;
+          }
+          evaluateExpression("fireTimers(%d)".formatted(maxDelayMillis));
+          return false;
+        });
+  }
 
-/** Runs one whole refresh that starts after this call. */
-static void refreshPage() {
-Polling.waitUntil("the previous refresh ends", BrowserFixture::isRefreshScheduled);
-browser.executeScript("fireTimers(arguments[0])", REFRESH_INTERVAL_MILLIS);
-Polling.waitUntil("the refresh ends", BrowserFixture::isRefreshScheduled);
-}
+  /** Runs one whole refresh that starts after this call. */
+  static void refreshPage() {
+    Polling.waitUntil("the previous refresh ends", BrowserFixture::isRefreshScheduled);
+    browser.executeScript("fireTimers(arguments[0])", REFRESH_INTERVAL_MILLIS);
+    Polling.waitUntil("the refresh ends", BrowserFixture::isRefreshScheduled);
+  }
 
-static boolean isRefreshScheduled() {
-return (Boolean) browser.executeScript("return listTimers(arguments[0]).length > 0", REFRESH_INTERVAL_MILLIS);
-}
+  static boolean isRefreshScheduled() {
+    return (Boolean)
+        browser.executeScript(
+            "return listTimers(arguments[0]).length > 0", REFRESH_INTERVAL_MILLIS);
+  }
 
-static String getPageText() {
-return evaluateExpression("document.body?.innerText");
-}
+  static String getPageText() {
+    return evaluateExpression("document.body?.innerText");
+  }
 
-/** Returns the error instead of the value if a navigation interrupts the script. */
-private static String evaluateExpression(String expression) {
-try {
-return String.valueOf(browser.executeScript("return " + expression));
-} catch (WebDriverException e) {
-return e.getRawMessage();
-}
-}
+  /** Returns the error instead of the value if a navigation interrupts the script. */
+  private static String evaluateExpression(String expression) {
+    try {
+      return String.valueOf(browser.executeScript("return " + expression));
+    } catch (WebDriverException e) {
+      return e.getRawMessage();
+    }
+  }
 
   static void verifyPage(String screenshotName, String... expectedTexts) throws IOException {
     waitForText(expectedTexts);

@@ -43,7 +43,7 @@ final class UiServer implements AutoCloseable {
                 List.of(directory.toString()),
                 Map.of(),
                 /* allowsExternalFiles= */ false,
-/* tableRoots= */ List.of(),
+                /* tableRoots= */ List.of(),
                 new InetSocketAddress(loopback, 0),
                 nextLeaderUrl.toString(),
                 TransportSecurity.createPlaintext(SECRET),

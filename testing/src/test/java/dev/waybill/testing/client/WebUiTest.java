@@ -135,22 +135,23 @@ class WebUiTest extends BrowserFixture {
   }
 
   @Test
-void comparesAQueryWithItsBaseline() throws IOException {
-executeRun("small", "growing: FROM range(100)");
-executeRun("large", "growing: FROM range(150)");
-browser.get(url + "/#runs/large");
-waitForText("large SUCCEEDED");
+  void comparesAQueryWithItsBaseline() throws IOException {
+    executeRun("small", "growing: FROM range(100)");
+    executeRun("large", "growing: FROM range(150)");
+    browser.get(url + "/#runs/large");
+    waitForText("large SUCCEEDED");
 
-browser.findElement(By.linkText("growing")).click();
+    browser.findElement(By.linkText("growing")).click();
 
-verifyPage("baseline", "baseline 100, +50%", "of slot time");
-browser.findElement(By.linkText("its query in small")).click();
-waitForText("FROM range(100)");
-}
+    verifyPage("baseline", "baseline 100, +50%", "of slot time");
+    browser.findElement(By.linkText("its query in small")).click();
+    waitForText("FROM range(100)");
+  }
 
-@Test
-void drawsHundredsOfWorkersWithFewShapes() {
-Object summary = browser.executeScript(
+  @Test
+  void drawsHundredsOfWorkersWithFewShapes() {
+    Object summary =
+        browser.executeScript(
             """
             const createSeries = value => Array(64).fill(value);
             const workers = Array.from({length: 400}, (_, index) => ({
@@ -168,10 +169,16 @@ Object summary = browser.executeScript(
             });
             """);
 
-assertThat(summary).isEqualTo(List.of(true, "Main cause: slow worker, 25%. <b>.", "Worker 237 (host), 5.0× slower", "Worker 12 (host), lost at 30.00 s"));
-}
+    assertThat(summary)
+        .isEqualTo(
+            List.of(
+                true,
+                "Main cause: slow worker, 25%. <b>.",
+                "Worker 237 (host), 5.0× slower",
+                "Worker 12 (host), lost at 30.00 s"));
+  }
 
-@Test
+  @Test
   void leadsFromASkippedStatementToItsCauseAndBackToTheRun() throws IOException {
     String longName = "load_" + "x".repeat(200);
     executeRun(
@@ -218,7 +225,7 @@ assertThat(summary).isEqualTo(List.of(true, "Main cause: slow worker, 25%. <b>."
 
     verifyPage("lost-worker", "was removed because");
     assertThat(browser.findElements(By.cssSelector(".timeline line"))).hasSize(1);
-waitForText("Main cause: ", "task threads", ", lost at ", "Remaining");
+    waitForText("Main cause: ", "task threads", ", lost at ", "Remaining");
     client.cancelRun(run.submissionId());
     ProcessCluster.sendSignal("TERM", worker.getHandle().pid());
     browser.findElement(By.linkText("Events")).click();
@@ -258,9 +265,9 @@ waitForText("Main cause: ", "task threads", ", lost at ", "Remaining");
     waitForText(history.getLast().name());
     assertThat(listRowKeys()).startsWith(history.getLast().queryId().value());
 
-findElement("input").sendKeys("PAGED_00");
-waitForText("contain “PAGED_00”", "This is the last page");
-assertThat(listRowKeys()).hasSize(10).contains(history.getLast().queryId().value());
+    findElement("input").sendKeys("PAGED_00");
+    waitForText("contain “PAGED_00”", "This is the last page");
+    assertThat(listRowKeys()).hasSize(10).contains(history.getLast().queryId().value());
   }
 
   @Test
@@ -319,7 +326,8 @@ assertThat(listRowKeys()).hasSize(10).contains(history.getLast().queryId().value
     try {
       browser.get(url + "/#queries/" + queryId);
       waitForText("Stages");
-      waitUntil("the skew is at least 10",
+      waitUntil(
+          "the skew is at least 10",
           () -> findElement(".graph").getText().matches("(?s).*skew \\d{2,}.*"));
     } finally {
       client.cancelQuery(queryId);
@@ -431,8 +439,11 @@ assertThat(listRowKeys()).hasSize(10).contains(history.getLast().queryId().value
         client.submitRun(TestRuns.createRequest("failover", "endless: " + TestData.ENDLESS_QUERY));
     ProcessCluster.sendSignal("STOP", processId);
     try {
-      waitUntil("a refresh times out", STALE_TIMEOUT_MILLIS, () -> getPageText().contains("not responding"));
-verifyPage("paused", "not responding", "is stale", "Running queries");
+      waitUntil(
+          "a refresh times out",
+          STALE_TIMEOUT_MILLIS,
+          () -> getPageText().contains("not responding"));
+      verifyPage("paused", "not responding", "is stale", "Running queries");
     } finally {
       ProcessCluster.sendSignal("CONT", processId);
     }

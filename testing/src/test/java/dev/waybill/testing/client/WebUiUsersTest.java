@@ -1,21 +1,18 @@
 package dev.waybill.testing.client;
 
-import dev.waybill.cli.cluster.ClusterConfig;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.cli.client.WaybillClient;
+import dev.waybill.cli.cluster.ClusterConfig;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
-import dev.waybill.testing.Polling;
-import dev.waybill.testing.ProcessCluster;
 import dev.waybill.testing.TestRuns;
-import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,20 +27,21 @@ class WebUiUsersTest extends BrowserFixture {
 
   private static final Set<Integer> USED_PORTS = new HashSet<>();
 
-@TempDir static Path directory;
+  @TempDir static Path directory;
   private static UiServer server;
   private static WaybillClient administrator;
 
   @BeforeAll
   static void startServer() {
-URI url = allocateUrl();
-server = new UiServer(directory, url, url);
+    URI url = allocateUrl();
+    server = new UiServer(directory, url, url);
     administrator = server.createClient(UiServer.SECRET);
-    
   }
 
   @AfterAll
-  static void stopServer() { if (server != null) { server.close();
+  static void stopServer() {
+    if (server != null) {
+      server.close();
     }
   }
 
@@ -67,7 +65,9 @@ server = new UiServer(directory, url, url);
   void listsAUsersRunAfterManyRunsOfOthers() {
     String token = addUser("rare");
     submitRun(token, "monthly", FAILING_STATEMENT);
-    IntStream.range(0, 205).parallel().forEach(index ->
+    IntStream.range(0, 205)
+        .parallel()
+        .forEach(index ->
             administrator.submitRun(TestRuns.createRequest("night" + index, FAILING_STATEMENT)));
 
     openPage(token, "runs", "Running queries");
@@ -97,9 +97,9 @@ server = new UiServer(directory, url, url);
     submitRun(UiServer.SECRET, "later", FAILING_STATEMENT);
 
     openPage(UiServer.SECRET, "runs/" + path, expectedText);
-refreshPage();
+    refreshPage();
 
-assertThat(getPageText()).contains(expectedText);
+    assertThat(getPageText()).contains(expectedText);
   }
 
   @Test
@@ -115,27 +115,27 @@ assertThat(getPageText()).contains(expectedText);
     assertThat(findElement("#notice").getText()).doesNotContain("/2096");
   }
 
-@Test
-void signsATokenOutOnAFormerLeader(@TempDir Path pairDirectory) {
-URI leaderUrl = allocateUrl();
-try (var former = new UiServer(pairDirectory, allocateUrl(), leaderUrl)) {
-String token = addUser(former.createClient(UiServer.SECRET), "traveler");
-openPage(former.url, token, "runs", "Running queries");
-former.endLeadership();
-try (var _ = new UiServer(pairDirectory, leaderUrl, leaderUrl)) {
-openPage(leaderUrl, token, "runs", "Running queries");
+  @Test
+  void signsATokenOutOnAFormerLeader(@TempDir Path pairDirectory) {
+    URI leaderUrl = allocateUrl();
+    try (var former = new UiServer(pairDirectory, allocateUrl(), leaderUrl)) {
+      String token = addUser(former.createClient(UiServer.SECRET), "traveler");
+      openPage(former.url, token, "runs", "Running queries");
+      former.endLeadership();
+      try (var _ = new UiServer(pairDirectory, leaderUrl, leaderUrl)) {
+        openPage(leaderUrl, token, "runs", "Running queries");
 
-browser.get(former.url.toString());
-assertThat(browser.getTitle()).isEqualTo("Waybill");
-waitForText("is a standby. The leader is " + leaderUrl);
-findElement("#sign-out").click();
-waitForText("Client secret");
+        browser.get(former.url.toString());
+        assertThat(browser.getTitle()).isEqualTo("Waybill");
+        waitForText("is a standby. The leader is " + leaderUrl);
+        findElement("#sign-out").click();
+        waitForText("Client secret");
 
-browser.get(leaderUrl.toString());
-waitForText("Client secret");
-}
-}
-}
+        browser.get(leaderUrl.toString());
+        waitForText("Client secret");
+      }
+    }
+  }
 
   /** A session that ends between the requests for the page and its modules has this effect. */
   @Test
@@ -169,8 +169,7 @@ waitForText("Client secret");
     browser.executeScript("sendDeletion()");
 
     waitForText("Client secret");
-    assertThat(browser.manage().getCookieNamed("waybill_session_" + server.url.getPort()))
-        .isNull();
+    assertThat(browser.manage().getCookieNamed("waybill_session_" + server.url.getPort())).isNull();
   }
 
   private static String addUser(String name) {
@@ -197,7 +196,7 @@ waitForText("Client secret");
     waitForText("Sign out", expectedText);
   }
 
-private static URI allocateUrl() {
-return URI.create("http://127.0.0.1:" + ClusterConfig.allocatePort(USED_PORTS));
-}
+  private static URI allocateUrl() {
+    return URI.create("http://127.0.0.1:" + ClusterConfig.allocatePort(USED_PORTS));
+  }
 }

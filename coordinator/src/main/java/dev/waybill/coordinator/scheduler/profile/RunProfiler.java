@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.scheduler.profile;
 
-import dev.waybill.protocol.worker.WorkerSession;
 import dev.waybill.common.id.SubmissionId;
 import dev.waybill.coordinator.profile.ProfileNumbers;
 import dev.waybill.coordinator.query.DiscardCause;
@@ -123,11 +122,11 @@ public final class RunProfiler implements WorkListener {
   /** Adds what happened since the previous heartbeat of {@code worker}, which it still holds. */
   public void onHeartbeat(WorkerState worker, Heartbeat heartbeat) {
     WorkerState source = workers.findWorker(heartbeat.getSlowestSourceId());
-if (source != null) {
-double seconds = heartbeat.getSlowestExcessMillis() / 1e3 * worker.entry.slotCount();
-recordersById.values().forEach(recorder -> recorder.addReaderSeconds(source, seconds));
-}
-Heartbeat previous = worker.getHeartbeat();
+    if (source != null) {
+      double seconds = heartbeat.getSlowestExcessMillis() / 1e3 * worker.entry.slotCount();
+      recordersById.values().forEach(recorder -> recorder.addReaderSeconds(source, seconds));
+    }
+    Heartbeat previous = worker.getHeartbeat();
     for (int index = 0; index < previous.getCpuMillisCount(); index++) {
       for (RunRecorder recorder : recordersById.values()) {
         recorder.addCpuMillis(index, heartbeat.getCpuMillis(index) - previous.getCpuMillis(index));

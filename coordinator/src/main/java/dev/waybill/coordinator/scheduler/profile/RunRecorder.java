@@ -178,11 +178,11 @@ final class RunRecorder {
   }
 
   void addReaderSeconds(WorkerState source, double seconds) {
-RunMeasurements.Worker.Builder totals = getRow(source).totals;
-totals.setReaderSeconds(totals.getReaderSeconds() + seconds);
-}
+    RunMeasurements.Worker.Builder totals = getRow(source).totals;
+    totals.setReaderSeconds(totals.getReaderSeconds() + seconds);
+  }
 
-void addDiscardedWork(DiscardCause cause, long micros) {
+  void addDiscardedWork(DiscardCause cause, long micros) {
     discardedMicros.merge(cause, micros, Long::sum);
   }
 

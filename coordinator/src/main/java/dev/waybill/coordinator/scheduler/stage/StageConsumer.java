@@ -40,7 +40,10 @@ public final class StageConsumer {
     this.query = query;
     this.plan = plan;
     this.stage = stage;
-    phase = query.getPlan().stages().getLast().stage().output() instanceof StageOutput.Cache ? StagePhase.FILL : findPhase(plan);
+    phase =
+        query.getPlan().stages().getLast().stage().output() instanceof StageOutput.Cache
+            ? StagePhase.FILL
+            : findPhase(plan);
     costs = summary.toBuilder().clearTail().setPhase(phase.ordinal());
     readsThroughCache =
         plan.stage().findNodes(Scan.class).stream()
@@ -58,11 +61,13 @@ public final class StageConsumer {
             stage.stage().findNodes(PlanNode.class).stream()
                 .map(node -> node.getClass().getSimpleName())
                 .toList())
-        .setPhase(findPhase(stage).ordinal()).setPlannedValueCount(stage.countInputValues())
-.setOutputPartitionCount(stage.stage().output().partitionCount());
+        .setPhase(findPhase(stage).ordinal())
+        .setPlannedValueCount(stage.countInputValues())
+        .setOutputPartitionCount(stage.stage().output().partitionCount());
   }
 
-  private static StagePhase findPhase(PlannedStage stage) { if (stage.readsBuckets()) {
+  private static StagePhase findPhase(PlannedStage stage) {
+    if (stage.readsBuckets()) {
       return StagePhase.BUCKET;
     }
     return stage.scanLayout() == null ? StagePhase.SHUFFLE : StagePhase.SCAN;

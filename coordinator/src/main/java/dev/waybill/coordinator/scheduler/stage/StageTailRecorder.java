@@ -23,7 +23,7 @@ final class StageTailRecorder {
   private final Map<Integer, Long> finishMillisByWorkerId = new HashMap<>();
   private final List<StageTail.Task> longestTasks = new ArrayList<>();
   private StageTail.@Nullable Task lastTask;
-private int slotCount;
+  private int slotCount;
 
   static StageTail.Task.Builder describeTask(
       Attempt attempt, TaskReport.Success counters, long endMillis) {
@@ -48,8 +48,8 @@ private int slotCount;
     cpuMicros.addValue(success.getCpuNanos() / 1000);
     inputBytes.addValue(StageCounters.getInputBytes(success));
     if (finishMillisByWorkerId.put(attempt.worker().getId(), endMillis) == null) {
-slotCount += attempt.worker().entry.slotCount();
-}
+      slotCount += attempt.worker().entry.slotCount();
+    }
     lastTask = describeTask(attempt, success, endMillis).build();
     if (longestTasks.size() < LONGEST_TASK_COUNT || micros > sumMicros(longestTasks.getLast())) {
       if (longestTasks.size() == LONGEST_TASK_COUNT) {
@@ -62,7 +62,8 @@ slotCount += attempt.worker().entry.slotCount();
 
   StageTail.Builder createTail() {
     return StageTail.newBuilder()
-        .setWorkerCount(finishMillisByWorkerId.size()).setSlotCount(slotCount)
+        .setWorkerCount(finishMillisByWorkerId.size())
+        .setSlotCount(slotCount)
         .addAllFinishMillis(ProfileNumbers.computeFinishMillis(finishMillisByWorkerId.values()))
         .setMedianMicros(elapsedMicros.estimateQuantile(0.5))
         .setP99Micros(elapsedMicros.estimateQuantile(0.99))
