@@ -24,6 +24,7 @@
     <module>shuffle</module>
     <module>coordinator</module>
     <module>server</module>
+    <module>connect</module>
     <module>worker</module>
     <module>cli</module>
     <module>benchmark</module>

@@ -12,7 +12,8 @@
   <dependencies>
     <dependency>
       <groupId>dev.waybill</groupId>
-      <artifactId>waybill-server</artifactId>
+      <artifactId>waybill-connect</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.waybill</groupId>

@@ -105,9 +105,6 @@ public interface QueryService extends StatementService {
    */
   Optional<TableMetadata> loadCreatedTable(String name);
 
-  /** Unlike {@link #loadCreatedTable}, also describes a table that other engines cannot read. */
-  Optional<TablePartitioning> findPartitioning(String name);
-
   /** Also works on a standby. */
   ClusterStatus getClusterStatus();
 

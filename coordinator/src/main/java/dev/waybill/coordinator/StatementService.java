@@ -9,6 +9,7 @@ import dev.waybill.coordinator.query.TableInfo;
 import dev.waybill.sql.frontend.StatementDescription;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** The part of {@link QueryService} that runs single statements. Every call can be repeated. */
 public interface StatementService {
@@ -35,6 +36,9 @@ public interface StatementService {
 
   /** Returns the result columns and parameters of a statement whose parameters are unbound. */
   StatementDescription describeStatement(QueryRequest request);
+
+  /** Describes a table of the built-in catalog, also one that other engines cannot read. */
+  Optional<TablePartitioning> findPartitioning(String name);
 
   /** Returns the source tables, created tables and views, sorted by name. */
   List<TableInfo> listTables();

@@ -39,6 +39,7 @@ class ArchitectureTest {
           shuffle,     common metadata
           coordinator, common plan function storage metadata protocol sql
           server,      common plan function storage sql coordinator
+          connect,     common plan function storage sql coordinator server
           worker,      common plan storage metadata protocol execution shuffle
           """)
   void dependsOnlyOnLowerModules(String module, String allowedModules) {

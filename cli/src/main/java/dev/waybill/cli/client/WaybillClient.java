@@ -11,6 +11,7 @@ import dev.waybill.common.id.RunId;
 import dev.waybill.common.id.SubmissionId;
 import dev.waybill.common.type.Field;
 import dev.waybill.coordinator.StatementService;
+import dev.waybill.coordinator.TablePartitioning;
 import dev.waybill.coordinator.access.Rights;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.query.QueryInfo;
@@ -225,6 +226,19 @@ public final class WaybillClient implements StatementService {
   @Override
   public List<TableInfo> listTables() {
     return List.of(exchangeJson("GET", "/v1/tables", null, TableInfo[].class));
+  }
+
+  @Override
+  public Optional<TablePartitioning> findPartitioning(String name) {
+    String path = "/v1/partitioning?table=" + URLEncoder.encode(name, StandardCharsets.UTF_8);
+    try {
+      return Optional.of(exchangeJson("GET", path, null, TablePartitioning.class));
+    } catch (WaybillException e) {
+      if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   /** Returns the permanent tables that statements have created in the cluster's store. */

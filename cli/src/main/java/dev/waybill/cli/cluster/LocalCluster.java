@@ -245,6 +245,7 @@ public final class LocalCluster {
               status.isPresent(),
               getUrl(ports).toString(),
               ports.controlPort(),
+              ports.flightPort(),
               ports.flightPort()));
     }
     List<LocalClusterStatus.Worker> workers = new ArrayList<>();

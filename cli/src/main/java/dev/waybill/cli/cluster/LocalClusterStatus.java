@@ -15,7 +15,8 @@ public record LocalClusterStatus(
       boolean isReady,
       String url,
       int controlPort,
-      int flightPort) {}
+      int flightPort,
+      int sparkConnectPort) {}
 
   /** One worker. Its id, incarnation and status are null unless the leader knows this process. */
   public record Worker(

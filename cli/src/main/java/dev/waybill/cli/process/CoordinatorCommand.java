@@ -13,10 +13,12 @@ import dev.waybill.cli.support.UsageException;
 import dev.waybill.common.environment.EnvironmentFingerprint;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.connect.ConnectMethods;
 import dev.waybill.coordinator.CoordinatorConfig;
 import dev.waybill.coordinator.CoordinatorServer;
 import dev.waybill.coordinator.TakeoverCheck;
 import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
+import dev.waybill.server.ClientGateway;
 import dev.waybill.server.ClientSecret;
 import dev.waybill.server.ListenerConfig;
 import dev.waybill.server.TableAccessPolicy;
@@ -104,7 +106,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Option(
       names = "--flight-port",
       paramLabel = "PORT",
-      description = "Arrow Flight SQL; 0 disables it (default: ${DEFAULT-VALUE})")
+      description =
+          "Arrow Flight SQL and Spark Connect; 0 disables both (default: ${DEFAULT-VALUE})")
   int flightPort = 8472;
 
   @Option(
@@ -209,12 +212,14 @@ public final class CoordinatorCommand implements Callable<Integer> {
     try (var _ =
             flightPort == 0
                 ? null
-                : FlightSqlServer.start(
+                : startGrpcServer(
                     new ListenerConfig(
                         new InetSocketAddress(options.bindHost, flightPort), secret, tls),
-                    coordinator.getQueryService(),
-                    (url, credential) ->
-                        new WaybillClient(peerConnection.withTarget(url, credential)));
+                    new ClientGateway(
+                        coordinator.getQueryService(),
+                        secret,
+                        (url, credential) ->
+                            new WaybillClient(peerConnection.withTarget(url, credential))));
         var _ =
             HttpApiServer.start(
                 new ListenerConfig(new InetSocketAddress(options.bindHost, httpPort), secret, tls),
@@ -225,6 +230,11 @@ public final class CoordinatorCommand implements Callable<Integer> {
           .info("Listening at {}, and for workers on port {}", clientUrl, controlPort);
       throw refusal.join();
     }
+  }
+
+  private static FlightSqlServer startGrpcServer(ListenerConfig config, ClientGateway gateway) {
+    return FlightSqlServer.start(
+        config, gateway, server -> ConnectMethods.register(server, gateway));
   }
 
   private Optional<StoreMountRecord> findMountRecord() {

@@ -57,7 +57,7 @@ public final class SparkTypes {
     return formatType(type, UnaryOperator.identity());
   }
 
-  static String formatType(Type type, UnaryOperator<String> fieldNameFormatter) {
+  public static String formatType(Type type, UnaryOperator<String> fieldNameFormatter) {
     IntStream childIndexes = IntStream.range(0, type.getChildTypes().size());
     return switch (type.kind()) {
       case BOOLEAN, TINYINT, SMALLINT, BIGINT, DOUBLE, DATE, INTERVAL, TIMESTAMP_NS ->

@@ -7,6 +7,7 @@ import dev.waybill.common.type.ParameterValue;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Values;
 import dev.waybill.function.kernel.ValueFormatter;
+import dev.waybill.server.arrow.ArrowTypes;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;

@@ -1,8 +1,6 @@
 package dev.waybill.server.flight;
 
-import dev.waybill.coordinator.StatementService;
-import dev.waybill.storage.store.ObjectStore;
-import java.util.function.Function;
+import dev.waybill.server.ClientGateway;
 import org.apache.arrow.flight.Action;
 import org.apache.arrow.flight.ActionType;
 import org.apache.arrow.flight.FlightDescriptor;
@@ -15,24 +13,14 @@ import org.apache.arrow.flight.PutResult;
 import org.apache.arrow.flight.Result;
 import org.apache.arrow.flight.SchemaResult;
 import org.apache.arrow.flight.Ticket;
-import org.apache.arrow.memory.BufferAllocator;
 
 /** Passes each call to a {@link StatementProducer} that acts as the authenticated caller. */
 final class CallerProducer extends NoOpFlightProducer {
-  private final Function<String, StatementService> serviceOfCredential;
-  private final ObjectStore store;
-  private final BufferAllocator allocator;
-  private final StreamMemoryLimiter memoryLimiter =
-      new StreamMemoryLimiter(Runtime.getRuntime().maxMemory() / 3);
+  private final ClientGateway gateway;
 
   /** The peer identity of a call is its credential. */
-  CallerProducer(
-      Function<String, StatementService> serviceOfCredential,
-      ObjectStore store,
-      BufferAllocator allocator) {
-    this.serviceOfCredential = serviceOfCredential;
-    this.store = store;
-    this.allocator = allocator;
+  CallerProducer(ClientGateway gateway) {
+    this.gateway = gateway;
   }
 
   @Override
@@ -73,6 +61,9 @@ final class CallerProducer extends NoOpFlightProducer {
 
   private StatementProducer createProducer(CallContext context) {
     return new StatementProducer(
-        serviceOfCredential.apply(context.peerIdentity()), store, allocator, memoryLimiter);
+        gateway.openService(context.peerIdentity()),
+        gateway.getStore(),
+        gateway.getAllocator(),
+        gateway.getMemoryLimiter());
   }
 }

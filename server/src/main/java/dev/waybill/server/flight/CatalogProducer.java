@@ -11,6 +11,7 @@ import dev.waybill.coordinator.StatementService;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.TableInfo;
 import dev.waybill.server.api.TableQueries;
+import dev.waybill.server.arrow.ArrowTypes;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -1,33 +1,25 @@
 package dev.waybill.server.flight;
 
 import dev.waybill.common.error.WaybillException;
-import dev.waybill.coordinator.QueryService;
-import dev.waybill.coordinator.StatementService;
 import dev.waybill.server.Authenticator;
+import dev.waybill.server.ClientGateway;
 import dev.waybill.server.ListenerConfig;
 import dev.waybill.server.TlsFiles;
+import io.grpc.ServerBuilder;
 import java.io.IOException;
-import java.net.URI;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.apache.arrow.flight.CallHeaders;
 import org.apache.arrow.flight.FlightServer;
 import org.apache.arrow.flight.Location;
 import org.apache.arrow.flight.auth2.Auth2Constants;
 import org.apache.arrow.flight.auth2.CallHeaderAuthenticator.AuthResult;
-import org.apache.arrow.memory.RootAllocator;
 
 /** The Arrow Flight SQL port of a coordinator. */
 public final class FlightSqlServer implements AutoCloseable {
   private static final int MAX_REQUEST_BYTES = 16 << 20;
   private static final int SEND_BUFFER_BYTES = 2 << 20;
-  static final long MAX_ARROW_BYTES = 256 << 20;
 
   private final FlightServer server;
-
-  /** Connects a standby to the leader at {@code url}, with the credential of a client. */
-  public interface LeaderConnector {
-    StatementService connect(URI url, String credential);
-  }
 
   /** A client that authenticates with a password expects a bearer token in the response. */
   private record Authentication(String credential) implements AuthResult {
@@ -47,24 +39,22 @@ public final class FlightSqlServer implements AutoCloseable {
     this.server = server;
   }
 
+  /** {@code otherServices} adds the other gRPC services of the port. */
   public static FlightSqlServer start(
-      ListenerConfig config, QueryService service, LeaderConnector connector) {
-    var allocator = new RootAllocator(MAX_ARROW_BYTES);
+      ListenerConfig config, ClientGateway gateway, Consumer<ServerBuilder<?>> otherServices) {
     String host = config.address().getHostString();
     int port = config.address().getPort();
     TlsFiles tls = config.tls();
-    var authenticator = new Authenticator(config.secret(), service.getAccess().getUsers());
-    Function<String, StatementService> serviceOfCredential =
-        credential -> new FailoverService(service, authenticator, connector, credential);
     try {
       FlightServer.Builder builder =
           FlightServer.builder(
-                  allocator,
+                  gateway.getAllocator(),
                   tls == null
                       ? Location.forGrpcInsecure(host, port)
                       : Location.forGrpcTls(host, port),
-                  new CallerProducer(serviceOfCredential, service.getStore(), allocator))
-              .headerAuthenticator(headers -> authenticateCall(serviceOfCredential, headers))
+                  new CallerProducer(gateway))
+              .transportHint("grpc.builderConsumer", otherServices)
+              .headerAuthenticator(headers -> authenticateCall(gateway, headers))
               .maxInboundMessageSize(MAX_REQUEST_BYTES)
               .backpressureThreshold(SEND_BUFFER_BYTES);
       if (tls != null) {
@@ -81,14 +71,13 @@ public final class FlightSqlServer implements AutoCloseable {
     server.shutdown();
   }
 
-  private static AuthResult authenticateCall(
-      Function<String, StatementService> serviceOfCredential, CallHeaders headers) {
+  private static AuthResult authenticateCall(ClientGateway gateway, CallHeaders headers) {
     String header = headers.get(Auth2Constants.AUTHORIZATION_HEADER);
     String credential =
         Authenticator.parseBearerToken(header)
             .or(() -> Authenticator.parseBasicPassword(header))
             .orElse("");
-    var _ = FlightErrors.translateFailure(serviceOfCredential.apply(credential)::getPrincipal);
+    var _ = FlightErrors.translateFailure(gateway.openService(credential)::getPrincipal);
     return new Authentication(credential);
   }
 }

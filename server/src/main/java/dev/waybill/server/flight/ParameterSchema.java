@@ -4,6 +4,7 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.ParameterValue;
 import dev.waybill.common.type.Type;
+import dev.waybill.server.arrow.ArrowTypes;
 import dev.waybill.sql.frontend.StatementDescription;
 import java.math.BigDecimal;
 import java.util.Map;

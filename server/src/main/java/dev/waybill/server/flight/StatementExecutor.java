@@ -1,6 +1,5 @@
 package dev.waybill.server.flight;
 
-import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
@@ -12,13 +11,15 @@ import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.QueryResult;
 import dev.waybill.coordinator.query.ResultFile;
 import dev.waybill.server.SavedResults;
+import dev.waybill.server.arrow.ArrowBatchWriter;
+import dev.waybill.server.arrow.ArrowTypes;
+import dev.waybill.server.arrow.StreamMemoryLimiter;
 import dev.waybill.storage.scan.ParquetFiles;
 import dev.waybill.storage.store.ObjectStore;
 import io.grpc.Context;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.locks.LockSupport;
 import org.apache.arrow.flight.FlightProducer.ServerStreamListener;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -26,8 +27,6 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 /** Runs statements and streams their saved results on the thread of a Flight call. */
 final class StatementExecutor {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-  private static final Duration BACKPRESSURE_DELAY = Duration.ofNanos(200_000);
-  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(10);
 
   private final StatementService service;
   private final ObjectStore store;
@@ -106,7 +105,7 @@ final class StatementExecutor {
             for (int startRow = 0; startRow < batch.rowCount(); startRow += root.getRowCount()) {
               if (!listener.isReady()) {
                 root.clear();
-                vectorMemory.runReleased(() -> waitUntilWritable(listener));
+                vectorMemory.waitUntilWritable(listener::isReady);
                 ArrowBatchWriter.allocateVectors(root);
               }
               writer.writeRows(batch, startRow);
@@ -115,17 +114,6 @@ final class StatementExecutor {
           });
     } finally {
       root.clear();
-    }
-  }
-
-  private static void waitUntilWritable(ServerStreamListener listener) {
-    long startNanos = System.nanoTime();
-    while (!listener.isReady()) {
-      if (Context.current().isCancelled()
-          || System.nanoTime() - startNanos > STALL_TIMEOUT.toNanos()) {
-        throw new WaybillException(ErrorCode.CANCELED, "The client stopped reading the result");
-      }
-      LockSupport.parkNanos(BACKPRESSURE_DELAY.toNanos());
     }
   }
 }

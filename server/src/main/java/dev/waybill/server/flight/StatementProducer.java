@@ -17,6 +17,8 @@ import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.QueryResult;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.server.api.ApiJson;
+import dev.waybill.server.arrow.ArrowTypes;
+import dev.waybill.server.arrow.StreamMemoryLimiter;
 import dev.waybill.sql.frontend.StatementDescription;
 import dev.waybill.storage.store.ObjectStore;
 import java.util.List;

@@ -17,9 +17,18 @@ public sealed interface AnalyzedStatement {
    * @param root a logical plan without correlation, whose outputs correspond to {@code fields}
    * @param fields the result columns, whose names are unique without regard to letter case
    * @param tables the snapshot of each scanned table, by {@code Scan.tableName()}
+   * @param writtenNames the names of {@code fields} without the suffixes that make them unique
    */
-  record Query(PlanNode root, List<Field> fields, Map<String, TableSnapshot> tables)
-      implements AnalyzedStatement {}
+  record Query(
+      PlanNode root,
+      List<Field> fields,
+      Map<String, TableSnapshot> tables,
+      List<String> writtenNames)
+      implements AnalyzedStatement {
+    public Query(PlanNode root, List<Field> fields, Map<String, TableSnapshot> tables) {
+      this(root, fields, tables, fields.stream().map(Field::name).toList());
+    }
+  }
 
   /** {@code EXPLAIN [ANALYZE] query}. */
   record Explain(Query query, boolean isAnalyze) implements AnalyzedStatement {}

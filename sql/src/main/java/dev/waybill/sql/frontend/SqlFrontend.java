@@ -40,8 +40,9 @@ public final class SqlFrontend {
   public static StatementDescription describeStatement(String sql, AnalysisContext context) {
     StatementContext statement = StatementParser.parseStatement(sql, context.dialect());
     var parameters = new StatementParameters(statement, null);
+    AnalyzedStatement analyzed = bindStatement(statement, context, parameters);
     List<Field> resultFields =
-        switch (bindStatement(statement, context, parameters)) {
+        switch (analyzed) {
           case AnalyzedStatement.Query query -> query.fields();
           case AnalyzedStatement.ShowTables show -> show.query().fields();
           case AnalyzedStatement.Describe describe -> describe.query().fields();
@@ -51,6 +52,9 @@ public final class SqlFrontend {
         };
     return new StatementDescription(
         resultFields,
+        analyzed instanceof AnalyzedStatement.Query query
+            ? query.writtenNames()
+            : resultFields.stream().map(Field::name).toList(),
         parameters.getFields(),
         parameters.getExactNames(),
         parameters.getComparedNames());

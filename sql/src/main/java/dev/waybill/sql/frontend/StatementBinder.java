@@ -170,6 +170,6 @@ final class StatementBinder {
   }
 
   private static Query createQuery(RootQueryBinder.BoundQuery query) {
-    return new Query(query.root(), query.fields(), query.tables());
+    return new Query(query.root(), query.fields(), query.tables(), query.writtenNames());
   }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
  *
  * @param resultFields empty for a statement that returns no rows. The type of arithmetic on a
  *     parameter can be wider at execution, because it depends on the value
+ * @param writtenNames the names of {@code resultFields} without the suffixes that make them unique
  * @param parameters ordered by number or else by first occurrence, each with the type that its
  *     context implies, or VARCHAR
  * @param exactParameterNames the parameters whose value is converted to exactly that type, by a
@@ -19,6 +20,7 @@ import java.util.Set;
  */
 public record StatementDescription(
     List<Field> resultFields,
+    List<String> writtenNames,
     List<Field> parameters,
     Set<String> exactParameterNames,
     Set<String> comparedParameterNames) {}

@@ -9,6 +9,7 @@ import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Project;
 import dev.waybill.sql.frontend.algebra.ColumnFactory;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
@@ -210,7 +211,7 @@ final class BindingState {
   PlanNode checkDepth(PlanNode plan) {
     SqlLimits.checkLimit(
         "number of nested joins, subqueries and other operators",
-        computeDepth(plan),
+        Math.ceilDiv(computeDepth(plan), SqlLimits.PROJECTIONS_PER_LEVEL),
         SqlLimits.MAX_PLAN_DEPTH);
     return plan;
   }
@@ -218,9 +219,10 @@ final class BindingState {
   private int computeDepth(PlanNode node) {
     Integer depth = depthByNode.get(node);
     if (depth == null) {
-      depth = 1;
+      int ownDepth = node instanceof Project ? 1 : SqlLimits.PROJECTIONS_PER_LEVEL;
+      depth = ownDepth;
       for (PlanNode input : node.inputs()) {
-        depth = Math.max(depth, computeDepth(input) + 1);
+        depth = Math.max(depth, computeDepth(input) + ownDepth);
       }
       depthByNode.put(node, depth);
     }

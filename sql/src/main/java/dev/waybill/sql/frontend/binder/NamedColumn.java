@@ -94,6 +94,11 @@ record NamedColumn(
         && matchesQualifier(parts.subList(0, parts.size() - 1));
   }
 
+  /** Returns the name without the suffix that has made it unique. */
+  String getWrittenName() {
+    return duplication == Duplication.SUFFIXED ? name.replaceFirst("_\\d+$", "") : name;
+  }
+
   String getQualifiedName() {
     String declaredName = AddedColumns.getDeclaredName(name);
     return qualifier.isEmpty() ? declaredName : qualifier + "." + declaredName;

@@ -92,11 +92,17 @@ final class QueryBinder {
   Relation bindCommonTable(CommonTableContext definition, NameContext reference) {
     Relation result;
     if (activeCommonTables.add(definition)) {
+      SqlLimits.checkLimit(
+          "nesting depth of common table expressions",
+          activeCommonTables.size(),
+          SqlLimits.MAX_COMMON_TABLE_DEPTH);
       Scope scope = Objects.requireNonNull(commonTableScopes.get(definition));
+      queryDepth--;
       result =
           RecursionBinder.isRecursive(definition)
               ? bindNested(() -> recursions.bindDefinition(definition, scope))
               : bindQuery(definition.query(), scope);
+      queryDepth++;
       activeCommonTables.remove(definition);
     } else {
       result = recursions.bindSelfReference(definition, reference);

@@ -34,7 +34,16 @@ public final class RootQueryBinder {
       PlanNode root,
       List<Field> fields,
       Map<String, TableSnapshot> tables,
-      List<PaddedColumn> paddedColumns) {}
+      List<PaddedColumn> paddedColumns,
+      List<String> writtenNames) {
+    BoundQuery(
+        PlanNode root,
+        List<Field> fields,
+        Map<String, TableSnapshot> tables,
+        List<PaddedColumn> paddedColumns) {
+      this(root, fields, tables, paddedColumns, fields.stream().map(Field::name).toList());
+    }
+  }
 
   public RootQueryBinder(
       TableCatalog tables,
@@ -160,6 +169,10 @@ public final class RootQueryBinder {
           .ifPresent(paddedColumns::add);
     }
     return new BoundQuery(
-        resolvedRoot, fields, state.getScannedTables(), List.copyOf(paddedColumns));
+        resolvedRoot,
+        fields,
+        state.getScannedTables(),
+        List.copyOf(paddedColumns),
+        relation.columns().stream().map(NamedColumn::getWrittenName).toList());
   }
 }

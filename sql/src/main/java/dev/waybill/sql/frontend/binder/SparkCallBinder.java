@@ -30,7 +30,7 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
    * The functions whose first of three arguments is a unit without quotes, with their canonical
    * names.
    */
-  private static final Map<String, String> UNIT_FUNCTIONS =
+  static final Map<String, String> UNIT_FUNCTIONS =
       Map.of(
           "timestampadd",
           "timestampadd",

@@ -1,8 +1,10 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.common.type.Type;
 import dev.waybill.function.spark.SparkText;
 import dev.waybill.function.spark.SparkTypes;
 import dev.waybill.sql.frontend.parser.SqlParser;
+import dev.waybill.sql.frontend.parser.SqlParser.ArgumentContext;
 import dev.waybill.sql.frontend.parser.SqlParser.BetweenContext;
 import dev.waybill.sql.frontend.parser.SqlParser.BinaryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.BooleanLiteralContext;
@@ -35,8 +37,8 @@ import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /**
@@ -44,9 +46,7 @@ import org.antlr.v4.runtime.ParserRuleContext;
  * names; any other expression is named by its text.
  */
 final class SparkColumnNaming {
-  private static final Pattern UPPER_CASE_FUNCTION =
-      Pattern.compile(
-          "a?(sin|cos|tan)h?|atan2|cbrt|ceil|cot|csc|degrees|e|exp|expm1|floor|hypot|log(10|1p|2)|pi|power|radians|rlike|sec|signum|sqrt");
+  private static final String LAMBDA_PARAMETER = "namedlambdavariable()";
 
   private SparkColumnNaming() {}
 
@@ -61,8 +61,13 @@ final class SparkColumnNaming {
             : node);
   }
 
-  private static String formatExpression(ParserRuleContext expression) {
+  static String formatExpression(ParserRuleContext expression) {
     return switch (Syntax.unwrapExpression(expression)) {
+      case ColumnReferenceContext reference when Syntax.isLambdaParameter(reference) ->
+          Stream.concat(
+                  Stream.of(LAMBDA_PARAMETER),
+                  Syntax.getNameParts(reference.name()).stream().skip(1))
+              .collect(Collectors.joining("."));
       case ColumnReferenceContext reference ->
           Syntax.getNameParts(reference.name())
               .getLast()
@@ -154,18 +159,17 @@ final class SparkColumnNaming {
             argument ->
                 argument.getChild(0) instanceof ExpressionContext value
                     ? formatExpression(value)
-                    : formatSource(argument));
-    String text = (call.DISTINCT() == null ? "" : "DISTINCT ") + String.join(", ", arguments);
-    return switch (name) {
-      case "count" -> "count(" + (arguments.isEmpty() ? "1" : text) + ")";
-      case "if" -> "(IF(" + text + "))";
-      case "round", "bround" -> name + "(" + text + (arguments.size() == 1 ? ", 0)" : ")");
-      default ->
-          (UPPER_CASE_FUNCTION.matcher(name).matches() ? toUpperCase(name) : name)
-              + "("
-              + text
-              + ")";
-    };
+                    : argument.lambdaParameters() == null
+                        ? formatSource(argument)
+                        : formatLambda(argument));
+    return SparkCallNaming.formatCall(name, call.DISTINCT() != null, arguments);
+  }
+
+  private static String formatLambda(ArgumentContext lambda) {
+    return "lambdafunction(%s%s)"
+        .formatted(
+            formatExpression(lambda.expression()),
+            (", " + LAMBDA_PARAMETER).repeat(lambda.lambdaParameters().identifier().size()));
   }
 
   private static String formatCase(CaseContext syntax) {
@@ -187,11 +191,15 @@ final class SparkColumnNaming {
   }
 
   private static String formatCast(String keyword, ParserRuleContext value, DataTypeContext type) {
-    return "%s(%s AS %s)"
-        .formatted(
-            toUpperCase(keyword),
-            formatExpression(value),
-            toUpperCase(SparkTypes.formatType(SparkTypeNames.resolveDataType(type))));
+    return formatCast(keyword, formatExpression(value), SparkTypeNames.resolveDataType(type));
+  }
+
+  /** A cast to a nested type does not appear in the name. */
+  static String formatCast(String keyword, String value, Type type) {
+    return type.isNested()
+        ? value
+        : "%s(%s AS %s)"
+            .formatted(toUpperCase(keyword), value, toUpperCase(SparkTypes.formatType(type)));
   }
 
   private static String formatOperation(

@@ -34,8 +34,14 @@ public final class SqlLimits {
   /** The columns of all operators, after views and common table expressions are expanded. */
   public static final int MAX_PLAN_COLUMN_COUNT = 200_000;
 
-  /** The nesting of queries, after views and common table expressions are expanded. */
+  /** The nesting of queries after views are expanded, without common table expressions. */
   public static final int MAX_QUERY_DEPTH = 100;
+
+  /** The length of a chain of common table expressions, each of which reads its predecessor. */
+  public static final int MAX_COMMON_TABLE_DEPTH = 2000;
+
+  /** This many projections count as one level of {@link #MAX_PLAN_DEPTH}. */
+  public static final int PROJECTIONS_PER_LEVEL = 4;
 
   /** The operators between the root of the logical plan and a leaf. */
   public static final int MAX_PLAN_DEPTH = 500;

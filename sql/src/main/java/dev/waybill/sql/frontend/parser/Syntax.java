@@ -3,6 +3,7 @@ package dev.waybill.sql.frontend.parser;
 import dev.waybill.sql.frontend.parser.SqlParser.ArgumentContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ArgumentsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnNamesContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CommentContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
@@ -16,8 +17,10 @@ import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.misc.Interval;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +154,18 @@ public final class Syntax {
 
   public static List<ArgumentContext> getArguments(@Nullable ArgumentsContext arguments) {
     return arguments == null ? List.of() : arguments.argument();
+  }
+
+  /** Returns whether an enclosing lambda declares the first part of {@code reference}. */
+  public static boolean isLambdaParameter(ColumnReferenceContext reference) {
+    String name = getIdentifier(reference.name().identifier());
+    return Stream.iterate(reference.getParent(), Objects::nonNull, ParserRuleContext::getParent)
+        .anyMatch(node ->
+            node instanceof ArgumentContext argument
+                && argument.lambdaParameters() != null
+                && argument.lambdaParameters().identifier().stream()
+                    .map(Syntax::getIdentifier)
+                    .anyMatch(name::equalsIgnoreCase));
   }
 
   /** Returns whether the function {@code name} takes a lambda. */

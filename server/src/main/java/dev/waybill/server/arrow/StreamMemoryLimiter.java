@@ -1,12 +1,18 @@
-package dev.waybill.server.flight;
+package dev.waybill.server.arrow;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.storage.parquet.ParquetFile;
 import dev.waybill.storage.store.ObjectStore;
+import io.grpc.Context;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.parquet.format.RowGroup;
 
@@ -14,7 +20,11 @@ import org.apache.parquet.format.RowGroup;
  * Delays result streams so that their decoded pages and batches fit in the coordinator's heap, and
  * their vectors in the Arrow allocator.
  */
-final class StreamMemoryLimiter {
+public final class StreamMemoryLimiter {
+  public static final long MAX_ARROW_BYTES = 256 << 20;
+
+  private static final Duration BACKPRESSURE_DELAY = Duration.ofNanos(200_000);
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(10);
   private static final int BYTES_PER_PERMIT = 64 << 10;
   private static final long TYPICAL_PAGE_BYTES = 1 << 20;
 
@@ -25,8 +35,7 @@ final class StreamMemoryLimiter {
   private static final int COPY_COUNT = 3;
 
   /** The rest of the allocator serves requests and metadata. */
-  private static final int ARROW_PERMIT_COUNT =
-      (int) (FlightSqlServer.MAX_ARROW_BYTES * 4 / 5 / BYTES_PER_PERMIT);
+  private static final int ARROW_PERMIT_COUNT = (int) (MAX_ARROW_BYTES * 4 / 5 / BYTES_PER_PERMIT);
 
   /** A vector grows by doubling, and each allocation is rounded up to a power of two. */
   private static final int ARROW_GROWTH_FACTOR = 4;
@@ -42,7 +51,7 @@ final class StreamMemoryLimiter {
   private final int maxFilePermitCount;
 
   /** A stream's {@code permitCount} permits of {@code semaphore}. */
-  record Reservation(Semaphore semaphore, int permitCount) {
+  public record Reservation(Semaphore semaphore, int permitCount) {
     private void runAcquired(Runnable action) {
       semaphore.acquireUninterruptibly(permitCount);
       try {
@@ -52,18 +61,25 @@ final class StreamMemoryLimiter {
       }
     }
 
-    /** Makes the acquired permits available to other streams during {@code action}. */
-    void runReleased(Runnable action) {
+    /** Waits for the client of the current gRPC call. Meanwhile other streams have the permits. */
+    public void waitUntilWritable(BooleanSupplier isWritable) {
       semaphore.release(permitCount);
       try {
-        action.run();
+        long startNanos = System.nanoTime();
+        while (!isWritable.getAsBoolean()) {
+          if (Context.current().isCancelled()
+              || System.nanoTime() - startNanos > STALL_TIMEOUT.toNanos()) {
+            throw new WaybillException(ErrorCode.CANCELED, "The client stopped reading the result");
+          }
+          LockSupport.parkNanos(BACKPRESSURE_DELAY.toNanos());
+        }
       } finally {
         semaphore.acquireUninterruptibly(permitCount);
       }
     }
   }
 
-  StreamMemoryLimiter(long limitBytes) {
+  public StreamMemoryLimiter(long limitBytes) {
     int maxPermitCount = Math.toIntExact(limitBytes / BYTES_PER_PERMIT);
     heapPermits = new Semaphore(maxPermitCount);
     userPermitCount = maxPermitCount * 7 / 8;
@@ -75,7 +91,8 @@ final class StreamMemoryLimiter {
    * reservation for its vectors. The heap's limit also bounds the send buffers. One file takes at
    * most 3/4 of it and one user 7/8, which leaves memory for small results.
    */
-  void runWithMemory(Principal user, ObjectStore store, String key, Consumer<Reservation> reader) {
+  public void runWithMemory(
+      Principal user, ObjectStore store, String key, Consumer<Reservation> reader) {
     long batchBytes = 0;
     long messageBytes = 0;
     try (ParquetFile file = ParquetFile.open(store, key)) {

@@ -1,4 +1,4 @@
-package dev.waybill.server.flight;
+package dev.waybill.server.arrow;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -24,25 +24,28 @@ import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseVariableWidthVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.BitVectorHelper;
+import org.apache.arrow.vector.DurationVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.IntervalMonthDayNanoVector;
+import org.apache.arrow.vector.IntervalYearVector;
+import org.apache.arrow.vector.NullVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.complex.ListVector;
 import org.apache.arrow.vector.complex.StructVector;
 
 /** Copies batches into the reused Arrow vectors of {@code root}, which has {@code fields}. */
-record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
+public record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
   /** Keeps a message below the default limits of gRPC clients, unless one row is larger. */
-  static final int MAX_MESSAGE_BYTES = 2 << 20;
+  public static final int MAX_MESSAGE_BYTES = 2 << 20;
 
   private static final int MAX_FIXED_VALUE_BYTES = 16;
 
-  ArrowBatchWriter {
+  public ArrowBatchWriter {
     allocateVectors(root);
   }
 
   /** Prepares a new or cleared {@code root} for {@link #writeRows}. */
-  static void allocateVectors(VectorSchemaRoot root) {
+  public static void allocateVectors(VectorSchemaRoot root) {
     // The vectors grow to the size of a message, which has few rows if the result is wide.
     root.getFieldVectors().forEach(vector -> vector.setInitialCapacity(1));
     root.allocateNew();
@@ -51,22 +54,39 @@ record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
   /**
    * Replaces the rows of {@code root} with as many rows from {@code startRow} as fit in a message.
    */
-  void writeRows(Batch batch, int startRow) {
+  public void writeRows(Batch batch, int startRow) {
+    root.getFieldVectors().forEach(FieldVector::reset);
+    root.setRowCount(0);
+    var _ = appendRows(batch, startRow, 0, MAX_MESSAGE_BYTES);
+  }
+
+  /**
+   * Appends as many rows from {@code startRow} as fit in a message that has {@code usedBytes} of
+   * {@code maxBytes}, and at least one to an empty message. Returns the estimated size of the
+   * message.
+   */
+  public long appendRows(Batch batch, int startRow, long usedBytes, long maxBytes) {
+    int targetRow = root.getRowCount();
     int rowCount = batch.rowCount() - startRow;
-    while (rowCount > 1 && estimateBytes(batch, startRow, rowCount) > MAX_MESSAGE_BYTES) {
+    long messageBytes = usedBytes + estimateBytes(batch, startRow, rowCount);
+    if (targetRow > 0 && messageBytes > maxBytes) {
+      return usedBytes;
+    }
+    while (rowCount > 1 && messageBytes > maxBytes) {
       rowCount /= 2;
+      messageBytes = estimateBytes(batch, startRow, rowCount);
     }
     for (int columnIndex = 0; columnIndex < fields.size(); columnIndex++) {
-      root.getVector(columnIndex).reset();
       copyValues(
           fields.get(columnIndex).type(),
           batch.getColumn(columnIndex),
           startRow,
           rowCount,
           root.getVector(columnIndex),
-          0);
+          targetRow);
     }
-    root.setRowCount(rowCount);
+    root.setRowCount(targetRow + rowCount);
+    return messageBytes;
   }
 
   /** Copies rows to {@code target} from {@code targetRow} on. */
@@ -82,7 +102,7 @@ record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
       }
     } else if (source instanceof StringVector strings) {
       copyStrings(strings, startRow, rowCount, (BaseVariableWidthVector) target, targetRow);
-    } else {
+    } else if (!(target instanceof NullVector)) {
       while (target.getValueCapacity() < targetRow + rowCount) {
         target.reAlloc();
       }
@@ -147,6 +167,17 @@ record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
       }
     }
     return byteCount;
+  }
+
+  private static void setInterval(BaseFixedWidthVector target, int row, Interval interval) {
+    switch (target) {
+      case IntervalYearVector months -> months.set(row, interval.months());
+      case DurationVector micros ->
+          micros.set(row, interval.days() * Interval.MICROS_PER_DAY + interval.micros());
+      default ->
+          ((IntervalMonthDayNanoVector) target)
+              .set(row, interval.months(), interval.days(), convertToNanos(interval.micros()));
+    }
   }
 
   private static long convertToNanos(long intervalMicros) {
@@ -215,15 +246,11 @@ record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
           data.putLong(offset, value);
           data.putLong(offset + Long.BYTES, words.getHigh(startRow + rowIndex));
         }
-        case INTERVAL -> {
-          Interval interval = Interval.fromWords(words.getHigh(startRow + rowIndex), value);
-          ((IntervalMonthDayNanoVector) target)
-              .set(
-                  targetRow + rowIndex,
-                  interval.months(),
-                  interval.days(),
-                  convertToNanos(interval.micros()));
-        }
+        case INTERVAL ->
+            setInterval(
+                target,
+                targetRow + rowIndex,
+                Interval.fromWords(words.getHigh(startRow + rowIndex), value));
         case BIGINT, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ, TIMESTAMP_NS ->
             data.putLong(offset, value);
         case VARCHAR, VARBINARY, LIST, STRUCT, MAP -> throw type.kind().createUnsupportedError();

@@ -1,4 +1,4 @@
-package dev.waybill.server.flight;
+package dev.waybill.server.arrow;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -12,6 +12,7 @@ import dev.waybill.common.type.ScalarType;
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.apache.arrow.flight.sql.FlightSqlColumnMetadata;
 import org.apache.arrow.vector.complex.MapVector;
@@ -24,32 +25,37 @@ import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
 
 /** Maps between SQL types and Arrow types. */
-final class ArrowTypes {
+public final class ArrowTypes {
   private static final int DECIMAL_BITS = 128;
   private static final int UNSIGNED_LONG_DIGITS = 20;
 
   private ArrowTypes() {}
 
-  static Schema createSchema(List<Field> fields) {
+  public static Schema createSchema(List<Field> fields) {
     return new Schema(
-        fields.stream()
-            .map(field -> createField(field.name(), field.type(), /* isNullable= */ true))
-            .toList());
+        fields.stream().map(field -> createField(field, ArrowTypes::createFieldType)).toList());
+  }
+
+  /** {@code typeMapper} receives each type within the field, and whether it is nullable. */
+  public static org.apache.arrow.vector.types.pojo.Field createField(
+      Field field, BiFunction<Type, Boolean, FieldType> typeMapper) {
+    return createField(field.name(), field.type(), /* isNullable= */ true, typeMapper);
   }
 
   private static org.apache.arrow.vector.types.pojo.Field createField(
-      String name, Type type, boolean isNullable) {
+      String name, Type type, boolean isNullable, BiFunction<Type, Boolean, FieldType> typeMapper) {
     List<org.apache.arrow.vector.types.pojo.Field> children =
         switch (type) {
           case ListType list ->
-              List.of(createField("item", list.elementType(), /* isNullable= */ true));
+              List.of(createField("item", list.elementType(), /* isNullable= */ true, typeMapper));
           case StructType struct ->
               IntStream.range(0, struct.fields().size())
                   .mapToObj(index ->
                       createField(
                           struct.getStoredName(index),
                           struct.fields().get(index).type(),
-                          /* isNullable= */ true))
+                          /* isNullable= */ true,
+                          typeMapper))
                   .toList();
           case MapType map ->
               List.of(
@@ -57,17 +63,24 @@ final class ArrowTypes {
                       MapVector.DATA_VECTOR_NAME,
                       FieldType.notNullable(ArrowType.Struct.INSTANCE),
                       List.of(
-                          createField(MapVector.KEY_NAME, map.keyType(), /* isNullable= */ false),
                           createField(
-                              MapVector.VALUE_NAME, map.valueType(), /* isNullable= */ true))));
+                              MapVector.KEY_NAME,
+                              map.keyType(),
+                              /* isNullable= */ false,
+                              typeMapper),
+                          createField(
+                              MapVector.VALUE_NAME,
+                              map.valueType(),
+                              /* isNullable= */ true,
+                              typeMapper))));
           case ScalarType _, IntervalType _, DecimalType _, HugeIntType _ -> List.of();
         };
     return new org.apache.arrow.vector.types.pojo.Field(
-        name, createFieldType(type, isNullable), children);
+        name, typeMapper.apply(type, isNullable), children);
   }
 
   /** Returns the SQL type that holds the values of {@code type}. A decimal may have more digits. */
-  static Type toSqlType(ArrowType type) {
+  public static Type toSqlType(ArrowType type) {
     return switch (type) {
       case ArrowType.Bool _ -> Type.BOOLEAN;
       case ArrowType.Int integer ->
@@ -116,7 +129,7 @@ final class ArrowTypes {
     return new FieldType(isNullable, toArrowType(type), null, metadata.build().getMetadataMap());
   }
 
-  static ArrowType toArrowType(Type type) {
+  public static ArrowType toArrowType(Type type) {
     return switch (type.kind()) {
       case BOOLEAN -> ArrowType.Bool.INSTANCE;
       case TINYINT -> new ArrowType.Int(Byte.SIZE, true);

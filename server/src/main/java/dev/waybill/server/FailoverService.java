@@ -1,4 +1,4 @@
-package dev.waybill.server.flight;
+package dev.waybill.server;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -7,25 +7,26 @@ import dev.waybill.common.id.QueryId;
 import dev.waybill.common.type.Field;
 import dev.waybill.coordinator.QueryService;
 import dev.waybill.coordinator.StatementService;
+import dev.waybill.coordinator.TablePartitioning;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.TableInfo;
-import dev.waybill.server.Authenticator;
 import dev.waybill.sql.frontend.StatementDescription;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /**
- * Sends the calls of one Flight client to the current leader, which may be this coordinator, and
- * repeats them during a failover. Flight clients cannot do that themselves.
+ * Sends the calls of one gRPC client to the current leader, which may be this coordinator, and
+ * repeats them during a failover. Such clients cannot do that themselves.
  */
 record FailoverService(
     QueryService local,
     Authenticator authenticator,
-    FlightSqlServer.LeaderConnector connector,
+    ClientGateway.LeaderConnector connector,
     String credential)
     implements StatementService {
   private static final Duration FAILOVER_TIMEOUT = Duration.ofMinutes(1);
@@ -69,6 +70,11 @@ record FailoverService(
   @Override
   public List<TableInfo> listTables() {
     return callLeader(service -> service.listTables());
+  }
+
+  @Override
+  public Optional<TablePartitioning> findPartitioning(String name) {
+    return callLeader(service -> service.findPartitioning(name));
   }
 
   private <T> T callLeader(Function<StatementService, T> call) {

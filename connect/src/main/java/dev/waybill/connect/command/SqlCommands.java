@@ -1,0 +1,153 @@
+package dev.waybill.connect.command;
+
+import com.google.common.collect.Maps;
+import dev.waybill.connect.relation.StatementTranslator;
+import dev.waybill.connect.relation.Translation;
+import dev.waybill.connect.result.LocalTable;
+import dev.waybill.connect.session.SessionConfig;
+import dev.waybill.connect.session.StatementRunner;
+import dev.waybill.connect.type.Constant;
+import dev.waybill.connect.type.Refusals;
+import dev.waybill.connect.type.SqlText;
+import dev.waybill.coordinator.query.QueryInfo;
+import dev.waybill.sql.frontend.SessionStatements;
+import dev.waybill.sql.frontend.parser.ScriptScanner;
+import dev.waybill.sql.frontend.parser.SparkRewrites;
+import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
+import dev.waybill.sql.frontend.parser.SqlParser.DropContext;
+import dev.waybill.sql.frontend.parser.SqlParser.FormatOptionContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
+import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
+import dev.waybill.sql.frontend.parser.SqlParser.TablePropertyContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.frontend.parser.Variables;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.spark.connect.proto.Read;
+import org.apache.spark.connect.proto.Relation;
+import org.apache.spark.connect.proto.SQL;
+import org.apache.spark.connect.proto.ToDF;
+
+/** Runs {@code spark.sql}. A query is only validated; any other statement takes effect at once. */
+record SqlCommands(StatementRunner runner, BufferAllocator allocator) {
+  private static final Pattern ASSIGNMENT = Pattern.compile("(?is)SET ([\\w.:-]+) ?= ?(.*?) ?;?");
+  private static final LocalTable NO_RESULT = new LocalTable(List.of(), List.of());
+
+  /** Returns the relation of the DataFrame that the call returns. */
+  Relation runCommand(Relation command) {
+    SQL written =
+        (command.hasWithRelations() ? command.getWithRelations().getRoot() : command).getSql();
+    Map<String, String> textArguments =
+        Maps.transformValues(
+            written.getNamedArgumentsMap(), argument -> argument.getLiteral().getString());
+    String sql =
+        SparkRewrites.rewriteStatement(
+            SessionConfig.substituteVariables(runner.getSession(), written.getQuery()),
+            SqlText.SPARK_SYNTAX,
+            textArguments);
+    SQL source = written.toBuilder().setQuery(sql).build();
+    Relation input = replaceSql(command, source);
+    Optional<String> sessionStatement =
+        ScriptScanner.findSessionStatement(source.getQuery(), SqlText.SPARK_SYNTAX);
+    if (sessionStatement.isPresent() && applySettings(sessionStatement.get())) {
+      return NO_RESULT.toRelation(allocator);
+    }
+    StatementContext statement = SqlText.parseStatement(source.getQuery());
+    var translation = new Translation(runner);
+    if (statement instanceof QueryStatementContext) {
+      var _ = translation.translateRelation(input);
+      return input;
+    } else if (statement instanceof CreateContext create && create.TEMPORARY() != null) {
+      createView(create, input, source);
+      return NO_RESULT.toRelation(allocator);
+    } else if (statement instanceof DropContext drop
+        && new TemporaryViews(runner).dropView(drop.name().getText())) {
+      return NO_RESULT.toRelation(allocator);
+    }
+    translation.addReferences(input.getWithRelations());
+    QueryInfo query =
+        runner
+            .findMainStatement()
+            .orElseGet(() ->
+                runner.runMainStatement(
+                    new StatementTranslator(translation, source).translateStatement(statement)));
+    boolean returnsRows =
+        statement.getStart().getText().matches("(?i)SHOW|DESC|DESCRIBE|EXPLAIN|CALL");
+    return (returnsRows
+            ? new LocalTable(
+                query.requireResult().fields(),
+                Lists.map(
+                    runner.readRows(query), row -> row.stream().map(Constant::value).toList()))
+            : NO_RESULT)
+        .toRelation(allocator);
+  }
+
+  /** Returns false if the cluster must run {@code sql}. */
+  private boolean applySettings(String sql) {
+    Matcher assignment = ASSIGNMENT.matcher(sql);
+    if (assignment.matches() && !SessionConfig.isSetting(assignment.group(1))) {
+      SessionConfig.setProperties(
+          runner.getSession(),
+          Map.of(
+              assignment.group(1), assignment.group(2).replaceFirst("(?s)^(['\"])(.*)\\1$", "$2")));
+      return true;
+    }
+    Optional<Map<String, String>> settings =
+        SessionStatements.parseSettings(sql, SqlText.SPARK_SYNTAX, new Variables(Map.of()));
+    settings.ifPresent(values -> SessionConfig.setSettings(runner.getSession(), values));
+    return settings.isPresent();
+  }
+
+  private void createView(CreateContext create, Relation input, SQL source) {
+    if (create.VIEW() == null) {
+      throw Refusals.createUnsupported("In spark.sql, a temporary table instead of a view");
+    }
+    Relation relation =
+        create.query() == null
+            ? createFileRelation(create)
+            : replaceSql(
+                input, source.toBuilder().setQuery(Syntax.getSourceText(create.query())).build());
+    List<String> names = Syntax.getCreatedColumnNames(create);
+    new TemporaryViews(runner)
+        .createView(
+            (create.GLOBAL() == null ? "" : TemporaryViews.GLOBAL_PREFIX) + create.name().getText(),
+            names.isEmpty()
+                ? relation
+                : Relation.newBuilder()
+                    .setToDf(ToDF.newBuilder().setInput(relation).addAllColumnNames(names))
+                    .build(),
+            create.REPLACE() != null,
+            /* isSql= */ true);
+  }
+
+  /** Translates {@code USING format OPTIONS (...)}. */
+  private static Relation createFileRelation(CreateContext create) {
+    Relation.Builder relation = Relation.newBuilder();
+    Read.DataSource.Builder files = relation.getReadBuilder().getDataSourceBuilder();
+    Syntax.findNodes(create, FormatOptionContext.class)
+        .forEach(format -> files.setFormat(Syntax.getIdentifier(format.identifier())));
+    for (TablePropertyContext option : Syntax.findNodes(create, TablePropertyContext.class)) {
+      files.putOptions(
+          String.join(".", Lists.map(option.propertyKey().label(), Syntax::getIdentifier)),
+          option.string() == null
+              ? option.getStop().getText()
+              : Syntax.getStringValue(option.string()));
+    }
+    if (create.columnDefinitions() != null) {
+      files.setSchema(Syntax.getSourceText(create.columnDefinitions()));
+    }
+    return relation.build();
+  }
+
+  private static Relation replaceSql(Relation input, SQL source) {
+    Relation.Builder relation = input.toBuilder();
+    (input.hasWithRelations() ? relation.getWithRelationsBuilder().getRootBuilder() : relation)
+        .setSql(source);
+    return relation.build();
+  }
+}

@@ -1,0 +1,221 @@
+package dev.waybill.connect.command;
+
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.connect.relation.Frame;
+import dev.waybill.connect.relation.MergeTranslator;
+import dev.waybill.connect.relation.Translation;
+import dev.waybill.connect.session.StatementRunner;
+import dev.waybill.connect.type.Constant;
+import dev.waybill.connect.type.Refusals;
+import dev.waybill.connect.type.SqlText;
+import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.spark.connect.proto.Expression;
+import org.apache.spark.connect.proto.MergeIntoTableCommand;
+import org.apache.spark.connect.proto.Relation;
+import org.apache.spark.connect.proto.WriteOperation;
+import org.apache.spark.connect.proto.WriteOperationV2;
+import org.jspecify.annotations.Nullable;
+
+/** Runs each call of a DataFrame writer as one statement, so that it commits once or not at all. */
+record TableWriters(StatementRunner runner) {
+  private static final String OVERWRITE_MODE = "partitionOverwriteMode";
+
+  /** The options that change only the layout of a table's files, which Waybill chooses. */
+  private static final Pattern LAYOUT_OPTION =
+      Pattern.compile(
+          "(?i)compression|maxRecordsPerFile|overwriteSchema|fanout-enabled|distribution-mode|target-file-size-bytes|"
+              + OVERWRITE_MODE);
+
+  void runWrite(WriteOperation write) {
+    String query = translateInput(write.getInput());
+    String format = quoteFormatName(write.hasSource() ? write.getSource() : "parquet");
+    String partitioning =
+        formatPartitioning(Lists.map(write.getPartitioningColumnsList(), SqlText::quoteName));
+    Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    options.putAll(write.getOptionsMap());
+    if (!write.hasTable()) {
+      runDirectoryWrite(write, format, options, partitioning + " " + query);
+      return;
+    }
+    checkOptions(options);
+    String table = SqlText.quoteTableName(write.getTable().getTableName());
+    if (write.getTable().getSaveMethod()
+        == WriteOperation.SaveTable.TableSaveMethod.TABLE_SAVE_METHOD_INSERT_INTO) {
+      checkNotView(write.getTable().getTableName());
+      boolean overwrites = write.getMode() == WriteOperation.SaveMode.SAVE_MODE_OVERWRITE;
+      runStatement(
+          "INSERT %s %s %s".formatted(overwrites ? "OVERWRITE" : "INTO", table, query),
+          options.get(OVERWRITE_MODE));
+      return;
+    }
+    String definition = "%s USING %s%s AS %s".formatted(table, format, partitioning, query);
+    runStatement(
+        switch (write.getMode()) {
+          case SAVE_MODE_OVERWRITE -> "CREATE OR REPLACE TABLE " + definition;
+          case SAVE_MODE_IGNORE -> "CREATE TABLE IF NOT EXISTS " + definition;
+          case SAVE_MODE_APPEND ->
+              new CatalogReader(runner).hasTable(table)
+                  ? "INSERT INTO %s BY NAME %s".formatted(table, query)
+                  : "CREATE TABLE " + definition;
+          case SAVE_MODE_ERROR_IF_EXISTS, SAVE_MODE_UNSPECIFIED, UNRECOGNIZED ->
+              "CREATE TABLE " + definition;
+        },
+        null);
+  }
+
+  void runWrite(WriteOperationV2 write) {
+    checkOptions(write.getOptionsMap());
+    checkNotView(write.getTableName());
+    String query = translateInput(write.getInput());
+    String table = SqlText.quoteTableName(write.getTableName());
+    String definition =
+        "%s USING %s%s%s AS %s"
+            .formatted(
+                table,
+                quoteFormatName(write.hasProvider() ? write.getProvider() : "iceberg"),
+                formatPartitioning(
+                    Lists.map(write.getPartitioningColumnsList(), TableWriters::formatTransform)),
+                formatPairs(" TBLPROPERTIES ", write.getTablePropertiesMap()),
+                query);
+    String overwrite = "INSERT OVERWRITE %s BY NAME %s".formatted(table, query);
+    switch (write.getMode()) {
+      case MODE_CREATE -> runStatement("CREATE TABLE " + definition, null);
+      case MODE_CREATE_OR_REPLACE -> runStatement("CREATE OR REPLACE TABLE " + definition, null);
+      case MODE_REPLACE -> {
+        var _ = runner.describeQuery("SELECT 1 FROM " + table);
+        runStatement("CREATE OR REPLACE TABLE " + definition, null);
+      }
+      case MODE_APPEND -> runStatement("INSERT INTO %s BY NAME %s".formatted(table, query), null);
+      case MODE_OVERWRITE_PARTITIONS -> runStatement(overwrite, "dynamic");
+      case MODE_OVERWRITE -> {
+        if (!write.getOverwriteCondition().getLiteral().getBoolean()) {
+          throw Refusals.createUnsupported(
+              "overwrite with a condition other than lit(True), instead of overwritePartitions,");
+        }
+        runStatement(overwrite, "static");
+      }
+      case MODE_UNSPECIFIED, UNRECOGNIZED -> throw Refusals.createUnsupported("This write mode");
+    }
+  }
+
+  void runMerge(MergeIntoTableCommand merge) {
+    checkNotView(merge.getTargetTableName());
+    runStatement(new MergeTranslator(new Translation(runner)).translateMerge(merge), null);
+  }
+
+  private void runDirectoryWrite(
+      WriteOperation write, String format, Map<String, String> options, String suffix) {
+    String optionPath = options.remove("path");
+    String path = write.hasPath() ? write.getPath() : optionPath;
+    if (path == null) {
+      throw Refusals.createUnsupported("Writing the format %s without a path".formatted(format));
+    }
+    boolean overwrites = write.getMode() == WriteOperation.SaveMode.SAVE_MODE_OVERWRITE;
+    if (!overwrites && write.getMode() != WriteOperation.SaveMode.SAVE_MODE_APPEND) {
+      options.put(
+          "mode", write.getMode() == WriteOperation.SaveMode.SAVE_MODE_IGNORE ? "ignore" : "error");
+    }
+    runStatement(
+        "INSERT %s DIRECTORY %s USING %s%s%s"
+            .formatted(
+                overwrites ? "OVERWRITE" : "INTO",
+                SqlText.quoteString(path),
+                format,
+                formatPairs(" OPTIONS ", options),
+                suffix),
+        null);
+  }
+
+  private String translateInput(Relation input) {
+    Frame frame = new Translation(runner).translateRelation(input);
+    if (frame.getNames().stream().map(Syntax::foldCase).distinct().count()
+        < frame.getNames().size()) {
+      throw Refusals.createInvalid(
+          "COLUMN_ALREADY_EXISTS",
+          "Cannot write the columns %s, which have a name twice".formatted(frame.getNames()));
+    }
+    return frame.formatNamedQuery(hasOnePartition(input) ? "/*+ COALESCE(1) */ " : "");
+  }
+
+  /** Jobs request one partition to get one file. */
+  private static boolean hasOnePartition(Relation relation) {
+    return switch (relation.getRelTypeCase()) {
+      case REPARTITION -> relation.getRepartition().getNumPartitions() == 1;
+      case REPARTITION_BY_EXPRESSION ->
+          relation.getRepartitionByExpression().getNumPartitions() == 1;
+      case SORT -> hasOnePartition(relation.getSort().getInput());
+      case PROJECT -> hasOnePartition(relation.getProject().getInput());
+      case FILTER -> hasOnePartition(relation.getFilter().getInput());
+      case DROP -> hasOnePartition(relation.getDrop().getInput());
+      case WITH_COLUMNS -> hasOnePartition(relation.getWithColumns().getInput());
+      default -> false;
+    };
+  }
+
+  private void runStatement(String sql, @Nullable String overwriteMode) {
+    QuerySettings settings = runner.getSession().getSettings();
+    var _ =
+        runner.runMainStatement(
+            sql,
+            overwriteMode == null
+                ? settings
+                : settings.withValue(QuerySettings.SQL_PARTITION_OVERWRITE, overwriteMode));
+  }
+
+  private void checkNotView(String name) {
+    if (new TemporaryViews(runner).hasView(name)) {
+      throw Refusals.createUnsupported("A write to the temporary view " + name);
+    }
+  }
+
+  private static void checkOptions(Map<String, String> options) {
+    for (String key : options.keySet()) {
+      if (!LAYOUT_OPTION.matcher(key).matches()) {
+        throw Refusals.createUnsupported("The option %s of a table write".formatted(key));
+      }
+    }
+  }
+
+  private static String quoteFormatName(String format) {
+    return format.matches("\\w+") ? format : SqlText.quoteName(format);
+  }
+
+  private static String formatPartitioning(List<String> fields) {
+    return fields.isEmpty() ? "" : " PARTITIONED BY (" + String.join(", ", fields) + ")";
+  }
+
+  private static String formatTransform(Expression field) {
+    return switch (field.getExprTypeCase()) {
+      case UNRESOLVED_ATTRIBUTE ->
+          SqlText.quoteTableName(field.getUnresolvedAttribute().getUnparsedIdentifier());
+      case LITERAL -> Constant.decodeLiteral(field.getLiteral()).formatSql();
+      case UNRESOLVED_FUNCTION ->
+          "%s(%s)"
+              .formatted(
+                  SqlText.quoteName(field.getUnresolvedFunction().getFunctionName()),
+                  String.join(
+                      ", ",
+                      Lists.map(
+                          field.getUnresolvedFunction().getArgumentsList(),
+                          TableWriters::formatTransform)));
+      default ->
+          throw Refusals.createUnsupported(
+              "Partitioning by the expression " + field.getExprTypeCase());
+    };
+  }
+
+  private static String formatPairs(String keyword, Map<String, String> pairs) {
+    return pairs.isEmpty()
+        ? ""
+        : pairs.entrySet().stream()
+            .map(pair ->
+                SqlText.quoteString(pair.getKey()) + " = " + SqlText.quoteString(pair.getValue()))
+            .collect(Collectors.joining(", ", keyword + "(", ")"));
+  }
+}

@@ -1,0 +1,189 @@
+package dev.waybill.connect.relation;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * One SELECT of the generated statement, which becomes a common table expression. Blocks form a
+ * tree. Since column names are unique, a block can pass on any column of its inputs, and does so if
+ * a later block reads it.
+ */
+final class QueryBlock {
+  /** Whether further items can join the select list. */
+  enum Kind {
+    /** It has a row for each input row, so its items can also be computed by its input. */
+    PROJECTION,
+    /** It selects or combines rows, and can compute further items for them. */
+    EXTENSIBLE,
+    CLOSED
+  }
+
+  /** An item of the select list. A generator has several outputs. */
+  record Item(String sql, List<Column> outputs, Set<Column> inputs) {
+    static final Item ALL_COLUMNS = new Item("*", List.of(new Column("*")), Set.of());
+
+    static Item of(Term term, Column output) {
+      return new Item(term.sql(), List.of(output), term.columns());
+    }
+
+    String formatSql() {
+      String names = joinNames(outputs);
+      return sql.equals(names)
+          ? sql
+          : sql + " AS " + (outputs.size() == 1 ? names : "(" + names + ")");
+    }
+  }
+
+  private final Column name;
+  private final Kind kind;
+  private final String source;
+  private final List<QueryBlock> inputs;
+  private final List<QueryBlock> passedInputs;
+  private final List<Item> items = new ArrayList<>();
+  private final Set<Column> ownColumns = new LinkedHashSet<>();
+  private final Set<Column> usedColumns = new HashSet<>();
+  private String quantifier = "";
+  private String clauses = "";
+
+  /**
+   * @param source the FROM clause without its keyword, or empty
+   * @param inputs the blocks that {@code source} names
+   * @param passedInputs those whose columns are visible in the select list and may be passed on
+   */
+  QueryBlock(
+      Column name,
+      Kind kind,
+      String source,
+      List<QueryBlock> inputs,
+      List<QueryBlock> passedInputs) {
+    this.name = name;
+    this.kind = kind;
+    this.source = source;
+    this.inputs = inputs;
+    this.passedInputs = passedInputs;
+  }
+
+  static String joinNames(Collection<Column> columns) {
+    return columns.stream().map(Column::sql).collect(Collectors.joining(", "));
+  }
+
+  String getName() {
+    return name.sql();
+  }
+
+  @CanIgnoreReturnValue
+  QueryBlock addItem(Item item) {
+    items.add(item);
+    ownColumns.addAll(item.outputs());
+    return useColumns(item.inputs());
+  }
+
+  /** Adds {@code text} after the FROM clause. */
+  @CanIgnoreReturnValue
+  QueryBlock addClause(String text, Collection<Column> columns) {
+    clauses += " " + text;
+    return useColumns(columns);
+  }
+
+  @CanIgnoreReturnValue
+  QueryBlock setQuantifier(String text, Collection<Column> columns) {
+    quantifier = text + " ";
+    return useColumns(columns);
+  }
+
+  /** Makes the inputs provide {@code columns}. */
+  @CanIgnoreReturnValue
+  QueryBlock useColumns(Collection<Column> columns) {
+    usedColumns.addAll(columns);
+    return this;
+  }
+
+  /**
+   * Returns the earliest block, from this one down through projections, that can compute an item
+   * over {@code columns}. So a chain of projections is only as deep as its dependencies.
+   */
+  Optional<QueryBlock> findHost(Set<Column> columns) {
+    QueryBlock host = null;
+    for (QueryBlock block = this;
+        block.kind != Kind.CLOSED && Collections.disjoint(block.ownColumns, columns);
+        block = block.inputs.getFirst()) {
+      host = block;
+      if (block.kind != Kind.PROJECTION) {
+        break;
+      }
+    }
+    return Optional.ofNullable(host);
+  }
+
+  /** Returns the columns that this tree reads, which include those of enclosing queries. */
+  Set<Column> collectUsedColumns() {
+    Set<Column> columns = new HashSet<>();
+    for (var blocks = new ArrayDeque<>(List.of(this));
+        !blocks.isEmpty();
+        blocks.addAll(blocks.remove().inputs)) {
+      columns.addAll(blocks.element().usedColumns);
+    }
+    return columns;
+  }
+
+  /**
+   * Returns a query that selects {@code selectList}, which reads {@code columns}, from this block.
+   */
+  String formatQuery(String selectList, Collection<Column> columns) {
+    List<String> definitions = new ArrayList<>();
+    var _ = addDefinitions(new HashSet<>(columns), definitions);
+    return "WITH "
+        + String.join(",\n", definitions)
+        + "\nSELECT "
+        + selectList
+        + " FROM "
+        + getName();
+  }
+
+  /** Returns the outputs: the block's items, and those of {@code required} that it can pass on. */
+  private List<Column> addDefinitions(Set<Column> required, List<String> definitions) {
+    Set<Column> requiredOfInputs = new HashSet<>(usedColumns);
+    required.stream().filter(column -> !ownColumns.contains(column)).forEach(requiredOfInputs::add);
+    List<Column> outputs = new ArrayList<>();
+    List<Column> omitted = new ArrayList<>();
+    for (QueryBlock input : inputs) {
+      List<Column> inputOutputs = input.addDefinitions(requiredOfInputs, definitions);
+      if (passedInputs.contains(input)) {
+        inputOutputs.forEach(column -> (required.contains(column) ? outputs : omitted).add(column));
+      }
+    }
+    List<String> selectList = new ArrayList<>();
+    // A star keeps the text of a long chain of wide projections linear.
+    if (inputs.size() == 1
+        && source.equals(inputs.getFirst().getName())
+        && outputs.size() > omitted.size() + 2) {
+      selectList.add(omitted.isEmpty() ? "*" : "* EXCEPT (" + joinNames(omitted) + ")");
+    } else {
+      outputs.forEach(column -> selectList.add(column.sql()));
+    }
+    items.forEach(item -> selectList.add(item.formatSql()));
+    outputs.addAll(ownColumns);
+    if (outputs.isEmpty()) {
+      selectList.add("1 AS " + getName());
+      outputs.add(name);
+    }
+    definitions.add(
+        "%s AS (SELECT %s%s%s%s)"
+            .formatted(
+                getName(),
+                quantifier,
+                String.join(", ", selectList),
+                source.isEmpty() ? "" : " FROM " + source,
+                clauses));
+    return outputs;
+  }
+}

@@ -1,0 +1,279 @@
+package dev.waybill.connect.relation;
+
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.connect.type.Refusals;
+import dev.waybill.connect.type.SqlText;
+import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves the names in the expressions of one operator by the rules of DataFrames. They differ
+ * from those of SQL: a name can occur twice, a qualifier survives later operators, and a reference
+ * can name the DataFrame from which it was taken.
+ *
+ * @param inputs one frame, or the two of a join
+ * @param seesDropped whether the operator is a filter or sort
+ * @param aliases the earlier items of the select list
+ * @param variables the parameters of the enclosing lambdas, by lower-case name
+ * @param outer the scope of the enclosing operator, in a subquery
+ */
+record Scope(
+    List<Frame> inputs,
+    boolean seesDropped,
+    List<Attribute> aliases,
+    Map<String, Term> variables,
+    @Nullable Scope outer) {
+  private static final int MAX_QUALIFIER_LENGTH = 3;
+
+  /** An attribute, and the path of a field in it. */
+  private record Match(Attribute attribute, List<String> fieldNames, int depth) {
+    Term createTerm() {
+      return selectFields(Term.ofAttribute(attribute), fieldNames);
+    }
+  }
+
+  Scope withInput(Frame input) {
+    return new Scope(List.of(input), false, List.of(), variables, outer);
+  }
+
+  Scope withDropped() {
+    return new Scope(inputs, true, aliases, variables, outer);
+  }
+
+  Scope withAliases(List<Attribute> newAliases) {
+    return new Scope(inputs, seesDropped, newAliases, variables, outer);
+  }
+
+  Scope withVariables(Map<String, Term> addedVariables) {
+    Map<String, Term> allVariables = new HashMap<>(variables);
+    allVariables.putAll(addedVariables);
+    return new Scope(inputs, seesDropped, aliases, allVariables, outer);
+  }
+
+  List<Attribute> getAttributes() {
+    return inputs.stream().flatMap(input -> input.attributes().stream()).toList();
+  }
+
+  List<Attribute> getHidden() {
+    return inputs.stream().flatMap(input -> input.hidden().stream()).toList();
+  }
+
+  /**
+   * Returns the aggregation whose result this filter or sort reads, so that it can add aggregates.
+   */
+  Optional<Frame> findAggregation() {
+    return seesDropped
+        ? streamVisibleFrames().filter(frame -> frame.role() == Frame.Role.AGGREGATION).findFirst()
+        : Optional.empty();
+  }
+
+  Optional<Term> findName(List<String> nameParts) {
+    Term variable = variables.get(Syntax.foldCase(nameParts.getFirst()));
+    if (variable != null) {
+      return Optional.of(selectFields(variable, nameParts.subList(1, nameParts.size())));
+    }
+    return matchName(getAttributes(), nameParts)
+        .or(() -> matchName(getHidden(), nameParts))
+        .or(() ->
+            streamVisibleFrames()
+                .skip(1)
+                .flatMap(frame -> matchName(frame.attributes(), nameParts).stream())
+                .findFirst())
+        .or(() -> matchName(aliases, nameParts))
+        .map(Match::createTerm)
+        .or(() ->
+            outer == null ? Optional.empty() : outer.findName(nameParts).map(Scope::detachTerm));
+  }
+
+  /** Resolves a column that was taken from the DataFrame {@code planId}. */
+  Optional<Term> findInPlan(List<String> nameParts, long planId) {
+    Function<Frame, Optional<Match>> matcher =
+        frame ->
+            matchName(frame.attributes(), nameParts).or(() -> matchName(frame.hidden(), nameParts));
+    if (inputs.stream().noneMatch(input -> findPlan(input, planId).isPresent())) {
+      if (outer == null) {
+        throw Refusals.createInvalid(
+            "CANNOT_RESOLVE_DATAFRAME_COLUMN",
+            "The column %s belongs to a DataFrame that is not an input of this one"
+                .formatted(String.join(".", nameParts)));
+      }
+      return outer.findInPlan(nameParts, planId).map(Scope::detachTerm);
+    }
+    return searchFrames(inputs, planId, matcher, 0)
+        .or(() ->
+            streamVisibleFrames()
+                .skip(1)
+                .flatMap(frame -> searchFrames(List.of(frame), planId, matcher, 0).stream())
+                .findFirst())
+        .map(Match::createTerm);
+  }
+
+  /** Returns the attributes of {@code df["*"]}. */
+  List<Attribute> expandPlan(long planId) {
+    Frame plan =
+        inputs.stream()
+            .flatMap(input -> findPlan(input, planId).stream())
+            .findFirst()
+            .orElseThrow(() ->
+                Refusals.createInvalid(
+                    "CANNOT_RESOLVE_DATAFRAME_COLUMN",
+                    "The star belongs to a DataFrame that is not an input of this one"));
+    return IntStream.range(0, plan.attributes().size())
+        .mapToObj(index ->
+            searchFrames(
+                    inputs,
+                    planId,
+                    frame -> Optional.of(new Match(frame.attributes().get(index), List.of(), 0)),
+                    0)
+                .orElseThrow(
+                    () -> createUnresolvedError(List.of(plan.attributes().get(index).name())))
+                .attribute())
+        .toList();
+  }
+
+  WaybillException createUnresolvedError(List<String> nameParts) {
+    return Refusals.createInvalid(
+        "UNRESOLVED_COLUMN.WITH_SUGGESTION",
+        "The column %s does not exist; the columns are [%s]"
+            .formatted(
+                String.join(".", Lists.map(nameParts, SqlText::quoteName)),
+                getAttributes().stream()
+                    .map(attribute -> SqlText.quoteName(attribute.name()))
+                    .collect(Collectors.joining(", "))));
+  }
+
+  /** Returns the attribute of {@code attributes} with the unqualified {@code name}. */
+  static Optional<Attribute> findAttribute(List<Attribute> attributes, String name) {
+    return selectOnly(
+        Lists.filter(attributes, attribute -> attribute.hasName(name)), List.of(name));
+  }
+
+  static Term selectField(Term struct, String fieldName) {
+    return Term.compose(
+        struct.formatOperand(Term.Precedence.PRIMARY) + "." + SqlText.quoteName(fieldName),
+        struct.label() + "." + fieldName,
+        List.of(struct));
+  }
+
+  private static Term selectFields(Term struct, List<String> fieldNames) {
+    Term value = struct;
+    for (String fieldName : fieldNames) {
+      value = selectField(value, fieldName).withName(fieldName);
+    }
+    return value;
+  }
+
+  /** A column of an enclosing query is a value in the subquery, which no block passes on. */
+  private static Term detachTerm(Term term) {
+    return term.withName(term.name());
+  }
+
+  /**
+   * Returns the input and, for a filter or sort, the frames below it whose columns it can still
+   * read.
+   */
+  private Stream<Frame> streamVisibleFrames() {
+    return seesDropped
+        ? Stream.iterate(
+                Optional.of(inputs.getFirst()), Optional::isPresent, Scope::findTransparentInput)
+            .map(Optional::orElseThrow)
+        : Stream.empty();
+  }
+
+  private static Optional<Frame> findTransparentInput(Optional<Frame> frame) {
+    return frame
+        .filter(found -> found.role() == Frame.Role.TRANSPARENT)
+        .map(found -> found.inputs().getFirst());
+  }
+
+  private static Optional<Frame> findPlan(Frame frame, long planId) {
+    if (frame.planId() == planId) {
+      return Optional.of(frame);
+    }
+    for (Frame input : frame.inputs()) {
+      Optional<Frame> plan = findPlan(input, planId);
+      if (plan.isPresent()) {
+        return plan;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Applies {@code matcher} to each occurrence of the DataFrame, and follows the attribute up to
+   * {@code frames}. Among several, only a direct input of the operator takes precedence.
+   */
+  private static Optional<Match> searchFrames(
+      List<Frame> frames, long planId, Function<Frame, Optional<Match>> matcher, int depth) {
+    List<Match> matches = new ArrayList<>();
+    for (Frame frame : frames) {
+      Optional<Match> found =
+          frame.planId() == planId
+              ? matcher
+                  .apply(frame)
+                  .map(match -> new Match(match.attribute(), match.fieldNames(), depth))
+              : searchFrames(frame.inputs(), planId, matcher, depth + 1);
+      found.flatMap(match -> followMatch(match, frame)).ifPresent(matches::add);
+    }
+    matches.sort(Comparator.comparingInt(Match::depth));
+    if (matches.size() > 1 && (matches.getFirst().depth() > 0 || matches.get(1).depth() == 0)) {
+      throw Refusals.createInvalid(
+          "AMBIGUOUS_COLUMN_REFERENCE",
+          "The DataFrame of the column %s is on both sides of a join; use alias() and a qualified name"
+              .formatted(matches.getFirst().attribute().formatName()));
+    }
+    return matches.stream().findFirst();
+  }
+
+  private static Optional<Match> followMatch(Match match, Frame frame) {
+    return Stream.concat(frame.attributes().stream(), frame.hidden().stream())
+        .filter(attribute -> attribute.id() == match.attribute().id())
+        .findFirst()
+        .map(attribute ->
+            new Match(
+                attribute.withName(match.attribute().name()), match.fieldNames(), match.depth()));
+  }
+
+  /** The longest qualifier wins. The result has the spelling of the reference. */
+  private static Optional<Match> matchName(List<Attribute> attributes, List<String> nameParts) {
+    for (int length = Math.min(nameParts.size() - 1, MAX_QUALIFIER_LENGTH); length >= 0; length--) {
+      List<String> qualifier = nameParts.subList(0, length);
+      String name = nameParts.get(length);
+      Optional<Attribute> found =
+          selectOnly(
+              Lists.filter(
+                  attributes,
+                  attribute -> attribute.hasName(name) && attribute.hasQualifier(qualifier)),
+              nameParts);
+      if (found.isPresent()) {
+        return Optional.of(
+            new Match(
+                found.get().withName(name), nameParts.subList(length + 1, nameParts.size()), 0));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<Attribute> selectOnly(
+      List<Attribute> candidates, List<String> nameParts) {
+    if (candidates.stream().anyMatch(candidate -> candidate.id() != candidates.getFirst().id())) {
+      throw Refusals.createInvalid(
+          "AMBIGUOUS_REFERENCE",
+          "The name %s is ambiguous: it matches %s"
+              .formatted(
+                  String.join(".", nameParts), Lists.map(candidates, Attribute::formatName)));
+    }
+    return candidates.stream().findFirst();
+  }
+}

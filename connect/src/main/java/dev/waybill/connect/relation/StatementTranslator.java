@@ -1,0 +1,116 @@
+package dev.waybill.connect.relation;
+
+import com.google.common.collect.Iterables;
+import dev.waybill.connect.type.Refusals;
+import dev.waybill.connect.type.SqlText;
+import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ModificationContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
+import dev.waybill.sql.frontend.parser.SqlParser.NamedTableContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ParameterContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
+import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
+import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
+import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.frontend.parser.TableReferences;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.apache.spark.connect.proto.Expression;
+import org.apache.spark.connect.proto.SQL;
+
+/** Replaces the parameters and the temporary views in the text of {@code spark.sql}. */
+public final class StatementTranslator {
+  private final Translation translation;
+  private final SQL source;
+  private final List<QueryBlock> viewBlocks = new ArrayList<>();
+  private boolean definesViewBlocks;
+  private int positionalCount;
+
+  public StatementTranslator(Translation translation, SQL source) {
+    this.translation = translation;
+    this.source = source;
+  }
+
+  /** Returns a self-contained statement, in which each temporary view is a subquery. */
+  public String translateStatement(StatementContext statement) {
+    return SqlText.replaceNodes(statement, this::replaceNode);
+  }
+
+  /** The views of a query become blocks, because a chain of subqueries would nest too deeply. */
+  Frame translateQuery() {
+    if (!(SqlText.parseStatement(source.getQuery()) instanceof QueryStatementContext statement)) {
+      throw Refusals.createUnsupported(
+          "A statement other than a query as the input of a DataFrame");
+    }
+    definesViewBlocks = true;
+    String table = "(" + SqlText.replaceNodes(statement, this::replaceNode) + ")";
+    return new SourceTranslator(translation).createPositionalFrame(table, viewBlocks, Set.of());
+  }
+
+  Optional<String> replaceNode(ParserRuleContext node) {
+    return switch (node) {
+      case ParameterContext parameter ->
+          Optional.of(
+              translation
+                  .createTranslator()
+                  .translateTerm(findArgument(parameter.getText()))
+                  .formatOperand(Term.Precedence.MULTIPLICATIVE));
+      case NameContext name
+          when TableReferences.findCommonTable(name).isEmpty()
+              && name.getParent() instanceof NamedTableContext table ->
+          findView(name)
+              .map(view ->
+                  table.tableAlias() != null
+                      ? view
+                      : view + " AS " + SqlText.quoteName(Syntax.getNameParts(name).getLast()));
+      case TableQueryContext term when TableReferences.findCommonTable(term.name()).isEmpty() ->
+          findView(term.name()).map(view -> "SELECT * FROM " + view);
+      case NameContext name when name.getParent() instanceof DescribeContext ->
+          findView(name).map(view -> "SELECT * FROM " + view);
+      case ModificationContext statement
+          when TableReferences.getTargetName(statement) != null
+              && translation
+                  .getViews()
+                  .isView(Syntax.getNameParts(TableReferences.getTargetName(statement))) ->
+          throw Refusals.createUnsupported(
+              "A write to the temporary view "
+                  + TableReferences.getTargetName(statement).getText());
+      default -> Optional.empty();
+    };
+  }
+
+  private Expression findArgument(String parameter) {
+    Expression argument =
+        parameter.equals("?")
+            ? Iterables.get(source.getPosArgumentsList(), positionalCount++, null)
+            : source.getNamedArgumentsMap().get(parameter.substring(1));
+    if (argument == null) {
+      throw Refusals.createInvalid(
+          "UNBOUND_SQL_PARAMETER", "The parameter %s has no value in args".formatted(parameter));
+    }
+    return argument;
+  }
+
+  private Optional<String> findView(NameContext name) {
+    return translation
+        .getViews()
+        .findView(Syntax.getNameParts(name))
+        .map(view -> {
+          if (!definesViewBlocks) {
+            return "(" + view.formatNamedQuery() + ")";
+          }
+          QueryBlock block =
+              translation.createBlock(
+                  QueryBlock.Kind.CLOSED, view.block().getName(), List.of(view.block()), List.of());
+          view.getTerms()
+              .forEach(term ->
+                  block.addItem(
+                      QueryBlock.Item.of(term, new Column(SqlText.quoteName(term.name())))));
+          viewBlocks.add(block);
+          return block.getName();
+        });
+  }
+}

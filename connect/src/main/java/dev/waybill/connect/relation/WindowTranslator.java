@@ -1,0 +1,87 @@
+package dev.waybill.connect.relation;
+
+import dev.waybill.connect.type.Constant;
+import dev.waybill.connect.type.Refusals;
+import dev.waybill.sql.rewrite.Lists;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.connect.proto.Expression;
+
+/** Translates {@code function.over(window)}. */
+record WindowTranslator(ExpressionTranslator expressions) {
+  Term translateWindow(Expression.Window window) {
+    Expression.UnresolvedFunction call = window.getWindowFunction().getUnresolvedFunction();
+    Term function =
+        window.getWindowFunction().hasUnresolvedFunction()
+            ? new CallTranslator(
+                    expressions,
+                    call.getFunctionName(),
+                    call.getArgumentsList(),
+                    call.getIsDistinct())
+                .translateFunction()
+            : expressions
+                .translateTerm(window.getWindowFunction())
+                .withTrait(Term.Trait.AGGREGATE, false);
+    List<Term> partition = expressions.translateTerms(window.getPartitionSpecList());
+    List<Term> order = Lists.map(window.getOrderSpecList(), expressions::translateSortKey);
+    String frame = window.hasFrameSpec() ? formatFrame(window.getFrameSpec(), false) : "";
+    String frameLabel =
+        window.hasFrameSpec()
+            ? formatFrame(window.getFrameSpec(), true)
+            : formatDefaultFrame(call, !order.isEmpty());
+    return Term.compose(
+            function.sql() + formatOver(Term.joinSql(partition), Term.joinSql(order), frame),
+            function.label()
+                + formatOver(Term.joinLabels(partition), Term.joinLabels(order), frameLabel),
+            Stream.of(List.of(function), partition, order).flatMap(List::stream).toList())
+        .withTrait(Term.Trait.NOT_NULL, function.has(Term.Trait.NOT_NULL));
+  }
+
+  private static String formatOver(String partition, String order, String frame) {
+    return Stream.of(
+            partition.isEmpty() ? "" : "PARTITION BY " + partition,
+            order.isEmpty() ? "" : "ORDER BY " + order,
+            frame)
+        .filter(clause -> !clause.isEmpty())
+        .collect(Collectors.joining(" ", " OVER (", ")"));
+  }
+
+  private static String formatDefaultFrame(Expression.UnresolvedFunction call, boolean isOrdered) {
+    String name = call.getFunctionName();
+    if (name.matches("lag|lead")) {
+      long offset =
+          call.getArgumentsCount() > 1 ? call.getArguments(1).getLiteral().getInteger() : 1;
+      return "ROWS BETWEEN %1$d FOLLOWING AND %1$d FOLLOWING"
+          .formatted(name.equals("lag") ? -offset : offset);
+    } else if (name.matches("row_number|(dense_|percent_)?rank|ntile")) {
+      return "ROWS BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW";
+    }
+    return isOrdered
+        ? "RANGE BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW"
+        : "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING";
+  }
+
+  private static String formatFrame(Expression.Window.WindowFrame frame, boolean isLabel) {
+    return "%s BETWEEN %s AND %s"
+        .formatted(
+            frame.getFrameType() == Expression.Window.WindowFrame.FrameType.FRAME_TYPE_ROW
+                ? "ROWS"
+                : "RANGE",
+            formatBound(frame.getLower(), "PRECEDING", isLabel),
+            formatBound(frame.getUpper(), "FOLLOWING", isLabel));
+  }
+
+  private static String formatBound(
+      Expression.Window.WindowFrame.FrameBoundary bound,
+      String unboundedDirection,
+      boolean isLabel) {
+    if (!bound.hasValue()) {
+      return bound.hasUnbounded() ? "UNBOUNDED " + unboundedDirection : "CURRENT ROW";
+    } else if (Constant.decodeLiteral(bound.getValue().getLiteral()).value()
+        instanceof Long offset) {
+      return offset < 0 && !isLabel ? -offset + " PRECEDING" : offset + " FOLLOWING";
+    }
+    throw Refusals.createUnsupported("A window bound that is not an integer");
+  }
+}

@@ -1,0 +1,64 @@
+package dev.waybill.connect.result;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.waybill.common.type.Field;
+import dev.waybill.common.vector.Batch;
+import dev.waybill.connect.type.ArrowValues;
+import dev.waybill.server.arrow.ArrowBatchWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowStreamWriter;
+import org.apache.spark.connect.proto.ExecutePlanResponse;
+
+/** Collects rows, and encodes them as a self-contained Arrow stream of one batch. */
+final class ArrowEncoder implements AutoCloseable {
+  private final VectorSchemaRoot root;
+  private final ArrowBatchWriter writer;
+  private long usedBytes;
+
+  ArrowEncoder(List<Field> fields, BufferAllocator allocator) {
+    root = VectorSchemaRoot.create(ArrowValues.createSchema(fields), allocator);
+    writer = new ArrowBatchWriter(fields, root);
+  }
+
+  /**
+   * Appends the rows from {@code startRow} that fit in {@code maxBytes}, and returns their count.
+   */
+  int appendRows(Batch batch, int startRow, long maxBytes) {
+    int previousCount = root.getRowCount();
+    usedBytes = writer.appendRows(batch, startRow, usedBytes, maxBytes);
+    return root.getRowCount() - previousCount;
+  }
+
+  int getRowCount() {
+    return root.getRowCount();
+  }
+
+  /** Encodes and removes the rows. The vectors hold no memory while {@code consumer} runs. */
+  void flushRows(Consumer<ExecutePlanResponse.ArrowBatch.Builder> consumer) {
+    var output = new ByteArrayOutputStream();
+    try (var stream = new ArrowStreamWriter(root, null, output)) {
+      stream.writeBatch();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    var batch =
+        ExecutePlanResponse.ArrowBatch.newBuilder()
+            .setRowCount(root.getRowCount())
+            .setData(UnsafeByteOperations.unsafeWrap(output.toByteArray()));
+    root.clear();
+    usedBytes = 0;
+    consumer.accept(batch);
+    ArrowBatchWriter.allocateVectors(root);
+  }
+
+  @Override
+  public void close() {
+    root.close();
+  }
+}

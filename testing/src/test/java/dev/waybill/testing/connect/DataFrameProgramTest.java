@@ -1,0 +1,35 @@
+package dev.waybill.testing.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.cli.cluster.LocalClusterStatus;
+import dev.waybill.cli.support.LocalFiles;
+import dev.waybill.testing.ProcessCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares generated DataFrame programs with the outcomes on Spark's own Connect server. */
+class DataFrameProgramTest {
+  @Test
+  void hasTheRowsNamesAndTypesOfSpark(@TempDir Path directory) throws IOException {
+    try (var cluster =
+        new ProcessCluster(
+            directory.resolve("cluster"), Files.createDirectory(directory.resolve("data")), 1)) {
+      LocalClusterStatus status = cluster.getStatus();
+      String url =
+          PySpark.formatUrl(
+              status.coordinators().getFirst().sparkConnectPort(),
+              LocalFiles.readSecret(Path.of(status.clientSecretFile())));
+
+      String output =
+          PySpark.runPython(
+              Map.of(), "compare_programs.py", "compare", url, "spark-outcomes.json.gz");
+
+      assertThat(output).contains("'equal': ").doesNotContain("DIFFERENT");
+    }
+  }
+}

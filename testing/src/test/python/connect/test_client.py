@@ -1,0 +1,237 @@
+"""Uses the stock PySpark client against the cluster that SparkConnectTest has started."""
+
+import contextlib
+import datetime
+import decimal
+import functools
+import io
+import os
+import pathlib
+import tempfile
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+import pandas
+from pyspark.errors import AnalysisException, ParseException, PySparkException, UnsupportedOperationException
+from pyspark.sql import SparkSession
+from pyspark.sql import functions as F
+
+
+def open_session(variable="ADMINISTRATOR_URL"):
+    return SparkSession.builder.remote(os.environ[variable]).create()
+
+
+def collect_rows(frame):
+    return sorted(map(tuple, frame.collect()), key=repr)
+
+
+def capture_output(action):
+    with contextlib.redirect_stdout(io.StringIO()) as output:
+        action()
+    return output.getvalue()
+
+
+class SessionTestCase(unittest.TestCase):
+    def setUp(self):
+        self.spark = open_session()
+        self.addCleanup(self.spark.stop)
+
+
+class ValuesTest(SessionTestCase):
+    def test_returns_each_type_unchanged(self):
+        values = {
+            "boolean": True,
+            "tinyint": -128,
+            "smallint": 300,
+            "int": -(2**31),
+            "bigint": -(2**63),
+            "float": 0.25,
+            "double": float("-inf"),
+            "decimal(38,10)": decimal.Decimal("-1234567890123456789012345678.0123456789"),
+            "string": "'; DROP TABLE t -- \\ ${x}\r\n\0 \U0001f69a `",
+            "binary": b"\x00\xff",
+            "date": datetime.date(1, 1, 1),
+            "timestamp": datetime.datetime(2026, 3, 1, 8, 30, 0, 1),
+            "timestamp_ntz": datetime.datetime(9999, 12, 31, 23, 59),
+            "interval day to second": datetime.timedelta(days=-3, microseconds=7),
+            "array<array<int>>": [[], None, [1, None]],
+            "map<int,string>": {1: "a", 2: None},
+            "struct<`a b`:int>": (None,),
+            "void": None,
+        }
+        schema = ", ".join(f"c{index} {name}" for index, name in enumerate(values))
+        rows = [tuple(values.values()), (None,) * len(values)]
+
+        frame = self.spark.createDataFrame(rows, schema)
+
+        self.assertEqual([tuple(row) for row in frame.collect()], rows)
+        self.assertEqual([name.replace("`", "") for name in values], [name for _, name in frame.dtypes])
+
+    def test_converts_to_and_from_pandas(self):
+        expected = pandas.DataFrame({"id": range(3), "weight": [0.5, None, 2.0], "depot": ["a", None, "c"]})
+
+        pandas.testing.assert_frame_equal(self.spark.createDataFrame(expected).toPandas(), expected)
+
+    def test_streams_a_result_of_many_messages_in_order(self):
+        frame = self.spark.range(400_000).select("id", F.array(F.col("id").cast("string")).alias("texts"))
+
+        table = frame.orderBy(F.desc("id")).toArrow()
+
+        self.assertEqual(table["id"].to_pylist(), list(range(399_999, -1, -1)))
+        self.assertEqual(table["texts"].to_pylist(), [[str(value)] for value in range(399_999, -1, -1)])
+
+    def test_shows_rows_and_schemas(self):
+        frame = self.spark.sql("VALUES (1, array('a', NULL), X'0A'), (NULL, array(repeat('b', 30)), NULL), (3, NULL, NULL)")
+
+        self.assertEqual(
+            capture_output(lambda: frame.show(2)).splitlines(),
+            [
+                "+----+--------------------+----+",
+                "|col1|                col2|col3|",
+                "+----+--------------------+----+",
+                "|   1|           [a, NULL]|[0A]|",
+                "|NULL|[bbbbbbbbbbbbbbbb...|NULL|",
+                "+----+--------------------+----+",
+                "only showing top 2 rows",
+            ],
+        )
+        self.assertIn(" |    |-- element: string (containsNull = true)", capture_output(frame.printSchema))
+        self.assertIn("Stage 0", capture_output(frame.explain))
+
+    def test_binds_sql_parameters_and_variables(self):
+        self.spark.sql("SET depot = AMS")
+        source = self.spark.range(5)
+
+        named = self.spark.sql("SELECT :text, '${depot}', IDENTIFIER(:name) FROM range(1)", {"text": "'?'", "name": "id"})
+        positional = self.spark.sql("SELECT id - ? FROM {source} LIMIT ?", [-1, 2], source=source)
+
+        self.assertEqual(collect_rows(named), [("'?'", "AMS", 0)])
+        self.assertEqual(collect_rows(positional), [(1,), (2,)])
+
+    def test_runs_long_sums_and_unions(self):
+        total = F.expr(" + ".join(["id"] * 150))
+        branches = [self.spark.range(index, index + 1) for index in range(150)]
+
+        union = functools.reduce(lambda left, right: left.unionByName(right), branches)
+
+        self.assertEqual(union.select(F.sum(total)).first()[0], 150 * sum(range(150)))
+
+
+class SessionTest(SessionTestCase):
+    def test_view_keeps_the_view_that_it_replaces(self):
+        self.spark.range(5).createOrReplaceTempView("numbers")
+        for _ in range(40):
+            self.spark.sql("SELECT id + 1 AS id FROM numbers").createOrReplaceTempView("numbers")
+
+        self.assertEqual(self.spark.sql("SELECT min(n.id) FROM numbers n").first()[0], 40)
+
+    def test_sessions_have_separate_views_and_settings(self):
+        other = open_session()
+        self.addCleanup(other.stop)
+        self.spark.sql("CREATE TEMPORARY VIEW own(a) AS SELECT 1")
+        self.spark.conf.set("spark.sql.ansi.enabled", "false")
+        self.spark.sql("SET TIME ZONE 'Asia/Tokyo'")
+
+        query = "SELECT a / 0, string(timestamp_seconds(0)) FROM own"
+        self.assertEqual(collect_rows(self.spark.sql(query)), [(None, "1970-01-01 09:00:00")])
+        self.assertEqual(self.spark.conf.get("spark.sql.session.timeZone"), "Asia/Tokyo")
+        self.assertFalse(other.catalog.tableExists("own"))
+        self.assertEqual(other.conf.get("spark.sql.ansi.enabled"), "true")
+
+    def test_describes_the_catalog(self):
+        self.spark.sql("CREATE SCHEMA listed")
+        self.spark.sql("CREATE TABLE listed.scans (id INT, day DATE) USING parquet PARTITIONED BY (day)")
+        self.spark.range(1).createTempView("recent")
+        catalog = self.spark.catalog
+
+        catalog.setCurrentDatabase("listed")
+
+        self.assertEqual([(table.name, table.isTemporary) for table in catalog.listTables()], [("scans", False), ("recent", True)])
+        self.assertEqual([(column.name, column.isPartition) for column in catalog.listColumns("scans")], [("id", False), ("day", True)])
+        self.assertEqual([database.name for database in catalog.listDatabases("list*|default")], ["default", "listed"])
+        self.assertEqual([catalog.dropTempView("recent"), catalog.dropTempView("recent")], [True, False])
+
+    def test_interruption_cancels_the_query(self):
+        def run_endless_query():
+            self.spark.addTag("endless")
+            self.spark.range(10**13).where("sin(id) > 2").collect()
+
+        with ThreadPoolExecutor() as pool:
+            action = pool.submit(run_endless_query)
+            while not action.done():
+                self.assertEqual(self.spark.interruptTag("other"), [])
+                self.spark.interruptTag("endless")
+                time.sleep(0.1)
+
+        self.assertEqual(action.exception().getCondition(), "OPERATION_CANCELED")
+
+    def test_enforces_the_rights_of_a_token(self):
+        self.spark.range(3).write.saveAsTable("granted")
+        self.spark.range(3).write.saveAsTable("confidential")
+        analyst = open_session("ANALYST_URL")
+        self.addCleanup(analyst.stop)
+
+        self.assertEqual(analyst.table("granted").count(), 3)
+        for action in [
+            lambda: analyst.table("confidential").columns,
+            lambda: analyst.range(1).write.insertInto("granted"),
+            lambda: analyst.read.text(tempfile.gettempdir() + "/absent").count(),
+        ]:
+            self.assertRaisesRegex(PySparkException, "PERMISSION_DENIED", action)
+        stranger = open_session("WRONG_TOKEN_URL")
+        self.assertRaisesRegex(PySparkException, "UNAUTHENTICATED", lambda: stranger.range(1).count())
+
+    def test_raises_the_exceptions_of_spark(self):
+        frame = self.spark.range(3)
+
+        self.assertRaisesRegex(AnalysisException, "TABLE_OR_VIEW_NOT_FOUND", lambda: self.spark.table("absent").schema)
+        self.assertRaisesRegex(AnalysisException, r"`total` does not exist.*`id`", lambda: frame.select("total").schema)
+        self.assertRaisesRegex(AnalysisException, "AMBIGUOUS", lambda: frame.crossJoin(frame).select("id").schema)
+        self.assertRaisesRegex(ParseException, "line 1, column 10", lambda: self.spark.sql("SELECT 1 )"))
+        self.assertRaisesRegex(ParseException, "one expression", lambda: frame.filter("true FROM granted").count())
+
+    def test_refuses_features_by_name(self):
+        actions = {
+            "Structured Streaming": lambda: self.spark.readStream.format("rate").load().schema,
+            "spark.sql.caseSensitive": lambda: self.spark.conf.set("spark.sql.caseSensitive", "true"),
+            "jdbc": lambda: self.spark.range(1).write.format("jdbc").save(),
+            "versionAsOf": lambda: self.spark.read.option("versionAsOf", 1).table("t").count(),
+        }
+        for name, action in actions.items():
+            self.assertRaisesRegex(UnsupportedOperationException, name, action)
+
+
+class WriterTest(SessionTestCase):
+    def create_rows(self, *rows):
+        return self.spark.createDataFrame(rows, "id int, day string")
+
+    def test_applies_each_save_mode(self):
+        self.create_rows((1, "a")).write.mode("append").partitionBy("day").saveAsTable("saved")
+        self.create_rows((2, "b")).select("day", "id").write.mode("append").saveAsTable("saved")
+        self.create_rows((3, "c")).write.mode("ignore").saveAsTable("saved")
+        self.assertRaises(AnalysisException, lambda: self.create_rows((4, "d")).write.saveAsTable("saved"))
+        self.create_rows((5, "b")).write.option("partitionOverwriteMode", "dynamic").insertInto("saved", overwrite=True)
+        self.assertEqual(collect_rows(self.spark.table("saved")), [(1, "a"), (5, "b")])
+
+        self.create_rows((6, "e")).write.mode("overwrite").saveAsTable("saved")
+        self.assertEqual(collect_rows(self.spark.table("saved")), [(6, "e")])
+
+    def test_writes_and_merges_with_the_second_api(self):
+        self.create_rows((1, "a"), (2, "b")).writeTo("merged").partitionedBy("day").tableProperty("owner", "x").create()
+        self.create_rows((3, "b"), (4, "c")).writeTo("merged").overwritePartitions()
+        source = self.create_rows((1, "z"), (5, "y")).alias("source")
+
+        merge = source.mergeInto("merged", F.expr("merged.id = source.id")).whenMatched().update({"day": source.day})
+        merge.whenNotMatched().insertAll().whenNotMatchedBySource(F.col("id") == 4).delete().merge()
+
+        self.assertEqual(collect_rows(self.spark.table("merged")), [(1, "z"), (3, "b"), (5, "y")])
+
+    def test_writes_and_reads_a_path(self):
+        with tempfile.TemporaryDirectory() as directory:
+            self.create_rows((1, "a;b"), (2, None)).coalesce(1).write.csv(directory + "/rows", header=True, sep=";")
+            self.spark.sql(f"CREATE TEMP VIEW files USING csv OPTIONS (path '{directory}/rows', header true, sep ';')")
+
+            self.assertEqual([path.read_text() for path in pathlib.Path(directory).glob("rows/part*")], ['id;day\n1;"a;b"\n2;\n'])
+            self.assertEqual(collect_rows(self.spark.table("files")), [("1", "a;b"), ("2", None)])
+            self.assertRaises(AnalysisException, lambda: self.create_rows((1, "a")).write.csv(directory + "/rows"))
