@@ -87,6 +87,16 @@ A task of several buckets would save little of either, and would leave the cycle
 **Runtime filters built once per partition.** Not built. A filter's memory limits it to about 26 million keys, which is 0.6% of the shipments at
 1 TB. By estimate, the 22 filters that 400 workers lose would save about 10 s per worker after their own cost.
 
+**A relay for small broadcasts.** Extrapolating the stages of the night on 32 workers, a worker of 400 sends about 125,000 requests in all, where the
+inputs of stages on buckets alone had needed 1.9 million. Inputs of less than 4 KiB per request account for 19,000, or about 2 s.
+
+**Loading a string before copying it** in a gather from 2 million strings: 17.5 instead of 20.3 ns, and slower for 260,000 or fewer.
+
+## On the cluster
+
+The night on 32 workers took 620 s before page groups and subdivision, and 628 s with them and with changes of the planner. It does not use page groups.
+Subdivision halved one aggregate, from 270 to 141 CPU-seconds, and gained nothing measurable elsewhere.
+
 ## The forced query
 
 20,000 × 20,000 with 100 million events on 20 workers of 384 MiB, both builds at the same time: the workers took 265, 110 and 105 CPU-seconds

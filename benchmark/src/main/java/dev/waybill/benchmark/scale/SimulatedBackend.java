@@ -70,7 +70,7 @@ final class SimulatedBackend implements WorkerBackend {
             0,
             TASK_NANOS,
             TASK_NANOS,
-            partitionCount == 0,
+            /* hasResultFile= */ false,
             ByteString.EMPTY,
             List.of(),
             TaskTimes.NONE);
