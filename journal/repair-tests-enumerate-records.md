@@ -25,5 +25,6 @@ deleted, so the repair kept a table without metadata, and each statement that co
 threads without waiting, and a commit writes its table's metadata on one of them.
 
 `PipelineFailoverTest` needed the run to be unfinished when it killed the leader, and relied on a slow query. An earlier submission of the run id now
-blocks one of its writes until the test cancels it. `ProcessCrashTest` has no such gate, because the kill must fall inside a running join and nothing outside
+blocks one of its writes until the test cancels it. Repeating it on two processors showed a deadlock: its reader occupied the only
+thread of the common pool, on which `Process.onExit` completes. `ProcessCrashTest` has no such gate, because the kill must fall inside a running join and nothing outside
 a worker can hold one. It sends the signal from its own process instead of starting a shell.

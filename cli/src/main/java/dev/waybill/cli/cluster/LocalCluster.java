@@ -83,19 +83,19 @@ public final class LocalCluster {
     var cluster = new LocalCluster(directory, config, isTemporary);
     LocalFiles.createSecret(cluster.getClientSecretFile());
     LocalFiles.createSecret(cluster.getWorkerSecretFile());
-    LocalFiles.writeAtomically(
-        directory.resolve(CONFIG_FILE),
-        file ->
-            Files.writeString(
-                LocalFiles.createPrivateFile(file), ApiJson.formatIndented(cluster.config) + "\n"));
-    LocalFiles.writeTextAtomically(
-        directory.resolve(COORDINATORS_FILE),
-        String.join("\n", cluster.listControlAddresses()) + "\n");
+    cluster.writePrivateFile(CONFIG_FILE, ApiJson.formatIndented(cluster.config));
+    cluster.writePrivateFile(COORDINATORS_FILE, String.join("\n", cluster.listControlAddresses()));
     Path defaultStore = directory.resolve(DEFAULT_STORE);
     if (Files.isDirectory(defaultStore) && config.storeUri().endsWith("/" + DEFAULT_STORE)) {
       LocalFiles.runAction("restrict", defaultStore, PrivateFiles::restrictDirectory);
     }
     return cluster;
+  }
+
+  private void writePrivateFile(String name, String text) {
+    LocalFiles.writeAtomically(
+        directory.resolve(name),
+        file -> Files.writeString(LocalFiles.createPrivateFile(file), text + "\n"));
   }
 
   public static LocalCluster open(Path directory) {

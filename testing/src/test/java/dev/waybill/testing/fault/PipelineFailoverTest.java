@@ -36,11 +36,14 @@ class PipelineFailoverTest extends PipelineFixture {
     Object[] arguments = createRunArguments("--concurrency=1", "--set=scan.coalesce=false");
     RunInfo blocker = blockCopy();
     var isFinished = new AtomicBoolean();
+    // On two processors the common pool has one thread, which also reports the exit of a process.
     CompletableFuture<List<Long>> observedCounts =
-        CompletableFuture.supplyAsync(() ->
-            Stream.generate(() -> countRows("SELECT * FROM history"))
-                .takeWhile(_ -> !isFinished.get())
-                .toList());
+        CompletableFuture.supplyAsync(
+            () ->
+                Stream.generate(() -> countRows("SELECT * FROM history"))
+                    .takeWhile(_ -> !isFinished.get())
+                    .toList(),
+            Thread.ofVirtual()::start);
     try (CommandProcess run = CommandProcess.start(arguments)) {
       Polling.waitUntil("d_slow is submitted", () -> listPipelineQueries().contains("d_slow"));
 
