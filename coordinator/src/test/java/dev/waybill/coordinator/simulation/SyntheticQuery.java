@@ -157,15 +157,9 @@ final class SyntheticQuery {
             1 << tableRandom.nextInt(4),
             Volume.values()[random.nextInt(Volume.values().length)]);
     if (random.nextBoolean()) {
-      query.addStage(
-          query.stages.removeLast().root().inputs(),
-          Volume.values()[random.nextInt(Volume.values().length)],
-          false,
-          false);
-      query.addStage(
-          List.of(createRead(0, ShuffleRead.Mode.PARTITIONED)), Volume.TINY, true, false);
-    }
-    return query;
+      query.shuffleResult(Volume.values()[random.nextInt(Volume.values().length)]);
+}
+return query;
   }
 
   /** Returns a stage that reads the buckets of {@code fileCount} files. */
@@ -205,7 +199,13 @@ final class SyntheticQuery {
     stages.set(0, stage.withRoot(new Union(List.of(scan), stage.root().outputs())));
   }
 
-  /** Makes later plans shuffle the table instead of reading its buckets. */
+  /** Makes the only stage write a shuffle, from which a second stage computes the result. */
+void shuffleResult(Volume volume) {
+  addStage(stages.removeLast().root().inputs(), volume, false, false);
+  addStage(List.of(createRead(0, ShuffleRead.Mode.PARTITIONED)), Volume.TINY, true, false);
+}
+
+/** Makes later plans shuffle the table instead of reading its buckets. */
   void removeBuckets() {
     stages.clear();
     addChain(this, 2, Volume.TINY);
