@@ -1,5 +1,7 @@
 # Recomputing lost buckets
 
+[Waves](bucket-waves.md) have since replaced this design.
+
 On the next night, no shared shuffle holds the cached buckets. Losing a worker and the leader halfway therefore planned every
 reader again and repeated the whole shuffle: 64 s against 39, or 1.57× beyond the lost capacity. Figures are single runs of
 the cluster night with seed 1 at scale 20. All answers equalled those of `f0af881`.

@@ -22,7 +22,7 @@ public enum Metric {
   OUTPUTS_LOST(true, "Map outputs lost with a worker or to corruption"),
   WORKERS_REMOVED(true, "Worker incarnations removed from the directory"),
   WORKERS_QUARANTINED(true, "Exclusions of a worker as unreachable or slow"),
-  STAGES_REUSED(true, "Stages that read only buckets that other queries had filled"),
+  STAGES_REUSED(true, "Queries that read only buckets that other queries had filled"),
   BUCKETS_RECOMPUTED(true, "Lost buckets that were built again, counted once per wave"),
   STAGES_WIDENED(true, "Slow stages that were restarted with more tasks"),
   DISK_WAITS(true, "Times that a query began to wait for disk space, keeping its outputs"),

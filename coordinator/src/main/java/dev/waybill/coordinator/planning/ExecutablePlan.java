@@ -28,7 +28,6 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A physical plan with its input snapshot and splits.
@@ -88,9 +87,6 @@ public record ExecutablePlan(
   public ExecutablePlan revise(
       QueryPlan revisedPlan, Set<PlanStageId> startedStageIds, int slotCount) {
     PlanRecord.Builder revision = record.toBuilder().setIsRevision(true);
-    record.getContentKeysByStageMap().keySet().stream()
-        .filter(stageId -> !startedStageIds.contains(new PlanStageId(stageId)))
-        .forEach(revision::removeContentKeysByStage);
     return assemblePlan(
         revisedPlan,
         tables,
@@ -105,20 +101,6 @@ public record ExecutablePlan(
                     estimateOutputBytes(revisedPlan, stage, settings, slotCount),
                     settings,
                     slotCount));
-  }
-
-  /** Returns this plan with {@code keys} added. A revision keeps only those of started stages. */
-  public ExecutablePlan withContentKeys(Map<PlanStageId, ContentKey> keys) {
-    PlanRecord.Builder keyedRecord = record.toBuilder();
-    keys.forEach(
-        (stageId, key) -> keyedRecord.putContentKeysByStage(stageId.value(), key.digest()));
-    return new ExecutablePlan(queryPlan, stages, tables, settings, keyedRecord.build());
-  }
-
-  /** Returns null if the stage {@code stageId} must not be shared with other queries. */
-  public @Nullable ContentKey findContentKey(PlanStageId stageId) {
-    String digest = record.getContentKeysByStageMap().get(stageId.value());
-    return digest == null ? null : new ContentKey(digest);
   }
 
   /** Returns this plan with a catalog change that commits together with its result. */

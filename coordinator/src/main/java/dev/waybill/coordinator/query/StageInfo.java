@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param taskCount 0 until the stage starts
  * @param startOffsetMillis the time from the query's submission to the start of the stage
- * @param isReused whether another query had already started the stage
+ * @param isReused whether the stage stands for the waves of other queries, which filled the buckets
  * @param taskNanos the sum of the running times of the accepted and the running attempts
  * @param cachedBytes the part of {@code scannedBytes} that the workers' caches served
  * @param skew the longest of those times divided by the mean of the others, or 0 if there is no
@@ -55,7 +55,8 @@ public record StageInfo(
   public static final String FILL_OPERATOR_NAME = "FillBuckets";
 
   public boolean fillsBuckets() {
-    return operators.stream().anyMatch(operator -> operator.name().equals(FILL_OPERATOR_NAME));
+    return !isReused
+        && operators.stream().anyMatch(operator -> operator.name().equals(FILL_OPERATOR_NAME));
   }
 
   /**

@@ -3,10 +3,8 @@ package dev.waybill.coordinator.simulation;
 import com.google.protobuf.ByteString;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.access.Rights;
-import dev.waybill.coordinator.planning.ContentKey;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.InputTable;
-import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.coordinator.planning.Planner;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.Submission;
@@ -86,7 +84,7 @@ final class SyntheticPlanner implements Planner {
           CatalogChange.newBuilder().setName(submission.getName()).setReplacesExisting(true);
       return plan.withCatalogChange(catalog.bindChange(change.build(), true));
     }
-    return query.isShareable ? addContentKeys(plan) : plan;
+    return plan;
   }
 
   @Override
@@ -125,25 +123,6 @@ final class SyntheticPlanner implements Planner {
               List.of(),
               stage.triggersReplan()));
     }
-    ExecutablePlan revision =
-        plan.revise(new QueryPlan(stages), startedStageIds, shape.slotCount());
-    return plan.record().getContentKeysByStageCount() > 0 ? addContentKeys(revision) : revision;
-  }
-
-  private static ExecutablePlan addContentKeys(ExecutablePlan plan) {
-    Map<PlanStageId, ContentKey> keys = new HashMap<>();
-    for (PlannedStage stage : plan.stages()) {
-      List<Object> parts =
-          List.of(
-              plan.tables().get(SyntheticQuery.TABLE_NAME).digest(),
-              plan.settings().get(QuerySettings.SCAN_COALESCE),
-              SyntheticQuery.getSalt(stage.stage()),
-              stage.stage().output(),
-              stage.reads().stream()
-                  .map(read -> List.of(read.mode(), keys.get(read.stageId())))
-                  .toList());
-      keys.put(stage.getId(), new ContentKey(parts.toString()));
-    }
-    return plan.withContentKeys(keys);
+    return plan.revise(new QueryPlan(stages), startedStageIds, shape.slotCount());
   }
 }

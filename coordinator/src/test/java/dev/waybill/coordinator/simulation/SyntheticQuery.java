@@ -61,9 +61,6 @@ final class SyntheticQuery {
   final TableSnapshot table;
   final Map<String, String> settings = new TreeMap<>();
 
-  /** Whether the plan has content keys. */
-  boolean isShareable;
-
   private final int partitionCount;
   private final List<Stage> stages = new ArrayList<>();
   private int scannedFileCount;
@@ -136,7 +133,7 @@ final class SyntheticQuery {
     return query;
   }
 
-  /** Returns a shareable query that starts with some stages of the random query of {@code seed}. */
+  /** Returns a query that starts with some stages of the random query of {@code seed}. */
   static SyntheticQuery createOverlapping(long seed, SplittableRandom random) {
     SyntheticQuery query = createRandom(new SplittableRandom(seed));
     query.stages.removeLast();
@@ -144,7 +141,7 @@ final class SyntheticQuery {
       query.stages.removeLast();
     }
     query.addRandomStages(random, query.stages.size() + random.nextInt(1, 3));
-    query.isShareable = true;
+
     return query;
   }
 
@@ -158,8 +155,8 @@ final class SyntheticQuery {
             Volume.values()[random.nextInt(Volume.values().length)]);
     if (random.nextBoolean()) {
       query.shuffleResult(Volume.values()[random.nextInt(Volume.values().length)]);
-}
-return query;
+    }
+    return query;
   }
 
   /** Returns a stage that reads the buckets of {@code fileCount} files. */
@@ -200,12 +197,12 @@ return query;
   }
 
   /** Makes the only stage write a shuffle, from which a second stage computes the result. */
-void shuffleResult(Volume volume) {
-  addStage(stages.removeLast().root().inputs(), volume, false, false);
-  addStage(List.of(createRead(0, ShuffleRead.Mode.PARTITIONED)), Volume.TINY, true, false);
-}
+  void shuffleResult(Volume volume) {
+    addStage(stages.removeLast().root().inputs(), volume, false, false);
+    addStage(List.of(createRead(0, ShuffleRead.Mode.PARTITIONED)), Volume.TINY, true, false);
+  }
 
-/** Makes later plans shuffle the table instead of reading its buckets. */
+  /** Makes later plans shuffle the table instead of reading its buckets. */
   void removeBuckets() {
     stages.clear();
     addChain(this, 2, Volume.TINY);

@@ -101,7 +101,7 @@ class UnevenHostsTest {
               BUCKET_COUNT,
               Volume.TINY);
       query.keepLastGroups(groupCount);
-query.shuffleResult(Volume.TINY);
+      query.shuffleResult(Volume.TINY);
       IntStream.range(0, QUERIES_PER_WINDOW).forEach(_ -> clients.add(cluster.submitQuery(query)));
     }
     for (int index = 0; index < SCAN_COUNT; index++) {

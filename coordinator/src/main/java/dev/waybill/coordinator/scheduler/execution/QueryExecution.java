@@ -24,6 +24,7 @@ import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.plan.node.BucketSource;
 import dev.waybill.plan.node.PlanStageId;
+import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.stage.StageStatistics;
 import dev.waybill.sql.cost.ClusterShape;
 import java.util.ArrayList;
@@ -42,10 +43,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which stages a running query needs, and revises its plan as they complete.
  *
- * <p>One rule covers first execution, sharing, recursive recomputation, release and recovery: the
- * last stage is needed, and so is every input of a needed stage that lacks an output. {@link
- * #update} binds each needed stage to the shared shuffle of another query, or starts it when its
- * inputs are sealed. The {@link StageScheduler} suspends the stages that no query needs.
+ * <p>One rule covers first execution, recursive recomputation, release and recovery: the last stage
+ * is needed, and so is every input of a needed stage that lacks an output. {@link #update} starts
+ * each needed stage when its inputs are sealed and its buckets are filled. The {@link
+ * StageScheduler} suspends the stages that no query needs.
  */
 public final class QueryExecution implements ConsumingQuery {
   /**
@@ -282,7 +283,7 @@ public final class QueryExecution implements ConsumingQuery {
       }
       stages.widenStages();
       List<PlannedStage> neededStages = findNeededStages();
-      if (state == State.RUNNING && (shareStages(neededStages) || startStages(neededStages))) {
+      if (state == State.RUNNING && startStages(neededStages)) {
         requestUpdate();
       } else {
         activateStages(neededStages);
@@ -389,7 +390,7 @@ public final class QueryExecution implements ConsumingQuery {
       neededStages.add(planned);
       StageExecution stage = stages.findStage(planned.getId());
       if (stage == null) {
-        // The revision may replace this stage with a shared one, so recomputation waits for it.
+        // The revision may replace this stage, so recomputation waits for it.
         planned.inputStageIds().stream()
             .filter(inputId -> !isAwaitingRevision() || !isReleased(inputId))
             .forEach(neededIds::add);
@@ -403,30 +404,14 @@ public final class QueryExecution implements ConsumingQuery {
     return neededStages;
   }
 
-  /** Shares the first of {@code neededStages} that another query computes or has left complete. */
-  private boolean shareStages(List<PlannedStage> neededStages) {
-    for (PlannedStage planned : neededStages) {
-      StageExecution shared = isBound(planned) ? null : findSharedStage(planned);
-      if (shared != null
-          && (shared.getState().isNeeded() || shared.outputs.isPublished())
-          && stages.tryShareStage(planned, shared)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Starts those of {@code neededStages} whose inputs are sealed, and returns whether any was. */
   private boolean startStages(List<PlannedStage> neededStages) {
     List<PlannedStage> readyStages =
         neededStages.reversed().stream().filter(this::canStart).toList();
     for (PlannedStage planned : readyStages) {
-      // A released stage is recomputed in place, because its statistics are already known.
-      StageExecution shared = findSharedStage(planned);
-      if (shared == null || !stages.tryShareStage(planned, shared)) {
-        stages.startStage(planned);
-        context.addToCounter(
-            Metric.STAGES_REUSED, planned.readsBuckets() && fillSummaries.isEmpty() ? 1 : 0);
+      stages.startStage(planned);
+      if (planned.readsBuckets() && fillSummaries.isEmpty()) {
+        reportReusedFill(planned);
       }
     }
     return !readyStages.isEmpty();
@@ -455,8 +440,24 @@ public final class QueryExecution implements ConsumingQuery {
         allRunnableStages.stream().filter(stage -> stage.plan.readsBuckets()).toList();
   }
 
-  private @Nullable StageExecution findSharedStage(PlannedStage planned) {
-    return scheduler.findSharedStage(plan.findContentKey(planned.getId()));
+  /**
+   * Reports the waves of other queries, which filled the buckets of {@code reader}, as one stage.
+   */
+  private void reportReusedFill(PlannedStage reader) {
+    context.addToCounter(Metric.STAGES_REUSED, 1);
+    addFillSummaries(
+        List.of(
+            StageSummary.newBuilder()
+                .setIsReused(true)
+                .setTaskCount(1)
+                .setCompletedTaskCount(1)
+                .setStartTimeMillis(context.getWallClockMillis())
+                .addAllTableNames(
+                    reader.stage().findNodes(Scan.class).stream()
+                        .map(Scan::tableName)
+                        .distinct()
+                        .toList())
+                .build()));
   }
 
   private boolean isBound(PlannedStage planned) {
@@ -497,7 +498,7 @@ public final class QueryExecution implements ConsumingQuery {
     state = State.REVISING;
     ExecutablePlan currentPlan = plan;
     Set<PlanStageId> startedStageIds = new TreeSet<>(stages.getStageIds());
-    // A shared stage may await stages that this query has not started. They must not change either.
+    // The stages that a started one awaits must not change either.
     for (PlannedStage planned : plan.stages().reversed()) {
       if (startedStageIds.contains(planned.getId())) {
         startedStageIds.addAll(planned.inputStageIds());

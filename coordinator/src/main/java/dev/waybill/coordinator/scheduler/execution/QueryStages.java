@@ -16,7 +16,6 @@ import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
 import dev.waybill.plan.node.PlanStageId;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,17 +75,12 @@ final class QueryStages {
     bindStage(planned, stage, StageConsumer.describeStage(planned).build());
   }
 
-  /**
-   * Restarts stages that have too few tasks under new ids, unless another stage or query uses them.
-   */
+  /** Restarts stages that have too few tasks under new ids, unless another stage has read them. */
   void widenStages() {
     for (StageConsumer consumer : List.copyOf(consumers.values())) {
       StageExecution stage = consumer.stage;
-      boolean isReplaceable =
-          stage.getConsumers().size() == 1
-              && stage.queryId.equals(query.queryId.value())
-              && !stage.outputs.hasPublishedVersion();
-      StageLayout layout = isReplaceable ? sizer.findWiderLayout(stage) : null;
+      StageLayout layout =
+          stage.outputs.hasPublishedVersion() ? null : sizer.findWiderLayout(stage);
       if (layout != null) {
         stage.removeConsumer(consumer);
         scheduler.onStageUnneeded(stage);
@@ -101,7 +95,7 @@ final class QueryStages {
     }
   }
 
-  /** Binds {@code planned} to the stage of {@code record}, which its first consumer restores. */
+  /** Binds {@code planned} to the stage of {@code record}. */
   void restoreStage(PlannedStage planned, SealRecord record) {
     LocationTable table =
         record.hasCheckpoint()
@@ -112,69 +106,16 @@ final class QueryStages {
     if (context.getEpochsSince(stageId) > StageTasks.MAX_EPOCH_DISTANCE) {
       throw new IllegalStateException("Stage " + planned.getId() + " is too many epochs old");
     }
-    StageExecution stage = scheduler.findStage(stageId);
-    if (stage == null) {
-      stage = addStage(stageId, planned, record.getLayout());
-    }
+    StageExecution stage = addStage(stageId, planned, record.getLayout());
     bindStage(planned, stage, record.getSummary());
-    if (table == null && stage.getConsumers().size() == 1 && stage.outputs.getOutputCount() == 0) {
+    if (table == null) {
       stage.restoreCheckpoint(record);
-    }
-    if (table != null && !stage.outputs.hasPublishedVersion()) {
+    } else {
       stage.restoreOutputs(record, table);
       stage.discardOutputs(
           IntStream.range(0, table.getMapCount())
               .filter(index -> workers.findWorker(table.getWorker(index).workerId()) == null));
     }
-  }
-
-  /**
-   * Binds {@code planned} and its transitive inputs to {@code stage} and its inputs. Returns false
-   * if their keys differ, or if one of the inputs is already bound to another execution.
-   */
-  boolean tryShareStage(PlannedStage planned, StageExecution stage) {
-    ExecutablePlan plan = query.getPlan();
-    Map<PlanStageId, StageExecution> matches = new HashMap<>(Map.of(planned.getId(), stage));
-    for (PlannedStage member : plan.stages().reversed()) {
-      StageExecution match = matches.get(member.getId());
-      if (match != null && !matchStage(member, match, matches)) {
-        return false;
-      }
-    }
-    for (PlannedStage member : plan.stages()) {
-      StageExecution match = matches.get(member.getId());
-      if (match != null && !consumers.containsKey(member.getId())) {
-        StageConsumer consumer =
-            bindStage(member, match, StageConsumer.describeStage(member).setIsReused(true).build());
-        context.addToCounter(Metric.STAGES_REUSED, 1);
-        if (match.outputs.hasPublishedVersion()) {
-          query.onStagePublished(consumer);
-        }
-      }
-    }
-    return true;
-  }
-
-  /** Returns whether {@code planned} can be bound to {@code stage}, and matches their inputs. */
-  private boolean matchStage(
-      PlannedStage planned, StageExecution stage, Map<PlanStageId, StageExecution> matches) {
-    StageExecution boundStage = findStage(planned.getId());
-    if (boundStage != null) {
-      return boundStage.equals(stage);
-    }
-    if (stage.contentKey == null
-        || !stage.contentKey.equals(query.getPlan().findContentKey(planned.getId()))
-        || planned.inputStageIds().size() != stage.inputs.size()) {
-      return false;
-    }
-    for (int inputIndex = 0; inputIndex < stage.inputs.size(); inputIndex++) {
-      StageExecution input = stage.inputs.get(inputIndex);
-      if (!input.equals(
-          matches.computeIfAbsent(planned.inputStageIds().get(inputIndex), _ -> input))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private StageExecution addStage(StageId stageId, PlannedStage planned, StageLayout layout) {
@@ -185,7 +126,6 @@ final class QueryStages {
             query.queryId.value(),
             planned,
             plan.settings(),
-            plan.findContentKey(planned.getId()),
             planned.inputStageIds().stream().map(this::getStage).toList(),
             layout));
   }

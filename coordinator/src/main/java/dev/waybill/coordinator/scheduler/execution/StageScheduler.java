@@ -2,18 +2,15 @@ package dev.waybill.coordinator.scheduler.execution;
 
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.common.id.QueryId;
-import dev.waybill.coordinator.planning.ContentKey;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.record.SealRecord;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
-import dev.waybill.coordinator.scheduler.stage.StageTasks;
 import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.metadata.StageId;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,20 +21,11 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Owns the started stages of all queries, and finds those that a query can share.
- *
- * <p>A {@link QueryExecution} decides which stages it needs. If a stage with the same {@link
- * ContentKey} exists, the query becomes another consumer of it; otherwise it starts one here. A
- * stage that nobody needs is suspended only after all queries have been updated, so that it can
- * pass from one query to the next without interruption.
+ * Owns the started stages of all queries. A {@link QueryExecution} decides which stages it needs,
+ * and starts them here. A stage that is no longer needed is suspended after all queries have been
+ * updated.
  */
 public final class StageScheduler {
-  /**
-   * A stage takes no more consumers once a task has used this many attempt numbers, because every
-   * consumer may recompute it.
-   */
-  private static final int MAX_SHARED_ATTEMPT_COUNT = 32;
-
   public final DiskLedger disks;
   public final BucketFills fills;
 
@@ -45,7 +33,7 @@ public final class StageScheduler {
   private final WorkerRegistry workers;
   final TaskLauncher launcher;
   private final Map<StageId, StageExecution> stagesById = new LinkedHashMap<>();
-  private final Map<ContentKey, StageExecution> stagesByKey = new HashMap<>();
+
   private final Set<QueryExecution> queries = new LinkedHashSet<>();
   private final OutputRetention retention;
 
@@ -108,15 +96,6 @@ public final class StageScheduler {
     return stagesById.get(stageId);
   }
 
-  /** Returns the stage with {@code key} if it takes more consumers. */
-  @Nullable StageExecution findSharedStage(@Nullable ContentKey key) {
-    StageExecution stage = key == null ? null : stagesByKey.get(key);
-    return stage != null
-            && stage.collectLineage(_ -> true).stream().allMatch(this::hasSpareAttempts)
-        ? stage
-        : null;
-  }
-
   StageExecution addStage(StageId stageId, StageExecution.Definition definition) {
     var stage = new StageExecution(stageId, definition, context, workers, launcher);
     stagesById.put(stageId, stage);
@@ -124,9 +103,7 @@ public final class StageScheduler {
     if (stage.plan.readsBuckets()) {
       fills.blockTasks(stage);
     }
-    if (stage.contentKey != null) {
-      stagesByKey.put(stage.contentKey, stage);
-    }
+
     return stage;
   }
 
@@ -185,13 +162,8 @@ public final class StageScheduler {
     stage.releaseOutputs();
     if (stage.tryRemove()) {
       stagesById.remove(stage.id);
-      stagesByKey.remove(stage.contentKey, stage);
+
       retirementCandidates.addAll(stage.inputs);
     }
-  }
-
-  private boolean hasSpareAttempts(StageExecution stage) {
-    return stage.tasks.getMaxAttemptCount() < MAX_SHARED_ATTEMPT_COUNT
-        && context.getEpochsSince(stage.id) < StageTasks.MAX_EPOCH_DISTANCE / 2;
   }
 }

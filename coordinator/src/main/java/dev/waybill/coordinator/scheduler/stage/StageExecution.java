@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.cluster.Metric;
-import dev.waybill.coordinator.planning.ContentKey;
 import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.coordinator.planning.TaskLayout;
 import dev.waybill.coordinator.record.SealRecord;
@@ -50,7 +49,6 @@ public final class StageExecution {
       String queryId,
       PlannedStage plan,
       QuerySettings settings,
-      @Nullable ContentKey contentKey,
       List<StageExecution> inputs,
       StageLayout layout) {}
 
@@ -59,9 +57,6 @@ public final class StageExecution {
   public final PlannedStage plan;
   public final List<StageExecution> inputs;
   public final TaskLayout layout;
-
-  /** Null if the stage has only one consumer. */
-  public final @Nullable ContentKey contentKey;
 
   /** The mean row count of the entries that one task reads, or 0 if it reads no buckets. */
   public final double rowsPerBucket;
@@ -126,7 +121,7 @@ public final class StageExecution {
         layout.getRowLimit() == TaskLayout.NO_ROW_LIMIT
             ? null
             : new RowLimit(layout, context.getTickMillis());
-    contentKey = plan.writesResult() || rowLimit != null ? null : definition.contentKey();
+
     tasks = new StageTasks(layout, (int) context.getEpochsSince(id));
     outputs = new StageOutputs(id, layout.getTaskCount(), plan.stage().output().partitionCount());
     counters = new StageCounters(layout.getTaskCount(), context.getWallClockMillis());
@@ -302,7 +297,7 @@ public final class StageExecution {
         && !outputs.isComplete()
         && !outputs.hasPublishedVersion()
         && checkpoints.claimCheckpoint(context.getTickMillis())) {
-      // After a failover, the other consumers find the restored stage by its content key.
+
       getChargedConsumer().query.logStage(getChargedConsumer());
     }
   }

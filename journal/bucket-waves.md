@@ -1,0 +1,63 @@
+# Filling buckets in waves
+
+## Problem
+
+A shared table was one shuffle with a partition per bucket, and the first task of each bucket copied it into the cache. At
+1 TB on 400 workers that design did not finish:
+
+- The table was on the disks twice until the last bucket had been fetched. The first disks were full after 280 s.
+- 16,384 partitions gave blocks of 16 rows, so writers merged their runs, and each bucket sent a request to every worker.
+- A second mechanism, the repair, rebuilt lost buckets. The log knew only owners, so every change of an owner was a loss:
+  an exclusion of 2.5 s, a drain or growth by a quarter each scanned the whole table. The loaded night did that 20 times.
+
+## Options
+
+| Design | Decision |
+|---|---|
+| Keep one shuffle, and free a range when its buckets are complete | Not built. No reader can start before the last map has ended, so the peak still has the whole shuffle |
+| Maps push rows to the owners | Not built. It needs flow control, and a way to drop the rows of a repeated map. A shuffle has both |
+| Waves as stages of every query's plan | Not built. 200 plans would each have 100 more stages, and a repair would remain a second mechanism |
+| **Waves as the scheduler's own executions, started for whatever running queries lack** | Built |
+
+The state that decides what is missing had three drafts:
+
+| State | Why it was dropped or kept |
+|---|---|
+| Owners, and a set of missing buckets per layout | A repair in several waves needs progress per group, and a move is still a loss |
+| Also one previous holder per bucket, and the states "at the owner", "at the previous holder" and "missing" | Each combination of a move, a loss and a running wave needed a rule |
+| **The holder of each bucket of each group, as ranges** | A bucket is lost if its holder is not registered, and is copied if its holder is not its owner. Changing an owner changes no state, so owners need no log record. Any worker may run a load task. Groups with equal holders share one list of about W ranges |
+
+A task that misses an entry verifies all of its entries and names the groups. The earlier escalation from one owner's buckets
+to all buckets is gone. Stages were shared between queries by content keys only for the shared shuffle, so that is gone too.
+
+## Results
+
+Loaded night (79 GB, 32 workers), one run each. The second build also has the disk ledger, the new chunk cache policy and the
+changes to suspicion and to fetches, so the makespan is not this change's own gain.
+
+| | `60ec7046` | With waves, `baf73b1d` |
+|---|---|---|
+| Makespan | 1,502 s | 628 s |
+| Downloads, in lakes | 7.9 | 1.45 |
+| Buckets built again | 7,577 | 0 |
+
+The fill was 43 waves and 1,920 of 9,480 task CPU-seconds. For the events, the maps took 164 ns per row and the loads 199 ns.
+No wave bypasses the chunk cache any more: the two further layouts of the events and the second of the shipments download
+little.
+
+## Wrong guesses
+
+A load task orders its whole range in memory, and half of its time is in random gathers. The figures are the median of
+at least 12 loads of nine columns, on a busy machine where equal runs differ by 10%.
+
+| Attempt | 524,000 rows, ns per row | 2.6 million rows |
+|---|---|---|
+| One order for the range | 122 | 184, later 166 |
+| First order each page by bucket, so that a bucket's rows share cache lines | 128 | 186. Removed: the extra pass costs what it saves |
+| Two or four ranges per owner, with pages of 320 or 160 rows | | 154 and 159. Not adopted, because the maps pay for the smaller pages |
+
+## Open
+
+- A lost worker still costs a scan of every group that a query needs. At one loss in 18 s that is most of a cluster's time.
+  Entries in the store would make it a download.
+- `EXPLAIN ANALYZE` omits the waves.

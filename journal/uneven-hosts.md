@@ -1,0 +1,36 @@
+# Buckets on hosts of different speeds
+
+## Problem
+
+Tasks on buckets, and the loads of a fill, are bound to their owners, and they are 60% of a night's task time. Real hosts differ by
+2× or more. `UnevenHostsTest` **simulates** a first night with the task costs of the real one: a fill of 32 groups, 40
+queries on buckets and 30 scans. It does not charge a copy to its sender. Figures are the makespan divided by the work per
+capacity, on 40 workers. "Alone" omits the scans, which otherwise fill the gaps.
+
+| Change | One host at 1/4 | Alone | Half at 1/2 | Alone |
+|---|---|---|---|---|
+| Equal shares, stealing by task counts, three waves | Not comparable | 1.27 | Not comparable | 1.11 |
+| Shares by measured speed, and stealing by time | 1.05 | 1.14 | 1.06 | 1.10 |
+| Five waves instead of three | 1.03 | 1.09 | 1.03 | 1.04 |
+| Idle workers take loads after 1 s instead of 5 s | 1.03 | 1.06 | 1.02 | 1.03 |
+
+The first row's scans had forced tasks of 16 s per launch, which was a mistake in the scenario. The last two rows also have
+parts of the change below. On 400 workers, with 10 scans and 700,000 tasks, the last row gives 1.06 and 1.04. Copies take about 1% of the work.
+
+## Decisions
+
+- **Speed** is a worker's time for tasks on buckets, relative to the mean of their stages. Hashing makes those tasks equal.
+  Waits for other workers do not count, and a task counts as at most 8 times the mean, so that a frequent key does not move
+  from worker to worker. A speed changes only by 30% or more. Otherwise the noise of 400 estimates would always move something.
+- **Ownership that follows each steal** needs no estimate, but the end of every pass would move buckets at random. Not built.
+- **Replicas are no longer logged.** The owner always has its own copy now. A replica is unpinned, so it cannot fill a disk.
+- Stealing used to count every pending task at each tick, 25 million bits a second at 1 TB. It now looks at one bucket per owner,
+  and only while a worker is idle. The whole scheduler takes about 26 µs per task on 400 simulated workers.
+
+## Every query was short
+
+The simulation showed waves that did not advance for 120 s while scans ran. The first guess, the preference for small stages, was
+wrong. With one slot and tasks of a second, every worker counts as stalled, so each query that had used less time than the oldest
+attempt's age received an additional launch. Those launches made the queues 30 deep, which raised that age, and so kept all
+queries short. Nothing was launched by priority any more. The age is now per worker and divided by its load, which alone changed
+nothing. Counting a query's pending tasks ended the starvation after each query's first round of tasks.
