@@ -42,3 +42,9 @@ that `CREATE TABLE ... LOCATION ... AS` would be two commits, so it is refused.
 
 The heuristics stay as they were, as refusals. `header` and `footer_rows` each switch off their own. `columns` requires
 `header`, because either default would silently lose a row or add one.
+
+## Avro and ORC
+
+Avro shares the row reader of the text formats, because neither has statistics or columnar storage. Resolving a table reads
+the block headers of each new file, which gives exact row counts and row positions. ORC is refused by name: its Java reader
+requires Hadoop's classes.

@@ -1,4 +1,4 @@
-"""Tests dbt-waybill on the cluster at $WAYBILL_COORDINATORS. DbtAdapterTest runs this file."""
+"""Tests dbt-waybill on the cluster at $WAYBILL_COORDINATORS. The arguments are a part's index and the part count."""
 
 import json
 import os
@@ -549,4 +549,6 @@ class AdapterTest(unittest.TestCase):
 
 
 if __name__ == "__main__":
-    unittest.main()
+    part_index, part_count = map(int, sys.argv[1:] or [0, 1])
+    names = unittest.defaultTestLoader.getTestCaseNames(AdapterTest)[part_index::part_count]
+    unittest.main(argv=[sys.argv[0], *(f"AdapterTest.{name}" for name in names)])

@@ -57,3 +57,10 @@ FROM (SELECT 1 g, NULL k, 2 q) PIVOT (count(q) FOR k IN ('a'));
 
 FROM (VALUES (1, 'a', 'x'), (1, 'a', 'y')) t(g, k, q) PIVOT (count(typeof(q)) FOR k IN ('a'));
 -- expected: 1 | 2
+
+FROM (FROM (VALUES (1, 'a', 5), (2, 'a', 6)) t(g, k, q) ORDER BY g) PIVOT (first(q) FOR k IN ('a')) ORDER BY g;
+-- expected: 1 | 5
+-- expected: 2 | 6
+
+FROM (FROM (VALUES (1, 'a', 5), (2, 'a', 6)) t(g, k, q) ORDER BY g) PIVOT (first(q ORDER BY g DESC) FOR k IN ('a'));
+-- expected: 6

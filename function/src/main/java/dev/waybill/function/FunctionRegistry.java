@@ -31,18 +31,7 @@ import java.util.stream.Collectors;
  */
 public final class FunctionRegistry {
   private static final Set<String> VOLATILE_FUNCTIONS =
-      Set.of(
-          "random",
-          "rand",
-          "setseed",
-          "uuid",
-          "uuidv4",
-          "uuidv7",
-          "gen_random_uuid",
-          "nextval",
-          "currval",
-          "clock_timestamp",
-          "timeofday");
+      Set.of("rand", "setseed", "uuidv7", "nextval", "currval", "clock_timestamp", "timeofday");
 
   private static final Map<String, FunctionLibrary> LIBRARIES =
       ServiceLoader.load(FunctionLibrary.class, FunctionLibrary.class.getClassLoader()).stream()

@@ -84,7 +84,7 @@ class ScalarFunctionTest {
           regexp_matches | a;((a{99}){99}){99}     | INVALID_ARGUMENT      | repetition counts
           to_char        | 2024-01-01;CC           | INVALID_ARGUMENT      | unsupported template pattern
           repeat         | abc;2000000000          | LIMIT_EXCEEDED        | the limit is
-          random         | 1                       | UNSUPPORTED_FEATURE   | Volatile function random()
+          setseed        | 1                       | UNSUPPORTED_FEATURE   | Volatile function setseed()
           require_single_row | 2                   | CARDINALITY_VIOLATION | more than one row
           error          | no rows loaded          | USER_ERROR            | no rows loaded
           """)

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * The tables and views that one statement may use. The binder sees no other catalog, so rights hold
@@ -93,6 +94,18 @@ record AuthorizedCatalog(
   private boolean isOwnName(String name, Privilege privilege) {
     return submission.getTemporaryNamesMap().containsValue(name)
         || (privilege == Privilege.READ && QueryRecords.isAddedTable(submission, name));
+  }
+
+  /** A repeated run has the seed of its first submission. */
+  @Override
+  public String getRandomSeed() {
+    return String.join(
+        "\n",
+        submission.getRunKey().isEmpty()
+            ? submission.getSubmissionId() + submission.getRequestId() + submission.getName()
+            : submission.getRunKey(),
+        submission.getSql(),
+        new TreeMap<>(submission.getParametersMap()).toString());
   }
 
   @Override

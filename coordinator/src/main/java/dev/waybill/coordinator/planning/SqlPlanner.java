@@ -32,6 +32,7 @@ import dev.waybill.sql.frontend.AnalysisContext;
 import dev.waybill.sql.frontend.AnalyzedStatement;
 import dev.waybill.sql.frontend.SqlFrontend;
 import dev.waybill.sql.frontend.StatementDescription;
+import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.storage.iceberg.IcebergCatalogs;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.table.FileCatalog;
@@ -286,9 +287,8 @@ public final class SqlPlanner implements Planner {
             submission, openCatalog(submission, files.openSnapshotSet(Map.of()), catalog));
     Map<String, TableInfo> tables = new TreeMap<>();
     authorized.listTableNames().forEach(name -> tables.put(name, new TableInfo(name, false)));
-    authorized
-        .selectViews(catalog)
-        .keySet()
+    authorized.selectViews(catalog).keySet().stream()
+        .filter(name -> !TableReferences.isFunctionName(name))
         .forEach(name -> tables.put(name, new TableInfo(name, true)));
     return List.copyOf(tables.values());
   }

@@ -39,6 +39,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,10 @@ public final class RunAnalyzer {
   private final Set<String> existingNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
   private final Set<String> createdNames = new HashSet<>();
+
+  /** The unqualified names of the functions that the catalog or the run defines. */
+  private final Set<String> functionNames = new HashSet<>();
+
   private boolean hasListedTables;
   private boolean isRepeatable;
   private int referenceCount;
@@ -129,13 +134,20 @@ public final class RunAnalyzer {
   /** Parses {@code statements}, and adds what they create to {@code scope} and {@code views}. */
   private List<StatementNames> declareStatements(
       List<Scripts.Part> statements, TemporaryScope scope, RunViews views) {
-    List<StatementNames> allNames =
+    List<StatementNames> parsedNames =
         statements.stream()
             .map(statement -> startParsing(statement.source().sql(), statement.dialect()))
             .toList()
             .stream()
             .map(CompletableFuture::join)
             .toList();
+    Stream.concat(
+            storedViews.keySet().stream(),
+            parsedNames.stream().flatMap(names -> Stream.ofNullable(names.createdName())))
+        .map(name -> TemporaryNames.isTemporary(name) ? TemporaryNames.formatNames(name) : name)
+        .filter(TableReferences::isFunctionName)
+        .forEach(name -> functionNames.add(removeQualifiers(name)));
+    List<StatementNames> allNames = parsedNames.stream().map(this::addStoredFunctions).toList();
     int startIndex = 0;
     for (List<StatementNames> script : Scripts.groupByFile(statements, allNames)) {
       if (script.size() > 1) {
@@ -283,10 +295,19 @@ public final class RunAnalyzer {
     return Optional.ofNullable(storedViews.get(name))
         .map(ViewDefinition::decodeText)
         .map(view -> {
-          Set<String> names = startParsing(view.queryText(), view.dialect()).join().readNames();
+          Set<String> names =
+              addStoredFunctions(startParsing(view.queryText(), view.dialect()).join()).readNames();
           return new ViewReads(
               names, Objects.requireNonNullElse(view.temporaryNames(), names), view.dialect());
         });
+  }
+
+  private StatementNames addStoredFunctions(StatementNames names) {
+    return names.addFunctions(name -> functionNames.contains(removeQualifiers(name)));
+  }
+
+  private static String removeQualifiers(String name) {
+    return name.substring(name.lastIndexOf('.') + 1);
   }
 
   /** Lists the tables only for a run that qualifies a name with the default schema. */
@@ -312,6 +333,7 @@ public final class RunAnalyzer {
                 false,
                 null,
                 SqlFrontend.findModifiedName(sql, dialect),
+                Set.of(),
                 Set.of(),
                 Set.of()));
   }

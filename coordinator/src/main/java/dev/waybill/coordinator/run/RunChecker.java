@@ -15,6 +15,7 @@ import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.sql.cost.ClusterShape;
 import dev.waybill.sql.frontend.FeatureScanner;
 import dev.waybill.sql.frontend.parser.SqlException;
+import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.storage.table.SnapshotSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +65,11 @@ public final class RunChecker {
     Set<String> refusals = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     refusals.addAll(
         FeatureScanner.findRefusals(
-            submission.getSql(), DialectOptions.of(submission.getSettingsMap())));
+            submission.getSql(),
+            DialectOptions.of(submission.getSettingsMap()),
+            name ->
+                submission.getReadNamesList().stream()
+                    .anyMatch(read -> read.contains(name + TableReferences.FUNCTION_SUFFIX))));
     if (firstError.code() == ErrorCode.UNSUPPORTED_FEATURE) {
       refusals.add(SqlException.removePositions(firstError.message()));
     }

@@ -7,6 +7,7 @@ import dev.waybill.common.type.DecimalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.aggregate.LongReductionAccumulator.Operation;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Defines counts, sums, means and the Boolean and bitwise aggregates. */
@@ -38,6 +39,26 @@ final class ArithmeticAggregates {
               "x",
               "Exact sum of numbers or intervals; a floating-point sum is rounded once",
               ArithmeticAggregates::resolveSum),
+          define(
+              "hll_sketch_agg",
+              "x, bits",
+              "A DataSketches HLL sketch of integers, text or bytes. The Spark dialect uses it",
+              types ->
+                  (types.getFirst().isInteger()
+                              || Set.of(Type.VARCHAR, Type.VARBINARY).contains(types.getFirst()))
+                          && types.getLast().isInteger()
+                      ? new AggregateOverload(
+                          types, Type.VARBINARY, _ -> new HllAccumulator(false), null)
+                      : null),
+          define(
+              "hll_union_agg",
+              "sketch, allows_other_size",
+              "The union of such sketches. The Spark dialect uses it",
+              types ->
+                  types.equals(List.of(Type.VARBINARY, Type.BOOLEAN))
+                      ? new AggregateOverload(
+                          types, Type.VARBINARY, _ -> new HllAccumulator(true), null)
+                      : null),
           define(
               "try_sum",
               "x",

@@ -58,7 +58,9 @@ public enum AggregateHandle implements WindowHandle {
   ENTROPY(Trait.REQUIRES_VALUE_ORDER, Trait.ZERO_ON_EMPTY_INPUT),
   PRODUCT(Trait.REQUIRES_VALUE_ORDER),
   GEOMETRIC_MEAN(Trait.REJECTS_VALUES, Trait.REQUIRES_VALUE_ORDER),
-  TRY_SUM;
+  TRY_SUM,
+  HLL_SKETCH_AGG(Trait.IGNORES_DUPLICATES, Trait.REJECTS_VALUES),
+  HLL_UNION_AGG(Trait.IGNORES_DUPLICATES, Trait.REJECTS_VALUES);
 
   /** A property that decides which rewrites and algorithms are valid. */
   public enum Trait {

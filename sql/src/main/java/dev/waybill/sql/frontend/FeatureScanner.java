@@ -2,6 +2,7 @@ package dev.waybill.sql.frontend;
 
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
+import dev.waybill.function.spark.library.HigherOrderCall;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ScalarTypeContext;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Finds all unsupported functions and types of a statement, without its tables. It binds each in a
@@ -40,7 +42,8 @@ public final class FeatureScanner {
   private FeatureScanner() {}
 
   /** Returns the distinct refusals, without positions. A statement that does not parse has none. */
-  public static Set<String> findRefusals(String sql, DialectOptions dialect) {
+  public static Set<String> findRefusals(
+      String sql, DialectOptions dialect, Predicate<String> isStoredFunction) {
     Set<String> refusals = new TreeSet<>();
     StatementContext statement;
     try {
@@ -49,14 +52,16 @@ public final class FeatureScanner {
       return refusals;
     }
     Syntax.findNodes(statement, FunctionCallContext.class).stream()
+        .filter(call -> call.functionSchema() == null)
         .map(call -> Syntax.getLowerCaseIdentifier(call.functionName()))
         .distinct()
+        .filter(isStoredFunction.negate())
         .forEach(name -> {
           String refusal = "The function %s is not supported".formatted(name);
           findError(name + "(NULL)", dialect)
               .map(SqlException::removePositions)
               .filter(message ->
-                  message.equals(refusal)
+                  (message.equals(refusal) && !HigherOrderCall.NAMES.contains(name))
                       || message.startsWith("Function \"" + name + "\" does not exist"))
               .ifPresent(_ -> refusals.add(refusal));
         });

@@ -8,8 +8,10 @@ import dev.waybill.sql.frontend.binder.StatementParameters;
 import dev.waybill.sql.frontend.parser.ScriptScanner;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
+import dev.waybill.sql.frontend.parser.SqlParser.CreateFunctionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateSchemaContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DropContext;
+import dev.waybill.sql.frontend.parser.SqlParser.DropFunctionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DropSchemaContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ModifyContext;
 import dev.waybill.sql.frontend.parser.SqlParser.RenameObjectContext;
@@ -19,6 +21,7 @@ import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +118,18 @@ public final class SqlFrontend {
   /** Returns the names that the statement creates, drops and reads, without a catalog. */
   public static StatementNames findNames(String sql, DialectOptions dialect) {
     StatementContext statement = StatementParser.parseStatement(sql, dialect);
+    if (statement instanceof CreateFunctionContext create) {
+      return new StatementNames(
+          Syntax.getObjectName(create.name()) + TableReferences.FUNCTION_SUFFIX,
+          /* createsView= */ true,
+          create.TEMPORARY() != null,
+          create.EXISTS() != null,
+          null,
+          null,
+          TableReferences.findReadNames(statement),
+          Set.of(),
+          TableReferences.findFunctionNames(statement));
+    }
     return new StatementNames(
         switch (statement) {
           case CreateContext create -> TableReferences.getCreatedName(create);
@@ -129,6 +144,8 @@ public final class SqlFrontend {
             || (statement instanceof CreateSchemaContext schema && schema.EXISTS() != null),
         switch (statement) {
           case DropContext drop -> Syntax.getObjectName(drop.name());
+          case DropFunctionContext drop ->
+              Syntax.getObjectName(drop.name()) + TableReferences.FUNCTION_SUFFIX;
           case DropSchemaContext drop -> TableReferences.getSchemaEntryName(drop.name());
           case RenameObjectContext rename -> Syntax.getObjectName(rename.source);
           default -> null;
@@ -140,7 +157,8 @@ public final class SqlFrontend {
         new StatementParameters(statement, null)
             .getFields().stream()
                 .map(parameter -> parameter.name().toLowerCase(Locale.ROOT))
-                .collect(Collectors.toSet()));
+                .collect(Collectors.toSet()),
+        TableReferences.findFunctionNames(statement));
   }
 
   /** Splits a script of the default dialect. */

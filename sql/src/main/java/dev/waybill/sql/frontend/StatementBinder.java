@@ -3,6 +3,7 @@ package dev.waybill.sql.frontend;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 
+import com.google.common.collect.Sets;
 import dev.waybill.sql.frontend.AnalyzedStatement.CreateMode;
 import dev.waybill.sql.frontend.AnalyzedStatement.Query;
 import dev.waybill.sql.frontend.binder.BoundWrite;
@@ -10,11 +11,14 @@ import dev.waybill.sql.frontend.binder.RootQueryBinder;
 import dev.waybill.sql.frontend.binder.ShowBinder;
 import dev.waybill.sql.frontend.binder.StatementParameters;
 import dev.waybill.sql.frontend.binder.WriteBinder;
+import dev.waybill.sql.frontend.parser.SqlParser;
 import dev.waybill.sql.frontend.parser.SqlParser.CommentOptionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
+import dev.waybill.sql.frontend.parser.SqlParser.CreateFunctionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateSchemaContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DropContext;
+import dev.waybill.sql.frontend.parser.SqlParser.DropFunctionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DropSchemaContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExplainContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ModificationContext;
@@ -33,8 +37,10 @@ import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.sql.frontend.parser.ViewDefinition;
 import dev.waybill.storage.table.TableCatalog;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.antlr.v4.runtime.ParserRuleContext;
 
 /** Resolves the names and types of one parsed statement. */
 final class StatementBinder {
@@ -65,6 +71,10 @@ final class StatementBinder {
           new AnalyzedStatement.Explain(
               createQuery(queries.bindQuery(explain.query())), explain.ANALYZE() != null);
       case CreateContext create -> bindCreate(create);
+      case CreateFunctionContext create -> bindCreateFunction(create);
+      case DropFunctionContext drop ->
+          new AnalyzedStatement.Drop(
+              queries.resolveFunctionName(drop.name()), /* isView= */ true, drop.EXISTS() != null);
       case DropContext drop ->
           new AnalyzedStatement.Drop(
               queries.resolveName(drop.name()),
@@ -100,26 +110,66 @@ final class StatementBinder {
         TableReferences.getSchemaEntryName(schema), queries.getDialectOptions());
   }
 
+  private String resolveTemporaryName(String name, ParserRuleContext syntax) {
+    return tables
+        .findTemporaryName(StatementNames.qualifyTemporaryName(name))
+        .orElseThrow(() ->
+            createInvalid(syntax, "A temporary table or view belongs to a run; use 'waybill run'"));
+  }
+
+  private static CreateMode selectMode(ParserRuleContext syntax) {
+    boolean replaces = syntax.getToken(SqlParser.REPLACE, 0) != null;
+    boolean isConditional = syntax.getToken(SqlParser.EXISTS, 0) != null;
+    if (replaces && isConditional) {
+      throw createInvalid(syntax, "OR REPLACE and IF NOT EXISTS exclude each other");
+    }
+    return replaces
+        ? CreateMode.REPLACE
+        : isConditional ? CreateMode.SKIP_IF_EXISTS : CreateMode.FAIL_IF_EXISTS;
+  }
+
+  private static void refuseParameters(ParserRuleContext syntax, String kind) {
+    List<ParameterContext> parameters = Syntax.findNodes(syntax, ParameterContext.class);
+    if (!parameters.isEmpty()) {
+      throw createUnsupported(parameters.getFirst(), "A parameter in a " + kind);
+    }
+  }
+
+  /** Returns the temporary tables, views and functions that a temporary definition reads. */
+  private Set<String> findTemporaryNames(ParserRuleContext syntax) {
+    return Sets.union(
+            TableReferences.findReadNames(syntax), TableReferences.findFunctionNames(syntax))
+        .stream()
+        .filter(readName -> tables.findTemporaryName(readName).isPresent())
+        .collect(Collectors.toSet());
+  }
+
+  private AnalyzedStatement bindCreateFunction(CreateFunctionContext syntax) {
+    String name =
+        syntax.TEMPORARY() == null
+            ? queries.resolveFunctionName(syntax.name())
+            : resolveTemporaryName(
+                Syntax.getObjectName(syntax.name()) + TableReferences.FUNCTION_SUFFIX, syntax);
+    refuseParameters(syntax, "function");
+    var definition =
+        new ViewDefinition(
+            Syntax.getSourceText(syntax),
+            queries.getDialectOptions(),
+            syntax.TEMPORARY() == null ? null : findTemporaryNames(syntax),
+            Map.of());
+    queries.checkFunction(name, definition, syntax);
+    return new AnalyzedStatement.CreateView(
+        name, selectMode(syntax), definition.encodeText(), List.of());
+  }
+
   private AnalyzedStatement bindCreate(CreateContext syntax) {
     String name =
         syntax.TEMPORARY() == null
             ? queries.resolveName(syntax.name())
-            : tables
-                .findTemporaryName(
-                    StatementNames.qualifyTemporaryName(TableReferences.getCreatedName(syntax)))
-                .orElseThrow(() ->
-                    createInvalid(
-                        syntax, "A temporary table or view belongs to a run; use 'waybill run'"));
-    if (syntax.REPLACE() != null && syntax.EXISTS() != null) {
-      throw createInvalid(syntax, "OR REPLACE and IF NOT EXISTS exclude each other");
-    }
-    List<ParameterContext> parameters = Syntax.findNodes(syntax, ParameterContext.class);
-    if (syntax.VIEW() != null && !parameters.isEmpty()) {
-      throw createUnsupported(parameters.getFirst(), "A parameter in a view");
-    }
-    CreateMode mode = syntax.REPLACE() != null ? CreateMode.REPLACE : CreateMode.FAIL_IF_EXISTS;
-    if (syntax.EXISTS() != null) {
-      mode = CreateMode.SKIP_IF_EXISTS;
+            : resolveTemporaryName(TableReferences.getCreatedName(syntax), syntax);
+    CreateMode mode = selectMode(syntax);
+    if (syntax.VIEW() != null) {
+      refuseParameters(syntax, "view");
     }
 
     boolean isExternal = TableReferences.definesExternalTable(syntax);
@@ -140,12 +190,7 @@ final class StatementBinder {
     }
     RootQueryBinder.BoundView view =
         isExternal ? queries.bindExternalTable(syntax) : queries.bindView(syntax, name);
-    Set<String> temporaryNames =
-        syntax.TEMPORARY() == null
-            ? null
-            : TableReferences.findReadNames(syntax).stream()
-                .filter(readName -> tables.findTemporaryName(readName).isPresent())
-                .collect(Collectors.toSet());
+    Set<String> temporaryNames = syntax.TEMPORARY() == null ? null : findTemporaryNames(syntax);
     return new AnalyzedStatement.CreateView(
         name,
         mode,

@@ -75,8 +75,8 @@ class SparkDialectTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "rand()",
-        "uuid()",
+        "rand(1, 2)",
+        "transform(array(1), x -> rand())",
         "strftime(now(), '%Y')",
         "[1, 2]",
         "7 // 2",

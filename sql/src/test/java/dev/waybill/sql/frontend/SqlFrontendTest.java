@@ -165,7 +165,8 @@ class SqlFrontendTest {
 
     assertThat(names)
         .isEqualTo(
-            new StatementNames("x", false, false, false, null, null, Set.of("a", "s.c"), Set.of()));
+            new StatementNames(
+                "x", false, false, false, null, null, Set.of("a", "s.c"), Set.of(), Set.of()));
   }
 
   @Test

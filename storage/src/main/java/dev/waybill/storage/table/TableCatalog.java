@@ -38,6 +38,11 @@ public interface TableCatalog {
     return false;
   }
 
+  /** Returns what the random values of the statement derive from. It is equal for each planning. */
+  default String getRandomSeed() {
+    return "";
+  }
+
   /** Returns the schemas that CREATE SCHEMA has declared. */
   default List<String> listSchemaNames() {
     return List.of();

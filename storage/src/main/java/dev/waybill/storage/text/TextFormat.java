@@ -8,6 +8,7 @@ import dev.waybill.common.io.TableHandle;
 import dev.waybill.common.type.Field;
 import dev.waybill.storage.listing.TableFiles;
 import dev.waybill.storage.scan.ColumnRange;
+import dev.waybill.storage.scan.RowBlockReader;
 import dev.waybill.storage.scan.ScanOptions;
 import dev.waybill.storage.scan.TableReader;
 import dev.waybill.storage.store.ObjectInfo;
@@ -108,26 +109,9 @@ public final class TextFormat implements RowFormat {
       List<ColumnRange> ranges,
       List<FileSplit> splits,
       ScanOptions options) {
-    return new TextReader(
-        table.uri(),
-        List.of(GSON.fromJson(table.layout(), TextColumn[].class)),
-        fields,
-        splits,
-        options.counters());
-  }
-
-  @Override
-  public FileSplit createSampleSplit(FileSplit file, long rowCount) {
-    FileLayout layout = FileLayout.parseLayout(file);
-    return new FileSplit(
-        file.uri(),
-        file.fileSize(),
-        file.version(),
-        file.fileIndex(),
-        0,
-        file.fileSize(),
-        new FileLayout(layout.syntax(), layout.blockOffsets(), layout.rowIndexes(), rowCount)
-            .toAttributes());
+    var blocks = new TextBlocks(List.of(GSON.fromJson(table.layout(), TextColumn[].class)));
+    return new RowBlockReader(
+        table.uri(), blocks.getColumnNames(), blocks, fields, splits, options.counters());
   }
 
   @Override

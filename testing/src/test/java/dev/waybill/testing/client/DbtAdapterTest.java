@@ -6,7 +6,6 @@ import dev.waybill.cli.cluster.LocalClusterStatus;
 import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.ProcessCluster;
 import dev.waybill.testing.TestTools;
-import dev.waybill.testing.write.TestRestCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +25,7 @@ class DbtAdapterTest {
     Path checkout = TestTools.getCheckoutDirectory();
     Path pip = dbt.resolveSibling("pip");
     runProgram(
+        directory,
         Map.of(),
         "cp",
         "-R",
@@ -33,6 +33,7 @@ class DbtAdapterTest {
         checkout.resolve("examples/dbt"),
         directory);
     runProgram(
+        directory,
         Map.of(),
         pip,
         "wheel",
@@ -42,6 +43,7 @@ class DbtAdapterTest {
         "--wheel-dir=wheels",
         "./dbt-waybill");
     runProgram(
+        directory,
         Map.of(),
         pip,
         "install",
@@ -75,7 +77,8 @@ class DbtAdapterTest {
               .filter(LocalClusterStatus.Coordinator::isLeader)
               .forEach(leader -> ProcessCluster.killProcess(leader.pid()));
         }
-        runProgram(environment, dbt, "build", "--vars", "day: '2027-03-0%d'".formatted(day));
+        runProgram(
+            directory, environment, dbt, "build", "--vars", "day: '2027-03-0%d'".formatted(day));
       }
 
       CommandProcess.Result result =
@@ -114,38 +117,7 @@ class DbtAdapterTest {
     }
   }
 
-  @Test
-  void passesTheAdapterTests() throws IOException {
-    Path python = TestTools.requireProgram("dbt").resolveSibling("python");
-    Path checkout = TestTools.getCheckoutDirectory();
-    try (var catalog = new TestRestCatalog(directory.resolve("warehouse"));
-        var cluster =
-            new ProcessCluster(
-                directory.resolve("cluster"),
-                Files.createDirectory(directory.resolve("data")),
-                1,
-                "--catalog=lake=" + catalog.getUrl())) {
-      LocalClusterStatus status = cluster.getStatus();
-      runProgram(
-          Map.of(
-              "PYTHONPATH",
-              checkout.resolve("dbt-waybill").toString(),
-              "PYTHONDONTWRITEBYTECODE",
-              "1",
-              "DO_NOT_TRACK",
-              "1",
-              "NO_PROXY",
-              "127.0.0.1",
-              "WAYBILL_COORDINATORS",
-              status.coordinators().getFirst().url(),
-              "DBT_ENV_SECRET_WAYBILL_TOKEN",
-              Files.readString(Path.of(status.clientSecretFile()))),
-          python,
-          checkout.resolve("testing/src/test/python/test_dbt_adapter.py"));
-    }
-  }
-
-  private void runProgram(Map<String, String> environment, Object... command) {
+  static void runProgram(Path directory, Map<String, String> environment, Object... command) {
     ProcessBuilder builder =
         new ProcessBuilder(Stream.of(command).map(Object::toString).toList())
             .directory(directory.toFile());

@@ -17,7 +17,11 @@ import java.util.regex.Pattern;
  * result may have rounding errors, so only the outermost select list may have such a call.
  */
 final class RegisteredAggregates {
-  static final List<FunctionDescription> FUNCTIONS = AggregateFunctions.listDescriptions();
+  /** DuckDB has no sketches. {@code InlinedFunctionTest} covers them. */
+  static final List<FunctionDescription> FUNCTIONS =
+      AggregateFunctions.listDescriptions().stream()
+          .filter(function -> !function.getName().startsWith("hll_"))
+          .toList();
 
   enum Modifier {
     DISTINCT,

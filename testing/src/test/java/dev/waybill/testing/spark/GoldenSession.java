@@ -40,6 +40,9 @@ final class GoldenSession implements AutoCloseable {
       Pattern.compile(
           "(?i)groupByAliases|optimizer|codegen|adaptive|analyzer|broadcast|shuffle|parallelism|\\.cbo\\.");
 
+  private static final Pattern RANDOM_CALL =
+      Pattern.compile("(?i)\\b(rand|randn|random|uuid|tablesample)\\s*\\(");
+
   private final EmbeddedCluster cluster;
   private final Set<String> unspecifiedIds;
   private final Map<String, String> settings =
@@ -177,7 +180,10 @@ final class GoldenSession implements AutoCloseable {
     } else if (hasExpectedRows(testCase, rows)) {
       verdict = types.equals(expectedTypes) ? Verdict.EQUAL : Verdict.EQUAL_VALUES;
     } else {
-      verdict = unspecifiedIds.contains(testCase.getId()) ? Verdict.UNSPECIFIED : Verdict.DIFFERENT;
+      verdict =
+          unspecifiedIds.contains(testCase.getId()) || RANDOM_CALL.matcher(testCase.sql()).find()
+              ? Verdict.UNSPECIFIED
+              : Verdict.DIFFERENT;
     }
     return new GoldenOutcome(testCase, verdict, types + "\n" + String.join("\n", rows));
   }

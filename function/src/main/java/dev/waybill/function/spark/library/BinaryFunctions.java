@@ -15,6 +15,7 @@ import dev.waybill.common.type.MapType;
 import dev.waybill.common.type.Type;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
+import dev.waybill.function.kernel.HllSketches;
 import dev.waybill.function.kernel.Row;
 import dev.waybill.plan.expression.Expression;
 import java.nio.ByteBuffer;
@@ -52,6 +53,24 @@ final class BinaryFunctions {
         .define("sha2", "BINARY INT")
         .markInfallible()
         .setRows(VARCHAR, BinaryFunctions::computeSha2);
+    functions
+        .define("hll_sketch_estimate", "BINARY")
+        .setRows(
+            BIGINT,
+            row ->
+                row.setLong(Math.round(HllSketches.decodeSketch(row.getBytes(0)).getEstimate())));
+    functions
+        .define("hll_union", "BINARY BINARY [BOOLEAN]")
+        .setRows(
+            VARBINARY,
+            row ->
+                row.setBytes(
+                    HllSketches.encodeSketch(
+                        HllSketches.mergeSketch(
+                            HllSketches.mergeSketch(
+                                null, HllSketches.decodeSketch(row.getBytes(0)), false),
+                            HllSketches.decodeSketch(row.getBytes(1)),
+                            row.getArgumentCount() > 2 && row.getLong(2) != 0))));
     functions
         .define("crc32", "BINARY")
         .markInfallible()

@@ -9,7 +9,7 @@ options { caseInsensitive = true; }
 tokens {
   LAMBDA_ARROW, ARGUMENT_STAR, CLUSTER, FIELD_AS, DISTRIBUTE, FLAT_JOIN, GROUPING_SUFFIX, INLINE_VALUES, LATERAL_VIEW, SORT,
   BIT_AND, BIT_NOT, BIT_OR, BIT_SHIFT, BIT_XOR, CONCATENATION, DIV, LIKE_QUANTIFIER, NULL_SAFE_EQUAL, RLIKE,
-  SPARK_INTERVAL, SPARK_STRING, TYPE_CLOSE, TYPE_OPEN
+  JSON_PATH, SAMPLE_CLAUSE, SPARK_INTERVAL, SPARK_STRING, TYPE_CLOSE, TYPE_OPEN
 }
 
 @lexer::members {
@@ -37,6 +37,9 @@ statement
     | EXPLAIN (ANALYZE? query | modification)                                  # explain
     | CREATE (OR REPLACE)? (GLOBAL? TEMPORARY | EXTERNAL)? (TABLE | VIEW) (IF NOT EXISTS)? name
       (createdColumns? tableOption* AS? query | ('(' columnDefinitions ')' | likeClause) tableOption* | tableOption+) # create
+    | CREATE (OR REPLACE)? TEMPORARY? FUNCTION (IF NOT EXISTS)? name '(' (functionParameter (',' functionParameter)*)? ')'
+      (RETURNS (dataType | TABLE ('(' columnDefinitions ')')?))? functionOption* RETURN (query | expression) # createFunction
+    | DROP TEMPORARY? FUNCTION (IF EXISTS)? name                               # dropFunction
     | CREATE SCHEMA (IF NOT EXISTS)? name comment?                             # createSchema
     | DROP SCHEMA (IF EXISTS)? name (CASCADE | RESTRICT)?                      # dropSchema
     | ALTER (TABLE | VIEW) source=name RENAME TO target=name                   # renameObject
@@ -49,6 +52,9 @@ statement
     | (DESCRIBE | DESC) (TABLE? (EXTENDED | FORMATTED) name | name | QUERY? query) # describe
     | CALL name '(' arguments? ')'                                             # call
     ;
+
+functionParameter: identifier dataType (DEFAULT expression)? comment?;
+functionOption: comment | LANGUAGE SQL | NOT? DETERMINISTIC | CONTAINS SQL | READS SQL DATA;
 
 // Writes
 
@@ -203,10 +209,12 @@ joinKind: INNER? | (LEFT | RIGHT | FULL) OUTER? | LEFT? (SEMI | ANTI);
 
 table
     : name (tableAlias? atClause? | atClause tableAlias)                       # namedTable
-    | LATERAL? identifier '(' arguments? ')' (WITH ORDINALITY)? tableAlias?    # functionTable
+    | LATERAL? functionSchema? identifier '(' arguments? ')' (WITH ORDINALITY)? tableAlias?    # functionTable
     | LATERAL? '(' query ')' tableAlias?                                       # derivedTable
     | '(' joinedTable ')' tableAlias?                                          # nestedTable
     | inlineRows tableAlias?                                                   # inlineTable
+    | table SAMPLE_CLAUSE '(' (value unit=(PERCENT | ROWS) | BUCKET bucket=NUMBER OUT OF count=NUMBER) ')'
+      (REPEATABLE '(' seed=value ')')? tableAlias?                             # sampledTable
     | table PIVOT '(' aliasedExpressions FOR pivotColumn+ pivotGroups? ')' tableAlias? # pivotTable
     | table UNPIVOT ((INCLUDE | EXCLUDE) NULLS)? '(' (valueColumn=label | columnNames)
       FOR nameColumn=label IN '(' unpivotColumns ')' ')' tableAlias?           # unpivotTable
@@ -266,10 +274,11 @@ value
     | TRIM '(' (BOTH | LEADING | TRAILING)? (characters=expression? FROM)? expressions ')' # trim
     | (SUBSTRING | OVERLAY) '(' input=expression (PLACING placing=expression)?
       (FROM first=expression (FOR length=expression)? | FOR length=expression) ')' # substring
-    | functionName '(' ('*' | (ALL | DISTINCT)? arguments)? orderBy? nullTreatment? ')'
+    | functionSchema? functionName '(' ('*' | (ALL | DISTINCT)? arguments)? orderBy? nullTreatment? ')'
       withinGroup? filterClause? (nullTreatment? over)?                        # functionCall
     | name                                                                     # columnReference
     | value '.' label                                                          # fieldAccess
+    | value JSON_PATH                                                          # jsonPath
     | value '[' first=expression? (COLON last=expression? (COLON step=expression?)?)? ']' # subscript
     | value '::' dataType                                                      # postfixCast
     | operator=('-' | '+' | BIT_NOT) value                                     # unary
@@ -288,6 +297,7 @@ value
 
 intervalPart: sign=('+' | '-')? (NUMBER | string) TIME_UNIT (TO TIME_UNIT)?;
 whenClause: WHEN expression THEN expression;
+functionSchema: identifier '.';
 functionName: identifier | LEFT | RIGHT;
 arguments: argument (',' argument)* ','?;
 argument: (lambdaParameters | label (':=' | '=>'))? expression (FIELD_AS field=identifier)? | (name '.')? ARGUMENT_STAR;
@@ -348,6 +358,8 @@ identifier
     | LOCATION | OPTIONS | OUTPUTFORMAT | PURGE | SERDE | SERDEPROPERTIES | STORED | TERMINATED
     | AFTER | BEFORE | CALL | CHANGE | DATA | EXTENDED | FIELD | FORMATTED | OF | ORDERED | PARTITIONS | QUERY | RESTORE
     | SCHEMAS | TAG | TYPE | UNORDERED | UNSET | VERSION | VIEWS | WRITE
+    | BUCKET | CONTAINS | DEFAULT | DETERMINISTIC | FUNCTION | LANGUAGE | OUT | PERCENT | READS | REPEATABLE | RETURN
+    | RETURNS | SQL
     ;
 
 reservedWord
@@ -409,6 +421,11 @@ AFTER: 'AFTER'; BEFORE: 'BEFORE'; CALL: 'CALL'; CHANGE: 'CHANGE'; DATA: 'DATA'; 
 FORMATTED: 'FORMATTED'; OF: 'OF'; ORDERED: 'ORDERED'; PARTITIONS: 'PARTITIONS'; QUERY: 'QUERY'; RESTORE: 'RESTORE';
 SCHEMAS: 'SCHEMAS' | 'DATABASES' | 'NAMESPACES'; TAG: 'TAG'; TYPE: 'TYPE'; UNORDERED: 'UNORDERED'; UNSET: 'UNSET';
 VERSION: 'VERSION'; VIEWS: 'VIEWS'; WRITE: 'WRITE';
+
+// The keywords of functions and samples.
+BUCKET: 'BUCKET'; CONTAINS: 'CONTAINS'; DEFAULT: 'DEFAULT'; DETERMINISTIC: 'DETERMINISTIC'; FUNCTION: 'FUNCTION';
+LANGUAGE: 'LANGUAGE'; OUT: 'OUT'; PERCENT: 'PERCENT'; READS: 'READS'; REPEATABLE: 'REPEATABLE'; RETURN: 'RETURN';
+RETURNS: 'RETURNS'; SQL: 'SQL';
 
 // Reserved, so that they are refused by name instead of being read as aliases.
 UNSUPPORTED_KEYWORD: 'COLLATE' | 'POSITIONAL' | 'TABLESAMPLE';

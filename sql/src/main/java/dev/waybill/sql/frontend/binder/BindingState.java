@@ -1,5 +1,8 @@
 package dev.waybill.sql.frontend.binder;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
@@ -21,6 +24,7 @@ import dev.waybill.storage.table.TimeTravel;
 import java.time.InstantSource;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the binders of one statement share. */
@@ -46,6 +51,9 @@ final class BindingState {
   private final StatementParameters parameters;
   private final ExpansionLimiter expansionLimiter = new ExpansionLimiter();
   private final IdentityHashMap<PlanNode, Integer> depthByNode = new IdentityHashMap<>();
+  private final Set<Column> ordinalColumns = new HashSet<>();
+  private final IdentityHashMap<ParserRuleContext, Integer> callIndexes = new IdentityHashMap<>();
+  private final Set<String> activeFunctions = new HashSet<>();
   private @Nullable ValueSampler sampler;
   private DialectRules rules;
   private DialectOptions options;
@@ -68,6 +76,30 @@ final class BindingState {
     this.views = views;
     this.submissionTime = submissionTime;
     this.parameters = parameters;
+  }
+
+  /**
+   * Returns the seed of the volatile {@code call}. Each use of a view or function has its own
+   * calls.
+   */
+  long getSeed(ParserRuleContext call) {
+    int index = callIndexes.computeIfAbsent(call, _ -> callIndexes.size());
+    return Hashing.murmur3_128()
+        .newHasher()
+        .putString(tables.getRandomSeed(), UTF_8)
+        .putInt(index)
+        .hash()
+        .asLong();
+  }
+
+  /** Returns the outputs of the windows that {@link RowIdentity} has added. */
+  Set<Column> getOrdinalColumns() {
+    return ordinalColumns;
+  }
+
+  /** Returns the stored functions whose bodies are being bound. */
+  Set<String> getActiveFunctions() {
+    return activeFunctions;
   }
 
   InstantSource getSubmissionTime() {
@@ -184,7 +216,9 @@ final class BindingState {
 
   /** Returns the sorted names of all tables and views. */
   List<String> listObjectNames() {
-    return Stream.concat(tables.listTableNames().stream(), views.keySet().stream())
+    return Stream.concat(
+            tables.listTableNames().stream(),
+            views.keySet().stream().filter(name -> !TableReferences.isFunctionName(name)))
         .distinct()
         .sorted()
         .toList();

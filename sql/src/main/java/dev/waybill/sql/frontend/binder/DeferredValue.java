@@ -47,6 +47,12 @@ sealed interface DeferredValue {
   record GeneratorValue(Expression list, Column element, Column ordinality, boolean isOuter)
       implements DeferredValue {}
 
+  /** A hash of {@code seed} and the {@link RowIdentity} of the row. */
+  record RowHash(long seed) implements DeferredValue {}
+
+  /** A number that is unique for the row, and increases with the order of the input. */
+  record RowNumber() implements DeferredValue {}
+
   /** A subquery whose plan has one output. */
   record ScalarSubquery(PlanNode plan) implements DeferredValue {}
 

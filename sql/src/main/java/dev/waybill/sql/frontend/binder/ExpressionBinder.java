@@ -104,6 +104,10 @@ final class ExpressionBinder {
     return new ExpressionBinder(queries, scope, _ -> false, null, false);
   }
 
+  QueryBinder getQueries() {
+    return queries;
+  }
+
   ExpressionBinder withScope(Scope innerScope) {
     return new ExpressionBinder(queries, innerScope, isShadowed, isGrouped, recordsReferences);
   }
@@ -131,7 +135,11 @@ final class ExpressionBinder {
                   ? grouped.get()
                   : getState()
                       .getExpansionLimiter()
-                      .addNode(node, getState().getExpressionRules().bindNode(this, node));
+                      .addNode(
+                          node,
+                          InlinedCalls.bindCall(this, node)
+                              .orElseGet(
+                                  () -> getState().getExpressionRules().bindNode(this, node)));
           SqlLimits.checkExpression(expression);
           TypeNames.checkDepth(expression.type());
           // A cast to the same type, which the optimizer removes, marks a key that the statement

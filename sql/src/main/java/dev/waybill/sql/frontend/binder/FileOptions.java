@@ -11,6 +11,7 @@ import dev.waybill.plan.expression.Literal;
 import dev.waybill.sql.frontend.parser.FileClauses;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.storage.avro.AvroFormat;
 import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.text.TextFormat;
 import dev.waybill.storage.text.TextOptions;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ final class FileOptions {
               FileClauses.PLAIN_CSV, "header skip_rows footer_rows columns sep delim delimiter"),
           Map.entry("parquet", COMMON_NAMES + "mergeschema parquet.compression"),
           Map.entry("text", COMMON_NAMES + "linesep"),
+          Map.entry("avro", COMMON_NAMES + "ignoreextension"),
           Map.entry("json", COMMON_NAMES + TIME_NAMES + "ignorenullfields multiline samplingratio"),
           Map.entry("hive", COMMON_NAMES + "sep nullvalue linesep skip.header.line.count"),
           Map.entry(
@@ -150,6 +153,8 @@ final class FileOptions {
     if (kind != null) {
       options.put(PathTable.FORMAT, TextFormat.NAME);
       options.put(TextOptions.KIND, kind);
+    } else if (hasFormat("avro")) {
+      options.put(PathTable.FORMAT, AvroFormat.NAME);
     } else if (clauses.format().endsWith("parquet")) {
       options.put(PathTable.FORMAT, TableHandle.DIRECTORY_FORMAT);
     } else if (hasFormat("auto") || hasFormat("delta") || hasFormat("iceberg")) {
@@ -185,6 +190,8 @@ final class FileOptions {
   @Nullable DelimitedFormat describeOutput() {
     if (hasFormat("parquet")) {
       return null;
+    } else if (!Set.of("text", "json", "hive", "csv").contains(clauses.format())) {
+      throw createRefusal("Writing a directory in the format " + getFormatName());
     }
     requireValue("compression", "none|uncompressed|gzip|bzip2");
     String compression =
@@ -199,7 +206,7 @@ final class FileOptions {
         yield DelimitedFormat.ofPlainText(
             ".txt" + compression, getDelimiter(), lineSeparator, getNullValue());
       }
-      case "csv" ->
+      default ->
           new DelimitedFormat(
               ".csv" + compression,
               getFlag("header", false),
@@ -215,7 +222,6 @@ final class FileOptions {
               getFlag("escapequotes", true),
               getFlag("ignoreleadingwhitespace", true),
               getFlag("ignoretrailingwhitespace", true));
-      default -> throw createRefusal("Writing a directory in the format " + getFormatName());
     };
   }
 

@@ -5,7 +5,10 @@ import static dev.waybill.sql.frontend.parser.SqlException.attachPosition;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Field;
+import dev.waybill.common.type.Type;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.sql.frontend.parser.FileClauses;
 import dev.waybill.sql.frontend.parser.SqlException;
@@ -18,6 +21,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NamedTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NestedTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.PivotTableContext;
+import dev.waybill.sql.frontend.parser.SqlParser.SampledTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TableAliasContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
@@ -71,9 +75,9 @@ final class FromBinder {
           () -> new PathBinder(queries, files.get()).bindFiles().withNames("", List.of()));
     }
     String name = Syntax.getObjectName(reference);
-    if (PathTable.isPathName(name)) {
+    if (PathTable.isPathName(name) || TableReferences.isFunctionName(name)) {
       throw SqlException.createInvalid(
-          reference, "The name %s is reserved for paths".formatted(name));
+          reference, "The name %s is reserved for a path or function".formatted(name));
     }
     Relation table =
         TableReferences.findCommonTable(reference)
@@ -170,9 +174,11 @@ final class FromBinder {
       case FunctionTableContext function ->
           FileClauses.findPath(function)
               .map(files -> new PathBinder(queries, files).bindFiles())
+              .or(() -> bindStoredFunction(function, outerScope))
               .orElseGet(
                   () -> state.getQueryRules().bindTableFunction(queries, function, outerScope))
               .withNames(Syntax.getLowerCaseIdentifier(function.identifier()), List.of());
+      case SampledTableContext sample -> bindSample(sample, outerScope);
       case InlineTableContext inline ->
           InlineTableBinder.bindRows(queries, inline.inlineRows(), outerScope);
       case PivotTableContext pivot ->
@@ -183,6 +189,45 @@ final class FromBinder {
               .bindUnpivot(unpivot);
       default -> throw new IllegalArgumentException("Unexpected table: " + syntax.getClass());
     };
+  }
+
+  private Optional<Relation> bindStoredFunction(FunctionTableContext call, Scope outerScope) {
+    String name = TableReferences.getFunctionName(call);
+    Optional<StoredFunction> function = StoredFunction.findFunction(state, name);
+    if (function.isEmpty() && call.functionSchema() != null) {
+      throw SqlException.createUnsupported(call, "The table function " + name);
+    }
+    return function.map(found ->
+        found.bindTableCall(new ExpressionBinder(queries, Scope.createEmpty(outerScope)), call));
+  }
+
+  private Relation bindSample(SampledTableContext syntax, Scope outerScope) {
+    Relation table = bindTable(syntax.table(), outerScope);
+    var scope = new Scope(outerScope, table);
+    var binder = new ExpressionBinder(queries, scope);
+    double size =
+        syntax.unit == null
+            ? 100
+                * Double.parseDouble(syntax.bucket.getText())
+                / Double.parseDouble(syntax.count.getText())
+            : (Double)
+                TimeTravelBinder.evaluateValue(
+                    state.getDialect(), binder.bindExpression(syntax.value(0)), Type.DOUBLE);
+    if (!(size >= 0 && size <= (syntax.ROWS() == null ? 100 : Integer.MAX_VALUE))) {
+      throw SqlException.createInvalid(
+          syntax, "The size of a sample must be between none and all of its rows");
+    } else if (syntax.ROWS() != null) {
+      return table.withPlan(new Limit(table.createSortedPlan(), 0, (long) size));
+    }
+    var builder = new PlanBuilder(state, scope);
+    builder.addFilter(
+        state
+            .getDialect()
+            .resolveCall(
+                "<",
+                InlinedCalls.bindFraction(binder, syntax, syntax.seed),
+                Literal.of(Type.DOUBLE, size / 100)));
+    return table.withPlan(builder.getPlan());
   }
 
   Relation applyAlias(Relation table, ParserRuleContext syntax) {

@@ -97,7 +97,6 @@ final class PivotBinder {
       usedColumns.addAll(
           Expressions.findColumns(
               concatenate(call.arguments(), Expressions.splitConjuncts(call.filter()))));
-      call.orderBy().forEach(key -> usedColumns.addAll(Expressions.findColumns(key.value())));
     }
     usedColumns.addAll(Expressions.findColumns(scope.getResolvedValues()));
     if (aggregates != null) {

@@ -229,6 +229,12 @@ final class PlanBuilder {
     return branches.size() == 1 ? branches.getFirst() : SpecialForms.createCase(branches);
   }
 
+  private Expression addRowValue(Column placeholder, RowIdentity.Result result) {
+    setPlan(result.plan());
+    computedValues.put(placeholder, result.value());
+    return result.value();
+  }
+
   private Expression resolveColumn(Column column, Expression guard) {
     if (isAggregated && scope.isInputColumn(column)) {
       throw scope.createError(
@@ -240,6 +246,13 @@ final class PlanBuilder {
       case null -> column;
       case ScalarSubquery(PlanNode plan) -> joinScalarSubquery(column, plan, guard);
       case MarkSubquery subquery -> joinMarkSubquery(column, subquery, guard);
+      case DeferredValue.RowHash(long seed) ->
+          addRowValue(column, new RowIdentity(state).addHash(getPlan(), seed));
+      case DeferredValue.RowNumber _ ->
+          addRowValue(
+              column,
+              new RowIdentity(state)
+                  .addNumber(getPlan(), isAggregated ? List.of() : scope.getInput().ordering()));
       case AggregateValue _, GroupingValue _ ->
           throw scope.createError(
               column,

@@ -243,7 +243,8 @@ final class QueryBinder {
                 separateNullKeys(
                     select,
                     state.getQueryRules().bindFrom(this, select.from().joinedTable(), outerScope)));
-    return new SelectBinder(this, select, scope).bindSelect(orderBy);
+    return new SelectBinder(this, select, TimeWindows.addWindow(this, select, scope, outerScope))
+        .bindSelect(orderBy);
   }
 
   /**

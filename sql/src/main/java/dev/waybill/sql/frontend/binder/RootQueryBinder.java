@@ -7,6 +7,7 @@ import dev.waybill.common.type.Field;
 import dev.waybill.common.type.PaddedColumn;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
+import dev.waybill.sql.frontend.parser.SqlParser.CreateFunctionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.SelectContext;
@@ -14,6 +15,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.StarItemContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
+import dev.waybill.sql.frontend.parser.ViewDefinition;
 import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
@@ -112,6 +114,14 @@ public final class RootQueryBinder {
     return ExternalTables.bindDefinition(this, syntax);
   }
 
+  public void checkFunction(String name, ViewDefinition definition, CreateFunctionContext syntax) {
+    new StoredFunction(name, definition, syntax).checkDefinition(queries);
+  }
+
+  public String resolveFunctionName(NameContext name) {
+    return state.resolveName(Syntax.getObjectName(name) + TableReferences.FUNCTION_SUFFIX);
+  }
+
   public boolean isExternalTable(String name) {
     return ExternalTables.findView(state, name).isPresent();
   }
@@ -130,9 +140,10 @@ public final class RootQueryBinder {
     if (catalogName.endsWith(TableReferences.SCHEMA_SUFFIX)) {
       throw new WaybillException(
           ErrorCode.INVALID_QUERY, "A table or view in a schema cannot be named *");
-    } else if (PathTable.isPathName(catalogName)) {
+    } else if (PathTable.isPathName(catalogName) || TableReferences.isFunctionName(catalogName)) {
       throw new WaybillException(
-          ErrorCode.INVALID_QUERY, "The name %s is reserved for paths".formatted(catalogName));
+          ErrorCode.INVALID_QUERY,
+          "The name %s is reserved for a path or function".formatted(catalogName));
     }
     return catalogName;
   }

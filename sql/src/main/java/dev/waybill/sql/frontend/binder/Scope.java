@@ -50,6 +50,7 @@ final class Scope {
   private final @Nullable Scope parent;
   private final Relation input;
   private boolean isLambda;
+  private @Nullable Scope caller;
   private Set<Expression> derivedGroupKeys = Set.of();
   private AliasVisibility aliasVisibility = AliasVisibility.ALL;
   private final List<Expression> resolvedValues = new ArrayList<>();
@@ -70,6 +71,16 @@ final class Scope {
   /** Returns the scope of a block without FROM. */
   static Scope createEmpty(@Nullable Scope parent) {
     return new Scope(parent, Relation.of(LogicalPlans.SINGLE_ROW, List.of()));
+  }
+
+  /**
+   * Returns the scope of an inlined function, which sees only {@code parameters} and defers its
+   * values to this scope.
+   */
+  Scope enterFunction(List<NamedColumn> parameters) {
+    var scope = new Scope(null, new Relation(LogicalPlans.SINGLE_ROW, parameters, List.of()));
+    scope.caller = this;
+    return scope;
   }
 
   /** Returns the scope of a lambda's body, which passes its deferred values on to this scope. */
@@ -330,7 +341,9 @@ final class Scope {
   /** Returns the placeholder of {@code value}. Values with an equal {@code key} share one. */
   Column deferValue(
       Object key, DeferredValue value, Column newPlaceholder, ParserRuleContext syntax) {
-    if (isLambda && parent != null) {
+    if (caller != null) {
+      return caller.deferValue(key, value, newPlaceholder, syntax);
+    } else if (isLambda && parent != null) {
       if (namesInputColumn(syntax instanceof QueryContext ? syntax.getParent() : syntax)) {
         throw createUnsupported(
             syntax,

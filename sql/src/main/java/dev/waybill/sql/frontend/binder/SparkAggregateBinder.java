@@ -6,7 +6,6 @@ import static dev.waybill.sql.frontend.binder.NarrowedValues.narrowValue;
 import static dev.waybill.sql.frontend.parser.SqlException.createInvalid;
 import static dev.waybill.sql.frontend.parser.SqlException.createUnsupported;
 
-import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.type.ListType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
@@ -17,13 +16,13 @@ import dev.waybill.function.SpecialForms;
 import dev.waybill.function.TypeCoercion;
 import dev.waybill.function.aggregate.AggregateFunctions;
 import dev.waybill.function.dialect.Dialect;
+import dev.waybill.function.kernel.HllSketches;
 import dev.waybill.function.spark.DecimalAverage;
 import dev.waybill.function.spark.SparkDialect;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.sql.frontend.algebra.Decorrelator;
-import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlParser.ColumnReferenceContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
 import dev.waybill.sql.frontend.parser.SqlParser.OrderByContext;
@@ -82,11 +81,7 @@ final class SparkAggregateBinder {
       if (GeneratorBinder.isGenerator(name)) {
         throw createInvalid(
             syntax, "The generator %s must be a whole item of the select list".formatted(name));
-      } else if (name.equals("approx_count_distinct")) {
-        throw new SqlException(
-            ErrorCode.UNSUPPORTED_FEATURE,
-            syntax.getStart(),
-            "The function approx_count_distinct is not supported, because the estimate would differ from Spark's; use count(DISTINCT x)");
+
       } else if (AggregateFunctions.isAggregate(name)) {
         throw createUnsupported(syntax, "The function " + name);
       }
@@ -138,6 +133,33 @@ final class SparkAggregateBinder {
 
   List<Expression> getArguments() {
     return arguments;
+  }
+
+  /** Without values, the result is an empty sketch. */
+  Expression bindSketch() {
+    boolean isUnion = name.equals("hll_union_agg");
+    Literal parameter =
+        isUnion ? Literal.FALSE : Literal.of(Type.INTEGER, (long) HllSketches.DEFAULT_INDEX_BITS);
+    if (arguments.size() > 1) {
+      parameter =
+          Constants.evaluateConstant(
+              binder.getState().getDialect(),
+              arguments.getLast(),
+              parameter.type(),
+              "The second argument of " + name);
+    }
+    byte[] emptySketch =
+        HllSketches.encodeSketch(
+            HllSketches.createUnion(isUnion ? HllSketches.DEFAULT_INDEX_BITS : parameter.low()));
+    return SpecialForms.createCoalesce(
+        List.of(
+            deferCall(name, List.of(arguments.getFirst(), parameter)),
+            Literal.of(Type.VARBINARY, emptySketch)));
+  }
+
+  /** The exact count is within every error bound of {@code approx_count_distinct}. */
+  Expression bindDistinctCount() {
+    return deferCall("count", arguments.subList(0, 1));
   }
 
   Expression bindCount() {
@@ -454,7 +476,9 @@ final class SparkAggregateBinder {
     return new FunctionBinder(binder, syntax, function, List.of())
         .deferBoundCall(
             guardedValues,
-            syntax.DISTINCT() != null || name.equals("collect_set"),
+            syntax.DISTINCT() != null
+                || name.equals("collect_set")
+                || name.equals("approx_count_distinct"),
             ignoresNulls && !function.equals("list"),
             conjuncts.isEmpty() ? null : Expressions.createAnd(conjuncts));
   }

@@ -25,6 +25,8 @@ final class SparkAggregateTable {
 
   static {
     define("count", 0, Integer.MAX_VALUE, SparkAggregateBinder::bindCount);
+    define("approx_count_distinct", 1, 2, SparkAggregateBinder::bindDistinctCount);
+    define("hll_sketch_agg hll_union_agg", 1, 2, SparkAggregateBinder::bindSketch);
     define(
         "count_if",
         1,

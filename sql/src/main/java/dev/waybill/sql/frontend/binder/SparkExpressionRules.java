@@ -22,6 +22,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ExtractContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FieldAccessContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
+import dev.waybill.sql.frontend.parser.SqlParser.JsonPathContext;
 import dev.waybill.sql.frontend.parser.SqlParser.MultiUnitIntervalContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NegationContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NullLiteralContext;
@@ -116,6 +117,16 @@ record SparkExpressionRules(Dialect dialect) implements ExpressionRules {
               binary.value(0),
               binary.value(1));
       case FunctionCallContext call -> new SparkCallBinder(binder, call).bindCall();
+      case JsonPathContext path ->
+          dialect.resolveCall(
+              "get_json_object",
+              binder.bindExpression(path.value()),
+              Literal.of(
+                  Type.VARCHAR,
+                  path.JSON_PATH()
+                      .getText()
+                      .replaceFirst("^:(?=\\w)", ":.")
+                      .replaceFirst(":", "\\$")));
       case ExtractContext extract ->
           dialect.resolveCall(
               "extract",

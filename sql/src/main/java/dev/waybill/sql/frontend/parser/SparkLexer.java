@@ -15,10 +15,18 @@ import org.antlr.v4.runtime.misc.Interval;
  */
 final class SparkLexer extends SqlLexer {
   private static final Pattern NUMBER_SUFFIX = Pattern.compile("(?i)(BD|[YSLFD])(?!\\w)");
+  private static final Pattern JSON_PATH =
+      Pattern.compile(":(\\w+|\\[(\\d+|\\*|'[^']*')])(\\.\\w+|\\[(\\d+|\\*|'[^']*')])*+");
+  private static final Pattern OPERAND_END =
+      Pattern.compile(
+          "(?is)[)\\]]|`.*|(?!(select|where|and|or|not|on|when|then|else|by|between|like|limit|offset|having|of)$)[a-z_]\\w*");
+  private static final int MAX_JSON_PATH_LENGTH = 1000;
   private static final Set<Integer> NESTED_TYPES = Set.of(ARRAY, MAP, STRUCT);
 
   private int previousType;
   private int typeDepth;
+  private int previousEndIndex;
+  private String previousText = "";
 
   private SparkLexer(String text) {
     super(CharStreams.fromString(text));
@@ -57,13 +65,34 @@ final class SparkLexer extends SqlLexer {
       rescanToken(token, 1, SqlParser.TYPE_CLOSE);
     } else if (typeDepth > 0 && first == ':') {
       rescanToken(token, 1, COLON);
+    } else if (first == ':' && !text.equals("::") && followsOperand(token)) {
+      scanJsonPath(token);
     } else if ((text.equals("<=") || text.equals(">>")) && _input.LA(1) == '>') {
       rescanToken(token, 3, first == '<' ? SqlParser.NULL_SAFE_EQUAL : SqlParser.BIT_SHIFT);
     } else if (first == '~' || (first == '!' && !text.equals("!="))) {
       rescanToken(token, 1, first == '~' ? SqlParser.BIT_NOT : NOT);
     }
     previousType = token.getType();
+    previousEndIndex = token.getStopIndex() + 1;
+    previousText = token.getText();
     return token;
+  }
+
+  /** After a space, a colon and a name are a parameter. */
+  private boolean followsOperand(Token colon) {
+    return _input.LA(1) == '[' && colon.getType() == COLON
+        ? previousType != 0
+        : colon.getStartIndex() == previousEndIndex && OPERAND_END.matcher(previousText).matches();
+  }
+
+  private void scanJsonPath(CommonToken token) {
+    Matcher path =
+        JSON_PATH.matcher(
+            _input.getText(
+                Interval.of(token.getStartIndex(), token.getStartIndex() + MAX_JSON_PATH_LENGTH)));
+    if (path.lookingAt()) {
+      rescanToken(token, path.group().codePointCount(0, path.end()), SqlParser.JSON_PATH);
+    }
   }
 
   /** Spark reads {@code 1a} and {@code 1_0} as identifiers, which this lexer refuses. */

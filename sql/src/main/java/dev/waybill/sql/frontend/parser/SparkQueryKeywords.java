@@ -73,10 +73,13 @@ final class SparkQueryKeywords {
           "full",
           "inner",
           "outer" ->
-          OPERAND_PREFIXES.contains(previous) && !next.equals("(") && !next.equals("by")
+          OPERAND_PREFIXES.contains(previous)
+                  && (!next.equals("(") || word.equals("window"))
+                  && !next.equals("by")
               ? SqlParser.IDENTIFIER
               : type;
       case "cluster" -> next.equals("by") && followsQuery(index) ? SqlParser.CLUSTER : type;
+      case "tablesample" -> SqlParser.SAMPLE_CLAUSE;
       case "distribute" -> next.equals("by") ? SqlParser.DISTRIBUTE : type;
       case "sort" -> next.equals("by") ? SqlParser.SORT : type;
       case "minus" -> QUERY_STARTS.contains(next) ? SqlParser.EXCEPT : type;

@@ -30,6 +30,9 @@ final class SyntaxErrors {
       List.of(
           new Feature("More than one statement", "\\S ; ¦"),
           new Feature(
+              "A function that is not written in SQL", "^CREATE .*FUNCTION [^(]* ¦AS|LANGUAGE ¦"),
+          new Feature("This form of TABLESAMPLE", "TABLESAMPLE \\( .*¦|TABLESAMPLE ¦"),
+          new Feature(
               "The $1 statement",
               "^¦(COPY|SET|USE|RESET|CACHE|UNCACHE|REFRESH|ANALYZE|DECLARE|BEGIN|COMMIT|ROLLBACK)\\b"),
           new Feature(

@@ -4,6 +4,8 @@ import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.sql.frontend.parser.SqlParser.CommonTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
+import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
+import dev.waybill.sql.frontend.parser.SqlParser.FunctionSchemaContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.InsertDirectoryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.LikeClauseContext;
@@ -30,6 +32,9 @@ import org.antlr.v4.runtime.ParserRuleContext;
 /** Distinguishes references to common table expressions from references to the catalog. */
 public final class TableReferences {
   public static final String SCHEMA_SUFFIX = ".*";
+
+  /** Ends the name under which the catalog stores a function, like a view. */
+  public static final String FUNCTION_SUFFIX = "()";
 
   private static final Pattern SPARK_QUALIFIERS =
       Pattern.compile("^(spark_catalog\\.)?(default\\.(?!\\*))?");
@@ -78,6 +83,35 @@ public final class TableReferences {
   public static Optional<String> findMetadataSource(String name) {
     Matcher parts = METADATA_TABLE.matcher(name);
     return parts.matches() ? Optional.of(parts.group(1)) : Optional.empty();
+  }
+
+  public static boolean isFunctionName(String name) {
+    return name.endsWith(FUNCTION_SUFFIX);
+  }
+
+  /**
+   * Returns the lower-case name of the function of a call in an expression or in FROM, with any
+   * schema.
+   */
+  public static String getFunctionName(ParserRuleContext call) {
+    FunctionSchemaContext schema = call.getRuleContext(FunctionSchemaContext.class, 0);
+    return (schema == null ? "" : Syntax.getLowerCaseIdentifier(schema.identifier()) + ".")
+        + Syntax.getLowerCaseIdentifier(
+            call instanceof FunctionCallContext scalar
+                ? scalar.functionName()
+                : ((FunctionTableContext) call).identifier());
+  }
+
+  /**
+   * Returns the catalog names that the functions of {@code statement} would have if they were
+   * stored.
+   */
+  public static Set<String> findFunctionNames(ParserRuleContext statement) {
+    return Stream.concat(
+            Syntax.findNodes(statement, FunctionCallContext.class).stream(),
+            Syntax.findNodes(statement, FunctionTableContext.class).stream())
+        .map(call -> getFunctionName(call) + FUNCTION_SUFFIX)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   /** Removes the default schema from {@code name}, unless an object has exactly that name. */

@@ -1,5 +1,7 @@
-package dev.waybill.storage.text;
+package dev.waybill.storage.scan;
 
+import com.google.gson.Gson;
+import com.google.gson.JsonObject;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.type.Field;
@@ -11,16 +13,11 @@ import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorBuilder;
 import dev.waybill.common.vector.VectorSelector;
 import dev.waybill.storage.parquet.ParquetFooter;
-import dev.waybill.storage.scan.ColumnRange;
-import dev.waybill.storage.scan.HivePartitions;
-import dev.waybill.storage.scan.ScanCursor;
-import dev.waybill.storage.scan.TableReader;
 import dev.waybill.storage.store.RangeInputStream;
 import dev.waybill.storage.store.ReadCounters;
-import java.io.CharConversionException;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -34,7 +31,33 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the blocks that start in the ranges of some splits. */
-final class TextReader implements TableReader {
+public final class RowBlockReader implements TableReader {
+  /** The rows of one block. Closing it reports a changed file. */
+  public interface RowSource extends Closeable {
+    /** Appends the next row's stored fields, and returns false at the end of the block. */
+    boolean appendRow(VectorBuilder[] builders) throws IOException;
+  }
+
+  /** Opens the stored fields of the block between two offsets. */
+  public interface BlockOpener {
+    RowSource openBlock(FileSplit split, long startOffset, long endOffset, List<Field> storedFields)
+        throws IOException;
+  }
+
+  /**
+   * The members of a file's only attribute, a JSON object, that locate its rows.
+   *
+   * @param blockOffsets the start of each block of whole rows, and then the end of the last
+   * @param rowIndexes the index of the first row of each block, and then the row count
+   * @param sampleRowCount 0, or the number of rows to read from the starts of a few blocks
+   */
+  public record Layout(List<Long> blockOffsets, List<Long> rowIndexes, long sampleRowCount) {
+    int getBlockCount() {
+      return blockOffsets.size() - 1;
+    }
+  }
+
+  private static final Gson GSON = new Gson();
   private static final int MAX_SAMPLED_BLOCK_COUNT = 8;
 
   /** Batches of very wide rows are shortened to about this size. */
@@ -42,7 +65,6 @@ final class TextReader implements TableReader {
 
   private record Block(
       FileSplit split,
-      TextSyntax syntax,
       long startOffset,
       long endOffset,
       long firstRowIndex,
@@ -58,30 +80,32 @@ final class TextReader implements TableReader {
   private final int positionColumnIndex;
 
   /** The fields that are neither partition columns nor the row position, by column index. */
-  private final Map<Integer, ScannedField> storedFields = new TreeMap<>();
+  private final Map<Integer, Field> storedFields = new TreeMap<>();
 
   private final VectorBuilder[] storedBuilders;
 
   /** The single partition values of the current file, by column index. */
   private final Map<Integer, Vector> constants = new HashMap<>();
 
-  private InputStream input = InputStream.nullInputStream();
-  private @Nullable TextFile file;
-  private @Nullable RecordReader records;
+  private final BlockOpener opener;
+  private @Nullable RowSource rows;
   private long remainingRowCount;
   private long nextRowPosition;
   private int maxBatchRowCount;
 
-  TextReader(
+  /** {@code columnNames} are those of the files. Other fields are partition columns. */
+  public RowBlockReader(
       String tableUri,
-      List<TextColumn> columns,
+      List<String> columnNames,
+      BlockOpener opener,
       List<Field> fields,
       List<FileSplit> splits,
       ReadCounters counters) {
     this.tableUri = tableUri;
     this.fields = fields;
+    this.opener = opener;
     this.counters = counters;
-    blocks = splits.stream().flatMap(TextReader::selectBlocks).iterator();
+    blocks = splits.stream().flatMap(RowBlockReader::selectBlocks).iterator();
     builders =
         fields.stream()
             .map(field -> VectorBuilder.create(field.type()))
@@ -93,19 +117,31 @@ final class TextReader implements TableReader {
     positionColumnIndex =
         fields.stream().map(Field::name).toList().indexOf(ScanCursor.ROW_POSITION_COLUMN);
     for (int index = 0; index < fields.size(); index++) {
-      String name = fields.get(index).name();
-      List<String> path =
-          TextColumn.findIndex(columns, name) >= 0 ? List.of(name) : FieldPaths.splitPath(name);
-      int columnIndex = TextColumn.findIndex(columns, path.getFirst());
-      if (columnIndex >= 0) {
-        storedFields.put(
-            index,
-            new ScannedField(
-                columns.get(columnIndex), path.subList(1, path.size()), fields.get(index).type()));
+      if (columnNames.contains(splitName(columnNames, fields.get(index).name()).getFirst())) {
+        storedFields.put(index, fields.get(index));
       }
     }
     storedBuilders =
         storedFields.keySet().stream().map(index -> builders[index]).toArray(VectorBuilder[]::new);
+  }
+
+  /** Returns the column of the field {@code name}, and the members below it. */
+  public static List<String> splitName(List<String> columnNames, String name) {
+    return columnNames.contains(name) ? List.of(name) : FieldPaths.splitPath(name);
+  }
+
+  /** Returns a split of about {@code rowCount} rows from all over {@code file}. */
+  public static FileSplit createSampleSplit(FileSplit file, long rowCount) {
+    JsonObject layout = GSON.fromJson(file.attributes().getFirst(), JsonObject.class);
+    layout.addProperty("sampleRowCount", rowCount);
+    return new FileSplit(
+        file.uri(),
+        file.fileSize(),
+        file.version(),
+        file.fileIndex(),
+        0,
+        file.fileSize(),
+        List.of(GSON.toJson(layout)));
   }
 
   @Override
@@ -128,9 +164,7 @@ final class TextReader implements TableReader {
     } catch (IOException | RuntimeException e) {
       // Every record was valid when the table was resolved, so closing reports INPUT_CHANGED.
       close();
-      throw e instanceof CharConversionException failure && file != null
-          ? file.translateFailure(failure)
-          : WaybillException.from(e);
+      throw WaybillException.from(e);
     }
   }
 
@@ -152,15 +186,15 @@ final class TextReader implements TableReader {
 
   @Override
   public void close() {
-    try (InputStream _ = input) {
-      input = InputStream.nullInputStream();
+    try (RowSource _ = rows) {
+      rows = null;
     } catch (IOException e) {
       throw WaybillException.from(e);
     }
   }
 
   private static Stream<Block> selectBlocks(FileSplit split) {
-    FileLayout layout = FileLayout.parseLayout(split);
+    Layout layout = GSON.fromJson(split.attributes().getFirst(), Layout.class);
     boolean isSample = layout.sampleRowCount() > 0;
     int stride = isSample ? Math.ceilDiv(layout.getBlockCount(), MAX_SAMPLED_BLOCK_COUNT) : 1;
     long maxRowCount =
@@ -175,7 +209,6 @@ final class TextReader implements TableReader {
           long rowCount = layout.rowIndexes().get(index + 1) - firstRowIndex;
           return new Block(
               split,
-              layout.syntax(),
               start,
               end,
               firstRowIndex,
@@ -203,16 +236,9 @@ final class TextReader implements TableReader {
         constants.put(index, Values.createVector(field.type(), Collections.singletonList(value)));
       }
     }
-    file =
-        new TextFile(split.uri(), split.fileSize(), split.version(), block.syntax().getOptions());
-    input = file.openRange(block.startOffset(), block.endOffset());
-    records =
-        block
-            .syntax()
-            .openRecords(
-                input,
-                block.startOffset() == block.syntax().markLength(),
-                List.copyOf(storedFields.values()));
+    rows =
+        opener.openBlock(
+            split, block.startOffset(), block.endOffset(), List.copyOf(storedFields.values()));
     counters.scannedBytes().add(block.endOffset() - block.startOffset());
     remainingRowCount = block.rowCount();
     maxBatchRowCount = block.batchRowCount();
@@ -223,7 +249,7 @@ final class TextReader implements TableReader {
   private int readRows(int rowCount) throws IOException {
     Stream.of(builders).forEach(VectorBuilder::reset);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      if (!Objects.requireNonNull(records).appendRecord(storedBuilders)) {
+      if (!Objects.requireNonNull(rows).appendRow(storedBuilders)) {
         throw new EOFException("A file of " + tableUri + " has fewer rows than when it was listed");
       }
       if (positionColumnIndex >= 0) {

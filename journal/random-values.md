@@ -1,0 +1,23 @@
+# Random values and stored functions
+
+**Problem.** `rand()` and `uuid()` were refused, because a recomputed task must return the same rows. 4 of dbt_expectations' 12 test
+models need them, and so does the salting of joins.
+
+| Option | Verdict |
+|---|---|
+| Seed by partition and row order, as Spark does | Rejected: neither is fixed here |
+| A volatile call that the optimizer must not move | Rejected: every rule would need the exception |
+| A hash of columns that identify the row | Chosen. The binder adds those columns, and nothing later knows of randomness |
+
+The identity of a scanned row is its position. For any other, the first design was the hash of all values with an ordinal
+among equal rows. Two different rows with one 64-bit hash would then share a UUID, with a probability of 2.7% at a billion
+rows (computed, not measured). Numbering the rows of each *hash* makes the pair unique by construction, and shuffles by one key.
+
+A join could combine the identities of its inputs without a shuffle. That is not built.
+
+The seed is not a new field of the log. It derives from fields that are logged already.
+
+**Stored functions** are catalog entries of the kind view, named `name()`. Ordering, rights, temporary scopes and repeated runs
+therefore needed no rule of their own. The same inliner expands `uuid()` and the time windows from SQL templates.
+
+**Test.** `InlinedFunctionTest` compares the values of two partitionings for five kinds of input.

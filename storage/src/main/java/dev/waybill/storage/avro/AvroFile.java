@@ -1,0 +1,132 @@
+package dev.waybill.storage.avro;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.ByteStreams;
+import com.google.common.io.CountingInputStream;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.vector.VectorBuilder;
+import dev.waybill.storage.scan.RowBlockReader;
+import dev.waybill.storage.store.ObjectInfo;
+import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.storage.store.RangeInputStream;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.file.DataFileConstants;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
+
+/** One version of an Avro object container file. */
+record AvroFile(String uri, long size, String version) {
+  private static final long MIN_BLOCK_BYTES = 4 << 20;
+  private static final int MAX_BLOCK_COUNT = 1024;
+  private static final int MAX_HEADER_BYTES = 16 << 20;
+
+  /** The schema of a file, in JSON, and its blocks. The first starts after the header. */
+  record Description(String schema, RowBlockReader.Layout layout) {}
+
+  /** Reads the sizes of all of the container's blocks, without decoding them, and groups those. */
+  Description describeFile() {
+    try (var input = new CountingInputStream(new BufferedInputStream(openRange(0, size)))) {
+      BinaryDecoder header =
+          DecoderFactory.get()
+              .directBinaryDecoder(ByteStreams.limit(input, MAX_HEADER_BYTES), null);
+      if (!Arrays.equals(
+          input.readNBytes(DataFileConstants.MAGIC.length), DataFileConstants.MAGIC)) {
+        throw new IOException("it is no Avro container file");
+      }
+      String schema = readSchema(header, input);
+      byte[] marker = input.readNBytes(DataFileConstants.SYNC_SIZE);
+      BinaryDecoder blocks = DecoderFactory.get().directBinaryDecoder(input, null);
+      List<Long> offsets = new ArrayList<>(List.of(input.getCount()));
+      List<Long> rowIndexes = new ArrayList<>(List.of(0L));
+      for (long rowCount = 0; input.getCount() < size; ) {
+        rowCount += blocks.readLong();
+        input.skipNBytes(blocks.readLong());
+        if (!Arrays.equals(input.readNBytes(marker.length), marker)
+            || rowCount < rowIndexes.getLast()) {
+          throw new IOException("a block is truncated or corrupt");
+        } else if (input.getCount() == size
+            || input.getCount() - offsets.getLast()
+                >= Math.max(MIN_BLOCK_BYTES, size / MAX_BLOCK_COUNT)) {
+          offsets.add(input.getCount());
+          rowIndexes.add(rowCount);
+        }
+      }
+      return new Description(schema, new RowBlockReader.Layout(offsets, rowIndexes, 0));
+    } catch (IOException | AvroRuntimeException e) {
+      throw translateFailure(e);
+    }
+  }
+
+  /** Opens the header, which ends at {@code headerEnd}, followed by some blocks. */
+  RowBlockReader.RowSource openBlocks(
+      long headerEnd, long startOffset, long endOffset, AvroRowDecoder decoder) {
+    var input = new SequenceInputStream(openRange(0, headerEnd), openRange(startOffset, endOffset));
+    return new RowBlockReader.RowSource() {
+      private @Nullable DataFileStream<VectorBuilder[]> records;
+
+      @Override
+      public boolean appendRow(VectorBuilder[] builders) {
+        try {
+          if (records == null) {
+            records = new DataFileStream<>(input, decoder);
+          }
+          return records.hasNext() && records.next(builders) != null;
+        } catch (IOException
+            | AvroRuntimeException
+            | ArithmeticException
+            | IndexOutOfBoundsException e) {
+          throw translateFailure(e);
+        }
+      }
+
+      @Override
+      public void close() throws IOException {
+        input.close();
+      }
+    };
+  }
+
+  WaybillException translateFailure(Exception failure) {
+    return new WaybillException(
+        ErrorCode.CORRUPT_FILE, "Cannot read %s: %s".formatted(uri, failure), failure);
+  }
+
+  /** Reads the header's map. The library would allocate whatever size a corrupt entry states. */
+  private static String readSchema(BinaryDecoder header, InputStream input) throws IOException {
+    Map<String, String> entries = new HashMap<>();
+    for (long count = header.readMapStart(); count > 0; count = header.mapNext()) {
+      for (long index = 0; index < count; index++) {
+        entries.put(readText(header, input), readText(header, input));
+      }
+    }
+    String codec = entries.getOrDefault(DataFileConstants.CODEC, DataFileConstants.NULL_CODEC);
+    if (!codec.matches("null|deflate|snappy|zstandard|bzip2")) {
+      throw new IOException("the codec %s is not supported".formatted(codec));
+    }
+    return entries.getOrDefault(DataFileConstants.SCHEMA, "");
+  }
+
+  private static String readText(BinaryDecoder header, InputStream input) throws IOException {
+    return new String(input.readNBytes(Math.clamp(header.readLong(), 0, MAX_HEADER_BYTES)), UTF_8);
+  }
+
+  private InputStream openRange(long startOffset, long endOffset) {
+    return new RangeInputStream(
+        ObjectStores.open(uri).openReader(new ObjectInfo("", size, version)),
+        startOffset,
+        endOffset);
+  }
+}

@@ -1,0 +1,7 @@
+package dev.waybill.testing.client;
+
+class DbtAdapterPart1Test extends DbtAdapterPart {
+  DbtAdapterPart1Test() {
+    super(1);
+  }
+}

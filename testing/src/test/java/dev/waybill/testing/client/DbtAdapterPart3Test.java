@@ -1,0 +1,7 @@
+package dev.waybill.testing.client;
+
+class DbtAdapterPart3Test extends DbtAdapterPart {
+  DbtAdapterPart3Test() {
+    super(3);
+  }
+}

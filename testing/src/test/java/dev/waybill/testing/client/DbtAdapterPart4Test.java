@@ -1,0 +1,7 @@
+package dev.waybill.testing.client;
+
+class DbtAdapterPart4Test extends DbtAdapterPart {
+  DbtAdapterPart4Test() {
+    super(4);
+  }
+}
