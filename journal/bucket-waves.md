@@ -45,6 +45,23 @@ The fill was 43 waves and 1,920 of 9,480 task CPU-seconds. For the events, the m
 No wave bypasses the chunk cache any more: the two further layouts of the events and the second of the shipments download
 little.
 
+## Geometry
+
+A task on a bucket has a fixed cost of 1.9 ms, which was 18 s of a worker's 400 in the loaded night. Frames of 8,192 rows also
+gave the shipments only three groups, so a query on one month read a third of them or did not use the buckets. Single runs of
+the night at scale 8 on 8 workers of a busy machine, where CPU times differ by up to 10% between equal runs; the counts repeat:
+
+| Rows per bucket, least rows per frame, most groups | Tasks | Stages on buckets | Scanned, GB | Shuffled, GB | Task CPU, s |
+|---|---|---|---|---|---|
+| 2 million, 8,192, 64 | 13,633 | 105 | 40.0 | 8.8 | 303 |
+| 4 million, 8,192, 64 | 10,515 | 130 | 40.8 | 8.0 | 284 |
+| 4 million, 2,048, 20 | 10,636 | 163 | 36.9 | 7.7 | 274 |
+| **4 million, 2,048, 40 or 64** | 10,678 | 163 | 36.2 | 7.7 | 256 |
+
+The limits 40 and 64 give equal groups at that scale. **Computed** for 400 workers, 1 TB now has 8,192 buckets of 16 slices instead of 16,384
+of 8, and 40 TB has 32,768 of 128 instead of 32. A reader's plan no longer describes the files of its groups, which took 9 bytes per
+file of a lake table. At 40 TB a group is 34 billion rows, so a wave needs 11,000 ranges and its maps write small blocks. That is not solved.
+
 ## Wrong guesses
 
 A load task orders its whole range in memory, and half of its time is in random gathers. The figures are the median of

@@ -40,10 +40,20 @@ public final class WavePlans {
    */
   public static ExecutablePlan createFillPlan(
       ExecutablePlan reader, Scan scan, StageOutput.Cache target, int slotCount) {
-    StageOutput.Cache output = divideRanges(target, slotCount);
+    InputTable table = Objects.requireNonNull(reader.tables().get(scan.tableName()));
+    List<FileGroup> groups =
+        FileGroups.divideFiles(table.snapshot(), target.layout().groupRowCount()).stream()
+            .filter(group -> target.groups().contains(group.withoutSource()))
+            .toList();
+    if (groups.size() != target.groups().size()) {
+      throw new IllegalStateException(
+          "The snapshot of %s has %d of the %d file groups of a wave"
+              .formatted(scan.tableName(), groups.size(), target.groups().size()));
+    }
+    var output = new StageOutput.Cache(target.layout(), groups, divideRanges(target, slotCount));
     return ExecutablePlan.create(
         new QueryPlan(FillStages.createStages(scan, output)),
-        Map.of(scan.tableName(), Objects.requireNonNull(reader.tables().get(scan.tableName()))),
+        Map.of(scan.tableName(), table),
         reader.settings(),
         slotCount);
   }
@@ -65,7 +75,7 @@ public final class WavePlans {
         .collect(Collectors.toSet());
   }
 
-  private static StageOutput.Cache divideRanges(StageOutput.Cache target, int slotCount) {
+  private static List<PlacedRange> divideRanges(StageOutput.Cache target, int slotCount) {
     double rowCount = target.estimateRowCount();
     double taskCount =
         Doubles.max(
@@ -87,6 +97,6 @@ public final class WavePlans {
         parts.add(new PlacedRange(part, placed.cacheId()));
       }
     }
-    return new StageOutput.Cache(target.layout(), target.groups(), parts);
+    return parts;
   }
 }

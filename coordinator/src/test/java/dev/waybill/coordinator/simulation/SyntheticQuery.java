@@ -177,7 +177,10 @@ final class SyntheticQuery {
             1,
             filesPerGroup * rowsPerFile,
             false);
-    List<FileGroup> groups = FileGroups.divideFiles(query.table, layout.groupRowCount());
+    List<FileGroup> groups =
+        FileGroups.divideFiles(query.table, layout.groupRowCount()).stream()
+            .map(FileGroup::withoutSource)
+            .toList();
     query.addStage(
         List.of(createScan().withBuckets(new BucketSource(layout, groups, "selection"))),
         volume,

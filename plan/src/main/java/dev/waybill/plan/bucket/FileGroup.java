@@ -12,6 +12,11 @@ import java.util.Collection;
  */
 public record FileGroup(
     String id, int startFileIndex, int endFileIndex, long rowCount, String source) {
+  /** Returns this group for a reader of its entries. A source can have a hash of every file. */
+  public FileGroup withoutSource() {
+    return new FileGroup(id, startFileIndex, endFileIndex, rowCount, "");
+  }
+
   /** Returns a group that only names cache entries. */
   public static FileGroup ofId(String id) {
     return new FileGroup(id, 0, 0, 0, "");

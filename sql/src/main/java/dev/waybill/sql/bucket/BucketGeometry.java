@@ -9,18 +9,21 @@ public final class BucketGeometry {
   /** Every query runs a task per bucket, and smaller ones would mostly cost scheduling. */
   private static final double MIN_BUCKET_ROW_COUNT = 1_250_000;
 
-  /** The buckets that the slots of a worker read at the same time then fit in its page cache. */
-  private static final double PREFERRED_BUCKET_ROW_COUNT = 2 << 20;
+  /** A task has a fixed cost of about 2 ms, and a bucket of this size fits in the frame cache. */
+  private static final double PREFERRED_BUCKET_ROW_COUNT = 4 << 20;
 
   private static final int MAX_BUCKET_COUNT = 1 << 15;
 
   /** The hash tables of a slice then fit in the processor cache. */
   private static final double SLICE_ROW_COUNT = 256 << 10;
 
-  private static final int MAX_SLICE_COUNT = 32;
+  private static final int MAX_SLICE_COUNT = 128;
 
-  /** The rows of one file group in one slice, which are read with one system call per column. */
-  private static final long PREFERRED_FRAME_ROW_COUNT = 8192;
+  /**
+   * The rows of one file group in one slice, which are read with one system call per column.
+   * Smaller groups let a query skip more rows (journal/bucket-waves.md).
+   */
+  private static final long MIN_FRAME_ROW_COUNT = 2048;
 
   /** A task opens one file per group. */
   private static final int MAX_GROUP_COUNT = 64;
@@ -50,7 +53,7 @@ public final class BucketGeometry {
   /** Returns the mean row count of a file group of a table with {@code rowCount} rows. */
   static long chooseGroupRowCount(int bucketCount, int sliceCount, double rowCount) {
     return Math.max(
-        PREFERRED_FRAME_ROW_COUNT * bucketCount * sliceCount,
+        MIN_FRAME_ROW_COUNT * bucketCount * sliceCount,
         roundUpToPowerOfTwo(rowCount / MAX_GROUP_COUNT));
   }
 

@@ -3,6 +3,7 @@ package dev.waybill.sql.bucket;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.plan.node.BucketSource;
+import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +50,9 @@ public record BucketOffer(
 
   /** Returns the source of a {@code request} that this offer can serve. */
   public BucketSource createSource(ScanRequest request) {
-    return new BucketSource(layout, selectGroups(request), request.files().computeDigest());
+    return new BucketSource(
+        layout,
+        Lists.map(selectGroups(request), FileGroup::withoutSource),
+        request.files().computeDigest());
   }
 }

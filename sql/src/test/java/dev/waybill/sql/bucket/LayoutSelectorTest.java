@@ -81,7 +81,7 @@ class LayoutSelectorTest {
             LayoutSelector.selectLayouts(LayoutSelection.EMPTY, demands, cached, settings, shape)
                 .listOffers())
         .extracting(offer -> offer.layout().bucketCount())
-        .isEqualTo(isAdopted ? List.of(cachedCount) : forcedCount == 0 ? List.of(1024) : List.of());
+        .isEqualTo(isAdopted ? List.of(cachedCount) : forcedCount == 0 ? List.of(512) : List.of());
     assertThat(readsBuckets(query, settings, shape, List.of(cached.getFirst().withoutPass())))
         .isEqualTo(isAdopted);
     // A member of a pass has no selection after a failover.

@@ -204,9 +204,10 @@ public final class RunProfiler implements WorkListener {
         });
   }
 
-  /** Returns whether {@code query} caches a file group that was cached before. */
+  /** Returns whether {@code query} builds a file group that was cached before. */
   private boolean isRepair(ConsumingQuery query) {
     return query.getPlan().stages().getLast().stage().output() instanceof StageOutput.Cache cache
+        && !query.getPlan().tables().isEmpty()
         && context
             .state
             .getBuckets()
