@@ -250,13 +250,13 @@ final class RepetitionPreview {
         : CompletableFuture.completedFuture(inputs);
   }
 
-  /** A query whose inputs are readable is never refused, so its results do not matter. */
+  /** Outside a named file, a query whose inputs are readable is never refused, so its results do not matter. */
   private CompletableFuture<List<QuerySummary>> findCommittedQueries(
       ActiveStatement statement, InputVersions versions) {
     if (statement.record.hasWrite()
-        || SupersededInputs.findInputs(statement, versions, context.state().getCatalog())
+        || (!statement.isInNamedFile() && SupersededInputs.findInputs(statement, versions, context.state().getCatalog())
             .listNames()
-            .isEmpty()) {
+            .isEmpty())) {
       return CompletableFuture.completedFuture(Stream.ofNullable(statement.lastCommit).toList());
     }
     return new StatementHistory(context.state(), queries, statement)

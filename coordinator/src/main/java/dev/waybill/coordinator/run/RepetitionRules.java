@@ -86,8 +86,11 @@ final class RepetitionRules {
 
   private Decision decideQuery(List<QuerySummary> results) {
     boolean precedesRerun = !results.isEmpty() && statement.precedesRerun(results.getFirst());
-    if ((precedesRerun && statement.isInNamedFile())
-        || (inputs.isReadable() && (precedesRerun || inputs.planningError() != null))) {
+    WaybillException error = inputs.planningError();
+    if (precedesRerun && statement.isInNamedFile() && error != null && !inputs.hasPendingInput()) {
+      return new Refuse(error);
+    } else if ((precedesRerun && statement.isInNamedFile())
+        || (inputs.isReadable() && (precedesRerun || error != null))) {
       return executeIfReadable(null, /* isChanged= */ false);
     }
     return Stream.concat(
@@ -128,7 +131,8 @@ final class RepetitionRules {
           "This run already committed a write of the file, whose list of writes has since changed. Restore the list, or use another run id");
     } else if (committed.getIsCommitUnknown()) {
       return decideUnknownCommit(committed);
-    } else if (statement.awaitsRerun() && !(record.getKeepsExisting() && target.exists())) {
+    } else if (statement.awaitsRerun()
+ && !(record.getKeepsExisting() && (target.exists() || target.isRemovedLater()))) {
       return rerunWrite(committed);
     } else if (!committed.hasCatalogChange()) {
       return decideSkippedWrite(committed);
@@ -304,6 +308,8 @@ final class RepetitionRules {
         && !target.isRemovedByStatement()
         && (!hasText || hasSameText(committed))) {
       return refuseRepetition("log format 1 has no record of its inputs");
+    } else if (!WriteTarget.removesName(statement) && !target.exists()) {
+      return refuseRepetition("the table no longer exists");
     } else if (target.lacksOwnSource()) {
       return refuseRepetition("the run has not created %s again".formatted(record.getSourceName()));
     } else if (!record.getSourceName().isEmpty() && target.exists()) {
