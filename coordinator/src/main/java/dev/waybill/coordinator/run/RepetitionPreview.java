@@ -250,13 +250,17 @@ final class RepetitionPreview {
         : CompletableFuture.completedFuture(inputs);
   }
 
-  /** Outside a named file, a query whose inputs are readable is never refused, so its results do not matter. */
+  /**
+   * Outside a named file, a query whose inputs are readable is never refused, so its results do not
+   * matter.
+   */
   private CompletableFuture<List<QuerySummary>> findCommittedQueries(
       ActiveStatement statement, InputVersions versions) {
     if (statement.record.hasWrite()
-        || (!statement.isInNamedFile() && SupersededInputs.findInputs(statement, versions, context.state().getCatalog())
-            .listNames()
-            .isEmpty())) {
+        || (!statement.isInNamedFile()
+            && SupersededInputs.findInputs(statement, versions, context.state().getCatalog())
+                .listNames()
+                .isEmpty())) {
       return CompletableFuture.completedFuture(Stream.ofNullable(statement.lastCommit).toList());
     }
     return new StatementHistory(context.state(), queries, statement)

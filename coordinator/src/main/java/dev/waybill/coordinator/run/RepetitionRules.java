@@ -132,7 +132,7 @@ final class RepetitionRules {
     } else if (committed.getIsCommitUnknown()) {
       return decideUnknownCommit(committed);
     } else if (statement.awaitsRerun()
- && !(record.getKeepsExisting() && (target.exists() || target.isRemovedLater()))) {
+        && !(record.getKeepsExisting() && (target.exists() || target.isRemovedLater()))) {
       return rerunWrite(committed);
     } else if (!committed.hasCatalogChange()) {
       return decideSkippedWrite(committed);

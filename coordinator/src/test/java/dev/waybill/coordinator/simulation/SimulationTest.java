@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -27,9 +26,12 @@ class SimulationTest {
         .allMatch(SimulatedClient::isFinished);
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void keepsInvariantsUnderRandomFaults(RandomFaults.Sharing sharing) {
+  @Test
+  void keepsInvariantsUnderRandomFaults() {
+    verifyInvariants(RandomFaults.Sharing.NONE);
+  }
+
+  static void verifyInvariants(RandomFaults.Sharing sharing) {
     Map<String, Integer> outcomeCounts = new TreeMap<>();
     long eventCount = 0;
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {

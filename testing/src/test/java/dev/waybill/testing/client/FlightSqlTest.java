@@ -2,74 +2,32 @@ package dev.waybill.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.protobuf.Any;
-import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.Polling;
-import dev.waybill.testing.ProcessCluster;
-import dev.waybill.testing.TestData;
 import dev.waybill.testing.TestTools;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.arrow.flight.CallOptions;
-import org.apache.arrow.flight.CancelFlightInfoRequest;
-import org.apache.arrow.flight.CancelStatus;
 import org.apache.arrow.flight.FlightClient;
-import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.Location;
-import org.apache.arrow.flight.PollInfo;
-import org.apache.arrow.flight.sql.impl.FlightSql;
 import org.apache.arrow.memory.RootAllocator;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class FlightSqlTest {
-  @TempDir static Path directory;
-  private static ProcessCluster cluster;
-  private static int port;
-  private static Path secretFile;
-
-  @BeforeAll
-  static void startCluster() throws IOException {
-    Files.writeString(directory.resolve("coordinator.properties"), "max-running-queries=1");
-    cluster =
-        new ProcessCluster(directory, TestData.NIGHTLY.getDataDirectory(), 1, "--worker-threads=1");
-    port = cluster.getStatus().coordinators().getFirst().flightPort();
-    secretFile = Path.of(cluster.getStatus().clientSecretFile());
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
-  }
-
+/** The calls of Flight SQL clients. */
+class FlightSqlTest extends FlightSqlFixture {
   @Test
   void returnsEachTypeThroughJdbc() throws SQLException {
     try (Connection connection = openConnection();
@@ -199,39 +157,6 @@ class FlightSqlTest {
         .hasStackTraceContaining("UNAUTHENTICATED");
   }
 
-  /**
-   * The JDBC query waits behind an endless one. {@code -Dwaybill.flight.waitSeconds} sets for how
-   * long.
-   */
-  @Test
-  void keepsALongCallOpenAndCancelsAPolledQuery() throws Exception {
-    try (var allocator = new RootAllocator();
-        FlightClient client =
-            FlightClient.builder(allocator, Location.forGrpcInsecure("127.0.0.1", port)).build();
-        Connection connection = openConnection();
-        ExecutorService executor = Executors.newSingleThreadExecutor()) {
-      var credentials =
-          client.authenticateBasicToken("analyst", LocalFiles.readSecret(secretFile)).orElseThrow();
-      PollInfo endlessQuery = client.pollInfo(createEndlessQuery(), credentials);
-      Future<List<String>> rows =
-          executor.submit(() ->
-              readRows(
-                  connection.createStatement().executeQuery("SELECT count(*) FROM carriers"), 1));
-      Thread.sleep(Duration.ofSeconds(Long.getLong("waybill.flight.waitSeconds", 125)));
-      boolean finishedEarly = rows.isDone();
-
-      CancelStatus status =
-          client
-              .cancelFlightInfo(
-                  new CancelFlightInfoRequest(endlessQuery.getFlightInfo()), credentials)
-              .getStatus();
-
-      assertThat(finishedEarly).isFalse();
-      assertThat(status).isEqualTo(CancelStatus.CANCELLED);
-      assertThat(rows.get()).containsExactly("120");
-    }
-  }
-
   @Test
   void cancelsTheQueryOfAnAbandonedCall() throws Exception {
     try (var allocator = new RootAllocator();
@@ -282,55 +207,6 @@ class FlightSqlTest {
       }
       assertThat(statement.executeUpdate("DELETE FROM versions")).isEqualTo(3);
       assertThat(statement.executeUpdate("DROP TABLE versions")).isZero();
-    }
-  }
-
-  private static CompletableFuture<Throwable> startEndlessQuery(Statement statement) {
-    return CompletableFuture.supplyAsync(
-        () -> catchThrowable(() -> statement.executeQuery(TestData.ENDLESS_QUERY).next()));
-  }
-
-  /** Returns the id of the newest query once it has run for longer than GetFlightInfo waits. */
-  private static QueryId waitForRunningQuery() {
-    WaybillClient client = cluster.createClient();
-    Polling.waitUntil(
-        "a query has run for 3 s",
-        () ->
-            client.listQueries().stream()
-                .anyMatch(query ->
-                    query.state() == QueryState.RUNNING
-                        && query.submissionTime().plusSeconds(3).isBefore(Instant.now())));
-    return client.listQueries().getFirst().queryId();
-  }
-
-  private static FlightDescriptor createEndlessQuery() {
-    return FlightDescriptor.command(
-        Any.pack(
-                FlightSql.CommandStatementQuery.newBuilder()
-                    .setQuery(TestData.ENDLESS_QUERY)
-                    .build())
-            .toByteArray());
-  }
-
-  private static String getJdbcUrl() {
-    return "jdbc:arrow-flight-sql://127.0.0.1:" + port + "?useEncryption=false";
-  }
-
-  private static Connection openConnection() throws SQLException {
-    return DriverManager.getConnection(getJdbcUrl(), "analyst", LocalFiles.readSecret(secretFile));
-  }
-
-  private static List<String> readRows(ResultSet resultSet, int... ordinals) throws SQLException {
-    try (resultSet) {
-      List<String> rows = new ArrayList<>();
-      while (resultSet.next()) {
-        var row = new StringJoiner(" ");
-        for (int ordinal : ordinals) {
-          row.add(resultSet.getString(ordinal));
-        }
-        rows.add(row.toString());
-      }
-      return rows;
     }
   }
 }

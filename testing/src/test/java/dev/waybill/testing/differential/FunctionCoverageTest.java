@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Fails for a registered function that the generator cannot call, or whose calls DuckDB rejects.
- * {@link DifferentialTest} would only skip such queries.
+ * {@link DifferentialFixture} would only skip such queries.
  */
 class FunctionCoverageTest {
   private static final long SEED = Long.getLong("waybill.differential.seed", 0);

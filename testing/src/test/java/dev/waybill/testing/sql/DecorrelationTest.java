@@ -15,10 +15,10 @@ class DecorrelationTest {
   void equalsDuckDb(@TempDir Path directory) {
     var generator = new SubqueryGenerator(SEED);
     try (var run = new DifferentialRun(directory, generator.generateTables())) {
-      for (Map<String, String> settings : DialectTest.SETTINGS) {
+      for (Map<String, String> settings : DialectFixture.SETTINGS) {
         run.compareQueries(
             Stream.generate(generator::generateQuery)
-                .limit(QUERY_COUNT / DialectTest.SETTINGS.size()),
+                .limit(QUERY_COUNT / DialectFixture.SETTINGS.size()),
             settings);
       }
       run.assertAllEqual();

@@ -1,77 +1,28 @@
 package dev.waybill.testing.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import dev.waybill.benchmark.reference.DuckDbReference;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
-import dev.waybill.sql.frontend.SqlFrontend;
-import dev.waybill.testing.EmbeddedCluster;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Compares each query of the {@code dialect} resources with DuckDB. */
-class DialectTest {
-  static final List<Map<String, String>> SETTINGS =
-      List.of(
-          Map.of(),
-          Map.of("join.broadcast", "false", "shuffle.partitions", "5"),
-          Map.of("optimizer.simplification", "false"));
-
-  private static DuckDbReference reference;
-  private static EmbeddedCluster cluster;
-
-  @BeforeAll
-  static void startCluster(@TempDir Path directory) {
-    reference = new DuckDbReference(1);
-    readStatements("tables").forEach(reference.getDatabase()::execute);
-    ReferenceTables.writeTables(reference.getDatabase(), directory.resolve("data"));
-    cluster = new EmbeddedCluster(directory.resolve("cluster"), directory.resolve("data"));
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
-    reference.close();
-  }
-
-  static Stream<Arguments> readQueries() {
-    return Stream.of(
-            "select",
-            "expressions",
-            "joins",
-            "aggregation",
-            "windows",
-            "set_operations",
-            "subqueries")
-        .flatMap(topic -> readStatements(topic).stream().map(sql -> arguments(topic, sql)));
+/** Single tables, errors, and the cases in which DuckDB departs from the standard. */
+class DialectTest extends DialectFixture {
+  static Stream<Arguments> listQueries() {
+    return readQueries("select", "expressions", "aggregation", "windows");
   }
 
   @ParameterizedTest
-  @MethodSource("readQueries")
+  @MethodSource("listQueries")
   void equalsDuckDb(String topic, String sql) {
-    for (Map<String, String> settings : SETTINGS) {
-      assertThatCode(() -> cluster.assertEqualsReference(reference, sql, settings))
-          .as("%s with %s: %s", topic, settings, sql)
-          .doesNotThrowAnyException();
-    }
+    assertEqualsDuckDb(topic, sql);
   }
 
   @ParameterizedTest(name = "{0}")
@@ -130,13 +81,5 @@ class DialectTest {
                     + "SELECT id, s FROM c WHERE d IS NOT NULL AND (SELECT count(*) FROM t WHERE t.d <= c.d) = 0",
                 Map.of()))
         .isEmpty();
-  }
-
-  private static List<String> readStatements(String name) {
-    try (InputStream input = DialectTest.class.getResourceAsStream("/dialect/" + name + ".sql")) {
-      return SqlFrontend.splitStatements(new String(input.readAllBytes(), UTF_8));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -60,7 +60,7 @@ class ErrorFunctionTest {
           [[ok]]   ; SELECT CASE WHEN (SELECT count(*) FROM t) = 0 THEN error('x') ELSE 'ok' END
           """)
   void succeedsIfNoRowReachesTheCall(String expectedRows, String sql) {
-    for (Map<String, String> settings : DialectTest.SETTINGS) {
+    for (Map<String, String> settings : DialectFixture.SETTINGS) {
       assertThat(cluster.queryRows(sql, settings)).hasToString(expectedRows);
     }
   }
@@ -82,7 +82,7 @@ class ErrorFunctionTest {
           x         ; SELECT upper(error('x'))
           """)
   void failsWithTheMessage(String expectedMessage, String sql) {
-    for (Map<String, String> settings : DialectTest.SETTINGS) {
+    for (Map<String, String> settings : DialectFixture.SETTINGS) {
       assertThatThrownBy(() -> cluster.queryRows(sql, settings))
           .hasMessage(expectedMessage)
           .isInstanceOfSatisfying(

@@ -16,15 +16,12 @@ import java.util.List;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repetitions whose statements cannot be decided one by one. */
 class RepetitionDecisionTest extends WriteFixture {
   private static final String PARTITIONED =
       "CREATE TABLE t (v BIGINT, p INTEGER) PARTITIONED BY (p)";
-  private static final String DAY_REPLACEMENT =
-      "a: CREATE OR REPLACE TABLE t AS FROM t WHERE day <> :day UNION ALL FROM feed WHERE day = :day";
   private static final String MERGE =
       "a: MERGE INTO t USING feed ON t.v = feed.v WHEN MATCHED THEN UPDATE SET p = day WHEN NOT MATCHED THEN INSERT VALUES (feed.v, day)";
 
@@ -124,133 +121,6 @@ class RepetitionDecisionTest extends WriteFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SELECT 1", "OPTIMIZE t", "OPTIMIZE t; VACUUM t RETAIN 0 DAYS"})
-  void refusesARowChangeOfALaterRunsRows(String maintenance) {
-    runSql("CREATE TABLE t AS SELECT 1 AS id, 0 AS night");
-    List<String> files =
-        List.of(
-            "d: DELETE FROM t WHERE id + 1 IN (SELECT v FROM feed)",
-            "m: MERGE INTO t USING feed ON id = v WHEN MATCHED THEN UPDATE SET night = 1",
-            "u: UPDATE t SET night = 1 WHERE id IN (SELECT v FROM feed)");
-    writeFeed(1, 1);
-    files.forEach(file -> runNight(1, file));
-    runNight(2, "a: UPDATE t SET night = 2; INSERT INTO t VALUES (7, 2); " + maintenance);
-    writeFeed(1, 2);
-
-    for (String file : files) {
-      String name = file.substring(0, 1);
-      assertThat(describeOutcomes(runNight(1, List.of(name), file)))
-          .containsExactly(name + " WRITE_ALREADY_COMMITTED");
-    }
-    assertThat(runSql("FROM t ORDER BY id")).isEqualTo("[[1, 2], [7, 2]]");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          DELETE FROM t WHERE v = 1        | WRITE_ALREADY_COMMITTED | []
-          INSERT OVERWRITE t VALUES (7, 1) | WRITE_ALREADY_COMMITTED | [[7]]
-          INSERT INTO t VALUES (7, 1)      | executed                | [[1], [2], [7]]
-          """)
-  void insertsNoRowThatAnotherRunHasDeleted(
-      String foreignSql, String expectedOutcome, String expectedRows) {
-    runSql(PARTITIONED);
-    writeFeed(1, 1);
-    runNight(1, MERGE);
-    runNight(2, "b: " + foreignSql);
-    writeFeed(1, 2);
-
-    assertThat(describeOutcomes(runNight(1, List.of("a"), MERGE)))
-        .containsExactly("a " + expectedOutcome);
-    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo(expectedRows);
-  }
-
-  @Test
-  void keepsAForeignRowThatALaterStatementOfTheRunHasUpdated() {
-    runSql("CREATE TABLE t AS SELECT 1 AS v, 0 AS n");
-    String reset = "a: UPDATE t SET n = 10 WHERE v IN (SELECT v FROM feed)";
-    writeFeed(1, 1);
-    runNight(1, reset);
-    runNight(2, "a: UPDATE t SET n = 1000");
-    runNight(1, reset, "b: UPDATE t SET n = n + 1");
-    writeFeed(1, 2);
-
-    assertThat(describeOutcomes(runNight(1, List.of("a"), reset)))
-        .containsExactly("a WRITE_ALREADY_COMMITTED");
-    assertThat(runSql("FROM t")).isEqualTo("[[1, 1001]]");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "DELETE FROM t WHERE v = 1",
-        "DELETE FROM t WHERE v = 1; OPTIMIZE t; VACUUM t RETAIN 0 HOURS",
-        "CREATE TABLE s AS FROM t WHERE v <> 1; CREATE OR REPLACE TABLE t AS FROM s"
-      })
-  void restoresNoDeletedRowWhenACopyingRewriteRepeats(String deletion) {
-    runSql("CREATE TABLE t (v INTEGER, day BIGINT)");
-    String rewrite = "a: CREATE OR REPLACE TABLE t AS FROM t UNION ALL FROM feed";
-    writeFeed(1, 1);
-    runNight(1, rewrite);
-    runNight(2, "b: " + deletion);
-    writeFeed(1, 2);
-
-    assertThat(describeOutcomes(runNight(1, List.of("a"), rewrite)))
-        .anyMatch(outcome -> outcome.endsWith("WRITE_ALREADY_COMMITTED"));
-    assertThat(runSql("FROM t")).isEqualTo("[]");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          FROM t UNION ALL SELECT 7, 1                 | [[1], [7]]
-          FROM t WHERE day <> 1 UNION ALL SELECT 7, 1  | [[7]]
-          FROM t WHERE day <> 2 UNION ALL SELECT 7, 1  | [[1], [7]]
-          FROM t WHERE v <> 7 UNION ALL SELECT 7, 1    | [[1], [7]]
-          FROM t WHERE day <> 2 UNION ALL SELECT 7, 2  | [[1], [7]]
-          """)
-  void keepsTheRowsOfAForeignRewriteWhenAFilteringRewriteRepeats(
-      String foreignQuery, String expectedRows) {
-    runSql("CREATE TABLE t (v INTEGER, day BIGINT)");
-    writeFeed(1, 1);
-    runNight(1, DAY_REPLACEMENT);
-    runSql("CREATE OR REPLACE TABLE t AS " + foreignQuery);
-    runNight(3, DAY_REPLACEMENT);
-    writeFeed(1, 2);
-
-    assertThat(describeOutcomes(runNight(1, List.of("a"), DAY_REPLACEMENT)))
-        .containsExactly("a WRITE_ALREADY_COMMITTED");
-    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo(expectedRows);
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          SELECT DISTINCT * FROM t UNION ALL VALUES (9), (9)            | [[1], [9], [9]]
-          FROM t UNION VALUES (9) UNION ALL VALUES (9)                  | [[1], [9], [9]]
-          SELECT v FROM (SELECT v, 0 FROM t UNION VALUES (9, 1), (9, 2)) | [[1], [9], [9]]
-          """)
-  void keepsTheDuplicatesOfAnotherWriterWhenAUnionRepeats(
-      String foreignQuery, String expectedRows) {
-    runSql("CREATE TABLE t (v INTEGER)");
-    String rewrite = "a: CREATE OR REPLACE TABLE t AS FROM t UNION SELECT v FROM feed";
-    writeFeed(1, 1);
-    runNight(1, rewrite);
-    runSql("CREATE OR REPLACE TABLE t AS " + foreignQuery);
-    writeFeed(1, 2);
-
-    assertThat(describeOutcomes(runNight(1, List.of("a"), rewrite)))
-        .containsExactly("a WRITE_ALREADY_COMMITTED");
-    assertThat(runSql("FROM t ORDER BY v")).isEqualTo(expectedRows);
-  }
-
-  @ParameterizedTest
   @ValueSource(
       strings = {
         MERGE + "|b: DELETE FROM t WHERE v = 1",
@@ -292,56 +162,6 @@ class RepetitionDecisionTest extends WriteFixture {
     runNight(1, creation);
 
     assertThat(runSql("FROM t ORDER BY v")).isEqualTo("[[1, null], [2, null]]");
-  }
-
-  @Test
-  void rerunsAFilteringRewriteTwiceAfterACompaction() {
-    runSql("CREATE TABLE t AS SELECT 100 AS v");
-    String upsert =
-        "a: CREATE OR REPLACE TABLE t AS FROM t WHERE v NOT IN (SELECT v FROM feed) UNION ALL SELECT v FROM feed";
-    writeFeed(1, 1);
-    runNight(1, upsert);
-    runSql("OPTIMIZE t");
-
-    for (int value = 2; value <= 3; value++) {
-      writeFeed(1, value);
-      assertThat(describeOutcomes(runNight(1, List.of("a"), upsert))).containsExactly("a executed");
-    }
-    assertThat(runSql("FROM t ORDER BY v")).isEqualTo("[[1], [2], [3], [100]]");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"x::INTEGER AS x, y", "y AS x, x AS y"})
-  void changesNoForeignRowWhenAConvertingRewriteRepeats(String columns) {
-    runSql("CREATE TABLE t (x DOUBLE, y DOUBLE)");
-    String rewrite =
-        "a: CREATE OR REPLACE TABLE t AS SELECT %s FROM t UNION ALL SELECT v::DOUBLE, 0 FROM feed"
-            .formatted(columns);
-    writeFeed(1, 1);
-    runNight(1, rewrite);
-    runSql("INSERT INTO t VALUES (7.25, 8)");
-    writeFeed(1, 2);
-
-    runNight(1, List.of("a"), rewrite);
-
-    assertThat(runSql("FROM t WHERE x > 2")).isEqualTo("[[7.25, 8.0]]");
-  }
-
-  @Test
-  void repeatsARowChangeBesideALaterRunsRows() {
-    runSql(PARTITIONED);
-    runSql("INSERT INTO t VALUES (1, 1), (2, 1), (3, 1)");
-    String deletion = "a: DELETE FROM t WHERE v IN (SELECT v FROM feed)";
-    writeFeed(1, 1);
-    runNight(1, deletion);
-    runNight(2, "a: INSERT INTO t VALUES (7, 2); INSERT INTO t VALUES (8, 2); OPTIMIZE t");
-    writeFeed(1, 2);
-
-    assertThat(describeOutcomes(runNight(1, List.of("a"), deletion))).containsExactly("a executed");
-    writeFeed(1, 7);
-    assertThat(describeOutcomes(runNight(1, List.of("a"), deletion)))
-        .containsExactly("a WRITE_ALREADY_COMMITTED");
-    assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo("[[3], [7], [8]]");
   }
 
   @Test

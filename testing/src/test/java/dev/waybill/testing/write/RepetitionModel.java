@@ -288,7 +288,10 @@ final class RepetitionModel {
     }
     return preceding
         .map(Commit::output)
-        .or(() -> current.filter(_ -> writerIndexes.isEmpty() || (namedIndexes.contains(index) && namedIndexes.containsAll(writerIndexes))))
+        .or(() ->
+            current.filter(_ ->
+                writerIndexes.isEmpty()
+                    || (namedIndexes.contains(index) && namedIndexes.containsAll(writerIndexes))))
         .filter(version ->
             IntStream.range(index, statements.size())
                 // OPTIMIZE changes no rows.

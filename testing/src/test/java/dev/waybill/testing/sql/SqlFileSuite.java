@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import com.google.common.collect.Iterables;
 import dev.waybill.benchmark.reference.DuckDbReference;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.testing.EmbeddedCluster;
 import dev.waybill.testing.ResultFiles;
+import dev.waybill.testing.TestShard;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
@@ -29,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
  * plans, and confirms its expected rows with DuckDB. {@code waybill.sql.files} is a glob that
  * selects files.
  */
-class SqlFileTest {
+abstract class SqlFileSuite {
   private static final List<Map<String, String>> SETTINGS =
       List.of(
           Map.of(),
@@ -51,6 +53,12 @@ class SqlFileTest {
   private static DuckDbReference reference;
   private static EmbeddedCluster cluster;
 
+  private final TestShard shard;
+
+  SqlFileSuite(TestShard shard) {
+    this.shard = shard;
+  }
+
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
     reference = new DuckDbReference(1);
@@ -70,9 +78,11 @@ class SqlFileTest {
     List<DynamicTest> tests = new ArrayList<>();
     try (var files =
         Files.newDirectoryStream(
-            Path.of(SqlFileTest.class.getResource("/sql").toURI()),
+            Path.of(SqlFileSuite.class.getResource("/sql").toURI()),
             System.getProperty("waybill.sql.files", "*.sql"))) {
-      for (Path file : files) {
+      for (Path file :
+          Iterables.filter(
+              files, file -> shard.containsCase(file.getFileName().toString().hashCode()))) {
         for (SqlTestCase testCase : SqlTestCase.readCases(file)) {
           String location = file.getFileName() + ":" + testCase.lineNumber();
           tests.add(
@@ -88,7 +98,9 @@ class SqlFileTest {
         }
       }
     }
-    assertThat(tests).isNotEmpty();
+    assertThat(tests.isEmpty() && System.getProperty("waybill.sql.files") == null)
+        .as("no case exists")
+        .isFalse();
     return tests;
   }
 
@@ -106,7 +118,7 @@ class SqlFileTest {
       for (Map<String, String> settings : SETTINGS) {
         List<Path> files = cluster.getResultFiles(cluster.runQuery(sql, settings));
         assertThat(ResultFiles.readRows(files))
-            .map(SqlFileTest::formatRow)
+            .map(SqlFileSuite::formatRow)
             .as("with %s", settings)
             .isEqualTo(testCase.expectedRows());
         if (settings.isEmpty() && testCase.equalsDuckDb()) {

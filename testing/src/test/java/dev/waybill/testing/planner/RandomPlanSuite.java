@@ -1,5 +1,6 @@
 package dev.waybill.testing.planner;
 
+import dev.waybill.testing.TestShard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,12 +14,18 @@ import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Compares random plans of random queries with DuckDB. */
-class RandomPlanTest {
+abstract class RandomPlanSuite {
   private static final int FIRST_SEED = Integer.getInteger("waybill.planner.seed", 0);
   private static final int QUERY_COUNT = Integer.getInteger("waybill.planner.queries", 120);
   private static final int PLANS_PER_QUERY = 3;
 
   private static PlannerFixture fixture;
+
+  private final TestShard shard;
+
+  RandomPlanSuite(TestShard shard) {
+    this.shard = shard;
+  }
 
   @BeforeAll
   static void createTables(@TempDir Path directory) throws IOException {
@@ -44,11 +51,12 @@ class RandomPlanTest {
     return createTests(true, sql -> fixture.assertOutcomesAgree(sql, PLANS_PER_QUERY));
   }
 
-  private static Stream<DynamicTest> createTests(
+  private Stream<DynamicTest> createTests(
       boolean generatesErrors, ThrowingConsumer<String> assertion) {
     List<String> tableNames = List.of("facts", "items", "links");
     return IntStream.range(
             FIRST_SEED, FIRST_SEED + (generatesErrors ? QUERY_COUNT / 2 : QUERY_COUNT))
+        .filter(shard::containsCase)
         .mapToObj(seed ->
             DynamicTest.dynamicTest(
                 "seed " + seed,
