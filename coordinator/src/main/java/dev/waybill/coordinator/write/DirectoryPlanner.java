@@ -34,6 +34,7 @@ record DirectoryPlanner(String uri, TableChange.WriteDirectory change, String wr
         new TableOutput(
             getStagingUri(),
             /* isInResultDirectory= */ false,
+            /* hashesDirectory= */ false,
             change.schema(),
             List.of(),
             rows,

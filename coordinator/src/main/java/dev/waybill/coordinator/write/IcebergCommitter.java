@@ -177,8 +177,7 @@ public final class IcebergCommitter implements TableCommitter {
         return new Complete(
             describeEarlierCommit(
                 request, current, committed.get(), CommitIds.getRowCount(committed.get())));
-      } else if (!WritePlanner.listDirectoryUris(current, change, write.getWriteId())
-          .equals(write.getDirectoryUrisList())) {
+      } else if (!WritePlanner.hasSameDirectories(current, change, write)) {
         return Conflict.INVALID_FILES;
       }
     }

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.write;
 
+import dev.waybill.plan.stage.HashedDirectories;
 import java.util.UUID;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.LocationProviders;
@@ -40,7 +41,12 @@ final class StagedTable implements TableOperations {
   }
 
   String getDataFilePath(String fileName) {
-    return base.getDataPath(writeId) + "/" + fileName;
+    String directory = base.getDataPath(writeId);
+    return (base.hashesDataPath()
+            ? HashedDirectories.selectDirectory(directory, fileName)
+            : directory)
+        + "/"
+        + fileName;
   }
 
   @Override

@@ -198,7 +198,8 @@ public final class TableDefinitions {
             : metadata.uuid() + TargetTable.of(metadata).getDataPath(""),
         metadata.schema().asStruct().toString(),
         metadata.spec().fields().toString(),
-        Long.toString(TargetTable.of(metadata).getTargetFileBytes()));
+        Long.toString(TargetTable.of(metadata).getTargetFileBytes()),
+        Boolean.toString(TargetTable.of(metadata).hashesDataPath()));
   }
 
   /** A statement must not direct the servers' writes and deletions to a location of its choice. */

@@ -69,6 +69,10 @@ public record TargetTable(TableMetadata metadata, String rootUri) {
     return getDirectory(TableProperties.WRITE_DATA_LOCATION, "data") + "/" + writeId;
   }
 
+  boolean hashesDataPath() {
+    return metadata.propertyAsBoolean(TableProperties.OBJECT_STORE_ENABLED, false);
+  }
+
   String getMetadataPath(String writeId) {
     return getDirectory(TableProperties.WRITE_METADATA_LOCATION, "metadata") + "/" + writeId;
   }

@@ -96,7 +96,8 @@ final class WriteCleanup {
             .forEach(candidateUris::add);
       }
     }
-    deleteFiles(candidateUris, uri, getParentUri(getParentUri(uri)));
+    Matcher parts = BUILT_IN_URI.matcher(uri);
+    deleteFiles(candidateUris, uri, parts.matches() ? tables.getRootUri(parts.group(1)) : "");
     selectOwnedUris(listUris, List.of(uri)).forEach(WriteCleanup::deleteFile);
     if (!selectOwnedUris(List.of(uri), List.of(uri)).isEmpty()) {
       if (committedPrefixes.isEmpty() && parent.listChildren(directory).isEmpty()) {

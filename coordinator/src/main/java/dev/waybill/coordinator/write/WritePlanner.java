@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.write;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -10,6 +11,7 @@ import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableState;
 import dev.waybill.coordinator.record.WritePlan;
 import dev.waybill.plan.PlanCodec;
+import dev.waybill.plan.stage.HashedDirectories;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
@@ -95,6 +97,7 @@ public final class WritePlanner implements OutputPlanner {
           new TableOutput(
               files.directory().replace(oldId, newId),
               files.isInResultDirectory(),
+              files.hashesDirectory(),
               files.schema(),
               files.requiredIndexes(),
               files.rows(),
@@ -191,10 +194,12 @@ public final class WritePlanner implements OutputPlanner {
         new TableOutput(
             isInResultDirectory() ? table.relativizePath(path) : table.resolvePath(path),
             isInResultDirectory(),
+            table.hashesDataPath(),
             TableDefinitions.createFileSchema(table, change),
             definition.requiredNames().stream().map(definition::findColumnIndex).toList(),
             rows,
-            table.getTargetFileBytes()));
+            table.getTargetFileBytes(),
+            /* textFormat= */ null));
   }
 
   @Override
@@ -211,12 +216,25 @@ public final class WritePlanner implements OutputPlanner {
             .addAllDirectoryUris(listDirectoryUris(table, change, writeId));
   }
 
+  /** Returns the data directory, the metadata directory, and any hashed ones. */
   static List<String> listDirectoryUris(TargetTable table, TableChange change, String writeId) {
-    return change instanceof TableChange.Drop
-        ? List.of()
-        : List.of(
-            table.resolvePath(table.getDataPath(writeId)),
-            table.resolvePath(table.getMetadataPath(writeId)));
+    if (change instanceof TableChange.Drop) {
+      return List.of();
+    }
+    String dataUri = table.resolvePath(table.getDataPath(writeId));
+    List<String> uris =
+        new ArrayList<>(List.of(dataUri, table.resolvePath(table.getMetadataPath(writeId))));
+    if (table.hashesDataPath()) {
+      uris.addAll(HashedDirectories.listDirectories(dataUri));
+    }
+    return uris;
+  }
+
+  /** The definition digest covers the hashing, which a replacement of the table may change. */
+  static boolean hasSameDirectories(TargetTable table, TableChange change, WritePlan write) {
+    return Iterables.elementsEqual(
+        Iterables.limit(listDirectoryUris(table, change, write.getWriteId()), 2),
+        Iterables.limit(write.getDirectoryUrisList(), 2));
   }
 
   private boolean isInResultDirectory() {

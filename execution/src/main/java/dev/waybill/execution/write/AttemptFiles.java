@@ -28,7 +28,7 @@ final class AttemptFiles implements AutoCloseable {
   private static final int MAX_PENDING_COMMIT_COUNT = 4;
 
   private final TaskContext context;
-  private final ObjectStore directory;
+  private final TableOutput output;
   private final @Nullable DelimitedFormat textFormat;
   private final Set<DataFileWriter> openFiles = new HashSet<>();
   private final Deque<CompletableFuture<?>> pendingCommits = new ArrayDeque<>();
@@ -40,11 +40,7 @@ final class AttemptFiles implements AutoCloseable {
   AttemptFiles(TableOutput output, TaskContext context) {
     this.context = context;
     textFormat = output.textFormat();
-    directory =
-        ObjectStores.open(
-            ObjectStores.joinPath(
-                output.isInResultDirectory() ? context.getFileTarget().resultDirectoryUri() : "",
-                output.directory()));
+    this.output = output;
   }
 
   DataFileWriter createFile(FileSchema schema) {
@@ -52,7 +48,7 @@ final class AttemptFiles implements AutoCloseable {
     isFinished = false;
     var file =
         DataFileWriter.createFile(
-            directory, name, schema, textFormat, context.getFileTarget().rowGroupBytes());
+            openDirectory(name), name, schema, textFormat, context.getFileTarget().rowGroupBytes());
     openFiles.add(file);
     return file;
   }
@@ -114,7 +110,16 @@ final class AttemptFiles implements AutoCloseable {
   }
 
   private void deleteFiles() {
-    IntStream.range(0, fileCount).mapToObj(this::getFileName).forEach(directory::deleteObject);
+    IntStream.range(0, fileCount)
+        .mapToObj(this::getFileName)
+        .forEach(name -> openDirectory(name).deleteObject(name));
+  }
+
+  private ObjectStore openDirectory(String fileName) {
+    return ObjectStores.open(
+        ObjectStores.joinPath(
+            output.isInResultDirectory() ? context.getFileTarget().resultDirectoryUri() : "",
+            output.getDirectory(fileName)));
   }
 
   private String getFileName(int fileIndex) {

@@ -12,28 +12,20 @@ import org.jspecify.annotations.Nullable;
  * files, so that the commit takes exactly the files of the accepted attempts.
  *
  * @param directory a URI, or if {@code isInResultDirectory}, a path below that of the query
+ * @param hashesDirectory whether the files are in the {@link HashedDirectories} of {@code
+ *     directory}
  * @param requiredIndexes the columns that are NOT NULL
  * @param textFormat null for Parquet files
  */
 public record TableOutput(
     String directory,
     boolean isInResultDirectory,
+    boolean hashesDirectory,
     FileSchema schema,
     List<Integer> requiredIndexes,
     TableRows rows,
     long targetFileBytes,
     @Nullable DelimitedFormat textFormat) {
-  /** Creates an output of Parquet files. */
-  public TableOutput(
-      String directory,
-      boolean isInResultDirectory,
-      FileSchema schema,
-      List<Integer> requiredIndexes,
-      TableRows rows,
-      long targetFileBytes) {
-    this(directory, isInResultDirectory, schema, requiredIndexes, rows, targetFileBytes, null);
-  }
-
   /**
    * An encoded {@code WrittenFile}, and summands of the numbers of rows that replace others and of
    * deletions, which may repeat a row.
@@ -43,4 +35,8 @@ public record TableOutput(
           new Field("file", Type.VARBINARY),
           new Field("updated_row_count", Type.BIGINT),
           new Field("deletion_count", Type.BIGINT));
+
+  public String getDirectory(String fileName) {
+    return hashesDirectory ? HashedDirectories.selectDirectory(directory, fileName) : directory;
+  }
 }

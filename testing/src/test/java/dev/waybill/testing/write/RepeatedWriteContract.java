@@ -10,6 +10,7 @@ import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementCheck;
 import dev.waybill.coordinator.query.StatementInfo;
+import dev.waybill.testing.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -57,6 +58,28 @@ abstract class RepeatedWriteContract extends WriteFixture {
     }
     runSql("INSERT INTO @s VALUES (3, 0)", "OPTIMIZE @s");
     assertThat(runNight(1, append)).containsExactly("a WRITE_ALREADY_COMMITTED");
+  }
+
+  @Test
+  void spreadsAndCleansTheFilesOfATableWithTheObjectStorageLayout() {
+    runSql(
+        "CREATE TABLE @t AS SELECT 0 AS v",
+        "CREATE OR REPLACE TABLE @t PARTITIONED BY (p) WITH ('write.object-storage.enabled' = 'true') AS SELECT i AS v, i AS p FROM range(50) r(i)",
+        "INSERT INTO @t SELECT i + 100, i FROM range(50) r(i)",
+        "UPDATE @t SET v = v + 1000 WHERE v < 10");
+    assertError(
+        "INSERT INTO @t SELECT if(i < 99999, i, CAST('x' || i AS BIGINT)), i % 50 FROM range(100000) r(i)",
+        ErrorCode.INVALID_CAST, "x99999");
+    runSql("OPTIMIZE @t", "VACUUM @t RETAIN 0 HOURS");
+
+    assertThat(runSql("SELECT count(*), sum(v) FROM @t")).isEqualTo("[[100, 17450]]");
+    Polling.waitUntil("only the live files remain", () -> listTableFiles().size() == 50);
+    assertThat(
+            listTableFiles().stream()
+                .map(key -> key.replaceFirst(".*/data/(\\w+)/.*", "$1"))
+                .distinct())
+        .hasSizeGreaterThan(8)
+        .allMatch(prefix -> prefix.matches("[01]{4}"));
   }
 
   @Test

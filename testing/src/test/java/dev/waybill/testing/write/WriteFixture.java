@@ -126,7 +126,7 @@ abstract class WriteFixture {
   List<String> listTableFiles() {
     return ObjectStores.open(directory.toString()).listObjects("").stream()
         .map(ObjectInfo::key)
-        .filter(key -> key.matches(".*/data/\\w+/part-.*"))
+        .filter(key -> key.matches(".*/data/([01]{4}/)?\\w+/part-.*"))
         .toList();
   }
 }
