@@ -118,6 +118,12 @@ public final class CostModel {
             > UNCONDITIONAL_OVERSIZE_FACTOR * maxGroupRowCount;
   }
 
+  /** Returns whether every group of {@code keys} has a small part of the rows, and fits a task. */
+  public boolean hasOnlySmallGroups(Estimate estimate, Collection<Column> keys) {
+    return estimate.getLargestGroupFraction(keys, /* assumesSkew= */ true) < MIN_OVERSIZED_FRACTION
+        && !hasOversizedGroup(estimate, keys);
+  }
+
   /** Returns whether a partial aggregate by {@code keys} removes most rows of {@code input}. */
   public boolean reducesLocally(Estimate input, Collection<Column> keys) {
     return estimatePartialRowCount(input.rowCount(), input.getGroupCount(keys))
