@@ -161,7 +161,7 @@ public record QuerySettings(Map<String, String> overrides) {
   public static final Setting<Boolean> JOIN_SPLITTING =
       defineSwitch(
           "optimizer.join_splitting",
-          "Replaces a large join on alternative keys, or a skewed full join, with several joins");
+          "Divides large joins on alternative keys, on intervals and on frequent keys");
   public static final Setting<Boolean> BAND_BINNING =
       defineSwitch(
           "optimizer.band_binning",

@@ -152,6 +152,12 @@ public final class CostModel {
     return getTableBytes(build) > broadcastLimitBytes;
   }
 
+  /** Returns whether one task should not enumerate the pairs of two groups of these sizes. */
+  public boolean isOversizedProduct(double leftRowCount, double rightRowCount) {
+    return Math.min(leftRowCount, rightRowCount) > UNCONDITIONAL_OVERSIZE_FACTOR
+        && leftRowCount * rightRowCount > UNCONDITIONAL_OVERSIZE_FACTOR * maxGroupRowCount;
+  }
+
   /**
    * Returns whether one task should not gather the first {@code count} of {@code rowCount} rows.
    */

@@ -1,5 +1,6 @@
 package dev.waybill.sql.cost;
 
+import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.type.TypeKind;
 import dev.waybill.plan.estimate.ColumnEstimate;
@@ -158,6 +159,10 @@ public final class ExpressionEstimator {
       case LocalDate date -> (double) date.toEpochDay();
       case LocalDateTime timestamp -> convertToNumber(timestamp.toInstant(ZoneOffset.UTC));
       case Instant instant -> instant.getEpochSecond() / SECONDS_PER_DAY;
+      case Interval interval ->
+          (double) interval.months() * Interval.DAYS_PER_MONTH
+              + interval.days()
+              + (double) interval.micros() / Interval.MICROS_PER_DAY;
       case null, default -> Double.NaN;
     };
   }

@@ -97,14 +97,12 @@ final class BandJoinBinner {
                 List.of(firstBin, secondBin),
                 bin -> Lists.<Expression>union(columns, List.of(bin))),
             Lists.union(columns, List.of(rightBin)));
-    return new Join(
-        join.type(),
+    return Joins.addKey(
+        join,
         PlanNodes.appendColumns(join.left(), Map.of(leftBin, computeBin(band.left(), 0, width))),
+        leftBin,
         new Filter(expanded, Expressions.createNot(Expressions.createIsNull(rightBin))),
-        Lists.union(join.keys(), List.of(new Join.Key(leftBin, rightBin, /* isNullSafe= */ false))),
-        join.residual(),
-        join.mark(),
-        join.outputs());
+        rightBin);
   }
 
   private static Expression computeBin(Expression value, double offset, long width) {

@@ -51,7 +51,8 @@ record DistinctAggregatePlanner(OptimizerContext context, QuerySettings settings
   private boolean hasManySmallGroups(Aggregate aggregate) {
     Estimate input = context.estimator().estimateNode(aggregate.input());
     CostModel costModel = context.costModel();
-    return (costModel.isEvenlySpread(input, aggregate.keys()) || costModel.hasOnlySmallGroups(input, aggregate.keys()))
+    return (costModel.isEvenlySpread(input, aggregate.keys())
+            || costModel.hasOnlySmallGroups(input, aggregate.keys()))
         && aggregate.calls().stream()
             .anyMatch(call ->
                 call.isDistinct()

@@ -192,7 +192,8 @@ final class DistinctAggregateSplitter {
     AggregateHandle mergeFunction =
         isExpanded() ? AggregateHandle.MAX : Objects.requireNonNull(getMergeFunction(call));
     upperCalls.add(Aggregates.createResultMerge(mergeFunction, lowerResult, allocator));
-    results.put(output, Aggregates.convertMergedResult(call, upperCalls.getLast()));
+    results.put(
+        output, Aggregates.convertMergedResult(call, upperCalls.getLast().outputs().getFirst()));
   }
 
   /** Returns whether any row of a lower group satisfies {@code filter}. */

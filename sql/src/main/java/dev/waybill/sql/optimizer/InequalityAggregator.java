@@ -64,7 +64,7 @@ final class InequalityAggregator {
         node -> node instanceof Aggregate aggregate ? rewriteAggregate(aggregate, context) : node);
   }
 
-  private static PlanNode rewriteAggregate(Aggregate aggregate, OptimizerContext context) {
+  static PlanNode rewriteAggregate(Aggregate aggregate, OptimizerContext context) {
     Project project = PlanNodes.ensureProject(aggregate.input());
     if (project.input() instanceof Join join
         && !PlanFailures.canFail(join)
@@ -90,21 +90,7 @@ final class InequalityAggregator {
         Lists.filter(
             Joins.getConditions(join),
             condition -> Joins.matchEquality(condition, left, right) == null);
-    ComparisonOperator operator =
-        others.size() == 1 ? ComparisonOperator.findOperator(others.getFirst()) : null;
-    if (operator == null || !(operator.isLowerBound() || operator.isUpperBound())) {
-      return null;
-    }
-    List<Expression> operands = others.getFirst().arguments();
-    Call call =
-        Joins.readsOnly(operands.getFirst(), right)
-            ? new Call(operator, operands, Type.BOOLEAN)
-            : new Call(operator.getCommutator(), List.copyOf(operands.reversed()), Type.BOOLEAN);
-    return Joins.readsOnly(call.arguments().getFirst(), right)
-            && Joins.readsOnly(call.arguments().getLast(), left)
-            && !operands.getFirst().type().isNested()
-        ? call
-        : null;
+    return others.size() == 1 ? Joins.matchInequality(others.getFirst(), right, left) : null;
   }
 
   private boolean supportsCalls() {
@@ -232,7 +218,8 @@ final class InequalityAggregator {
               windowCalls.get(merges.size()).output(),
               allocator));
       results.put(
-          call.outputs().getFirst(), Aggregates.convertMergedResult(call, merges.getLast()));
+          call.outputs().getFirst(),
+          Aggregates.convertMergedResult(call, merges.getLast().outputs().getFirst()));
     }
     return PlanNodes.createProject(
         new Aggregate(input, Aggregate.Step.SINGLE, aggregate.keys(), List.copyOf(merges)),

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a join that could not be divided between tasks with a union of joins that can.
@@ -63,16 +64,23 @@ final class JoinSplitter {
           ? splitFullJoin(shareInputs(join))
           : original;
     }
-    if (equalities.isEmpty() && context.hasOnlyLargeBuildSides(join)) {
-      for (Expression condition : Joins.getConditions(join)) {
-        List<Expression> alternatives = Expressions.splitDisjuncts(condition);
-        if (alternatives.size() <= MAX_ALTERNATIVE_COUNT
-            && alternatives.stream().allMatch(alternative -> hasEquality(alternative, join))) {
-          return splitAlternatives(shareInputs(join), condition);
-        }
+    Expression disjunction =
+        equalities.isEmpty() && context.hasOnlyLargeBuildSides(join)
+            ? findAlternativeKeys(join, Joins.getConditions(join))
+            : null;
+    return disjunction == null ? original : splitAlternatives(shareInputs(join), disjunction);
+  }
+
+  /** Returns the first of {@code conditions} that has an equality in each of its alternatives. */
+  static @Nullable Expression findAlternativeKeys(Join join, List<Expression> conditions) {
+    for (Expression condition : conditions) {
+      List<Expression> alternatives = Expressions.splitDisjuncts(condition);
+      if (alternatives.size() <= MAX_ALTERNATIVE_COUNT
+          && alternatives.stream().allMatch(alternative -> hasEquality(alternative, join))) {
+        return condition;
       }
     }
-    return original;
+    return null;
   }
 
   private boolean isOversized(PlanNode input, List<Expression> keys) {

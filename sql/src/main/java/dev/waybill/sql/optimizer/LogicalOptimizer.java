@@ -114,7 +114,10 @@ public final class LogicalOptimizer {
     applyRule(
         QuerySettings.INEQUALITY_AGGREGATION,
         root -> InequalityAggregator.replaceJoins(root, context));
-    applyRule(QuerySettings.GROUP_TOP_N, root -> ListPrefixLimiter.limitLists(root, context));
+    applyRule(
+        QuerySettings.WINDOW_SPLITTING, root -> PeerGroupAggregator.aggregateGroups(root, context));
+    applyRule(
+        QuerySettings.GROUP_TOP_N, root -> OrderedAggregateLimiter.limitInputs(root, context));
     applyRule(
         QuerySettings.QUANTILE_SPLITTING, root -> QuantileSplitter.splitAggregates(root, context));
     applyRule(
@@ -146,10 +149,14 @@ public final class LogicalOptimizer {
     rewritePlans(root -> JoinKeyExtractor.extractKeys(root, allocator));
     simplifyAndPrune();
     applyRule(QuerySettings.GROUP_TOP_N, GroupTopNInsertion::insertGroupTopN);
+    applyRule(
+        QuerySettings.INEQUALITY_AGGREGATION,
+        root -> NearestMatchSelector.selectMatches(root, context));
     applyRule(QuerySettings.PROJECTION_PUSHDOWN, new ProjectionPushdown(context)::pushProjections);
     applyRule(
         QuerySettings.AGGREGATION_PUSHDOWN,
         root -> AggregationPushdown.pushAggregates(root, context));
+    applyRule(QuerySettings.JOIN_SPLITTING, root -> SkewedJoinDivider.divideJoins(root, context));
     simplifyAndPrune();
     applyRule(
         QuerySettings.WINDOW_SPLITTING,

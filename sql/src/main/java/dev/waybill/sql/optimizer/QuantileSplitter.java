@@ -229,7 +229,7 @@ final class QuantileSplitter {
             call.orderBy(),
             List.of(result)));
     upperCalls.add(Aggregates.createResultMerge(AggregateHandle.MAX, result, allocator));
-    return Aggregates.convertMergedResult(call, upperCalls.getLast());
+    return Aggregates.convertMergedResult(call, upperCalls.getLast().outputs().getFirst());
   }
 
   /** Groups by {@code key}, and returns the column with its value in the original encoding. */

@@ -12,6 +12,7 @@ import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.expression.WindowFunctionKind;
 import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
 import dev.waybill.plan.node.Join;
@@ -22,6 +23,7 @@ import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Window;
 import dev.waybill.plan.node.WindowCall;
 import dev.waybill.plan.node.WindowFrame;
+import dev.waybill.sql.rewrite.Aggregates;
 import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.ExpressionProperties;
 import dev.waybill.sql.rewrite.Lists;
@@ -32,9 +34,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Copies to each segment the rows of other segments that its calls read. Only the edge of a
- * segment, its first or last few rows, is ever copied. A target receives whole edges, nearest or
- * farthest first, until it has enough rows; so they are adjacent in the window's order.
+ * Copies to each segment the rows of other segments that its calls read. For an offset in rows,
+ * only the edge of a segment, its first or last few rows, is copied. A target receives whole edges,
+ * nearest or farthest first, until it has enough rows; so they are adjacent in the window's order.
  */
 final class SegmentOverlap {
   private final WindowSegments segments;
@@ -63,18 +65,74 @@ final class SegmentOverlap {
         new ArrayList<>(List.of(PlanNodes.appendColumns(input, Map.of(isOwn, Literal.TRUE))));
     for (boolean isPreceding : List.of(true, false)) {
       WindowReach.Side side = isPreceding ? reach.preceding() : reach.following();
-      if (side.rowCount() > 0) {
+      if (side.needsCopies()) {
+        var overlap = new SegmentOverlap(segments, side, isPreceding);
         PlanNode copies =
             segments
                 .context()
                 .definitions()
                 .definePlan(
-                    new SegmentOverlap(segments, side, isPreceding).copyEdges(),
+                    side.bound() == null
+                        ? overlap.copyEdges()
+                        : overlap.copyKeyRanges(side.bound()),
                     segments.getKeys());
         branches.add(PlanNodes.padWithNulls(copies, outputs));
       }
     }
     return new Union(List.copyOf(branches), outputs);
+  }
+
+  /**
+   * Returns the rows between the keys of each segment and the farthest {@code bound} of its rows.
+   */
+  private PlanNode copyKeyRanges(Column bound) {
+    SortKey key = segments.window().orderBy().getFirst();
+    boolean readsSmallerKeys = isPreceding != key.isDescending();
+    List<AggregateCall> extremes =
+        Lists.map(
+            List.of(bound, key.column()),
+            column ->
+                Aggregates.createCall(
+                    readsSmallerKeys ? AggregateHandle.MIN : AggregateHandle.MAX,
+                    List.of(column),
+                    null,
+                    allocator.createColumn(column.type())));
+    PlanNode rows = segments.selectDividedRows(segments.rows());
+    Column partitionId = allocator.createColumn(Type.BIGINT);
+    PlanNode targets =
+        allocator.copyPlan(
+            segments.appendPartitionId(
+                new Aggregate(rows, Aggregate.Step.SINGLE, List.of(segments.segment()), extremes),
+                partitionId));
+    ComparisonOperator withinBound =
+        readsSmallerKeys ? ComparisonOperator.GREATER_OR_EQUAL : ComparisonOperator.LESS_OR_EQUAL;
+    return pairWithTargets(
+        segments.appendPartitionId(rows, partitionId),
+        targets,
+        new Join.Key(partitionId, targets.outputs().getLast(), /* isNullSafe= */ false),
+        List.of(
+            Expressions.createComparison(withinBound, key.column(), targets.outputs().get(1)),
+            Expressions.createComparison(
+                withinBound.getNegator(), key.column(), targets.outputs().get(2))));
+  }
+
+  /** Replaces the segment of each source with the first output of each matching target. */
+  private PlanNode pairWithTargets(
+      PlanNode sources, PlanNode targets, Join.Key partitionKey, List<Expression> conditions) {
+    Column segment = segments.segment();
+    Column target = targets.outputs().getFirst();
+    var pairs =
+        new Join(
+            JoinType.INNER,
+            sources,
+            targets,
+            List.of(partitionKey),
+            Expressions.createAnd(conditions),
+            null,
+            Lists.union(
+                Lists.filter(sources.outputs(), column -> !column.equals(segment)),
+                List.of(target)));
+    return PlanNodes.createProject(pairs, segments.rows().outputs(), Map.of(segment, target));
   }
 
   /** Returns edge rows, each with the segment that receives it. */
@@ -127,19 +185,11 @@ final class SegmentOverlap {
         PlanNodes.appendColumns(
             targets,
             Map.of(minEndCount, resolveCall(CoreFunction.SUBTRACT, targetStart, rowCount)));
-    var pairs =
-        new Join(
-            JoinType.INNER,
-            PlanNodes.createFilter(edges, sourceConditions),
-            bounds,
-            List.of(new Join.Key(partitionId, targets.outputs().get(1), /* isNullSafe= */ false)),
-            Expressions.createAnd(pairConditions),
-            null,
-            Lists.union(
-                Lists.filter(edges.outputs(), column -> !column.equals(segment)),
-                targets.outputs()));
-    return PlanNodes.createProject(
-        pairs, segments.rows().outputs(), Map.of(segment, targets.outputs().getFirst()));
+    return pairWithTargets(
+        PlanNodes.createFilter(edges, sourceConditions),
+        bounds,
+        new Join.Key(partitionId, targets.outputs().get(1), /* isNullSafe= */ false),
+        pairConditions);
   }
 
   /** Also keeps some rows that do not count, so that every segment remains. */
@@ -153,14 +203,8 @@ final class SegmentOverlap {
     }
     Window window = segments.window();
     boolean takesLastRows = isPreceding == (side.kind() == WindowReach.Kind.NEAREST_ROWS);
-    List<SortKey> order =
-        Lists.map(
-            PlanNodes.appendTieBreakers(window.orderBy(), window.tieBreakers()),
-            key ->
-                new SortKey(
-                    key.column(),
-                    key.isDescending() != takesLastRows,
-                    key.isNullsFirst() != takesLastRows));
+    List<SortKey> totalOrder = PlanNodes.appendTieBreakers(window.orderBy(), window.tieBreakers());
+    List<SortKey> order = takesLastRows ? PlanNodes.reverseOrder(totalOrder) : totalOrder;
     PlanNode rows =
         PlanNodes.appendColumns(
             segments.selectDividedRows(segments.rows()),

@@ -116,13 +116,7 @@ final class SegmentRanks {
   private Expression computeResult(WindowCall call) {
     return switch (call.function()) {
       case WindowFunctionKind.PERCENT_RANK ->
-          resolveCall(
-              CoreFunction.DIVIDE,
-              resolveCall(CoreFunction.SUBTRACT, computePosition(WindowFunctionKind.RANK), ONE),
-              resolveCall(
-                  CoreFunction.GREATEST,
-                  resolveCall(CoreFunction.SUBTRACT, computeRowCount(), ONE),
-                  ONE));
+          Windows.computePercentRank(computePosition(WindowFunctionKind.RANK), computeRowCount());
       case WindowFunctionKind.CUME_DIST ->
           resolveCall(
               CoreFunction.DIVIDE, computePosition(AggregateHandle.COUNT), computeRowCount());

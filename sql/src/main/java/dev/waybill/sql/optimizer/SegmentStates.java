@@ -1,7 +1,6 @@
 package dev.waybill.sql.optimizer;
 
 import dev.waybill.common.type.Type;
-import dev.waybill.plan.expression.AggregateHandle;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.ComparisonOperator;
 import dev.waybill.plan.expression.Expression;
@@ -90,21 +89,8 @@ final class SegmentStates {
   private static Aggregate aggregateSegments(WindowSegments segments, List<WindowCall> calls) {
     ColumnAllocator allocator = segments.context().allocator();
     Map<Column, Expression> literals = new LinkedHashMap<>();
-    List<AggregateCall> wholeCalls = new ArrayList<>();
-    for (WindowCall call : calls) {
-      List<Column> arguments = new ArrayList<>();
-      for (Expression argument : call.arguments()) {
-        arguments.add(
-            argument instanceof Column column ? column : allocator.createColumn(argument.type()));
-        literals.put(arguments.getLast(), argument);
-      }
-      wholeCalls.add(
-          Aggregates.createCall(
-              (AggregateHandle) call.function(),
-              List.copyOf(arguments),
-              call.filter(),
-              call.output()));
-    }
+    List<AggregateCall> wholeCalls =
+        Lists.map(calls, call -> Aggregates.convertWindowCall(call, literals, allocator));
     List<AggregateCall> partialCalls = Aggregates.splitCalls(wholeCalls, allocator).lower();
     List<Column> keys = List.of(segments.segment());
     var partial =

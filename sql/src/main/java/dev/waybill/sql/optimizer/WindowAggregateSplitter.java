@@ -3,14 +3,10 @@ package dev.waybill.sql.optimizer;
 import dev.waybill.function.aggregate.AggregateFunction;
 import dev.waybill.plan.expression.AggregateHandle;
 import dev.waybill.plan.expression.Column;
-import dev.waybill.plan.expression.CoreFunction;
-import dev.waybill.plan.expression.Expression;
-import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.Join;
-import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Scan;
@@ -27,10 +23,7 @@ import dev.waybill.sql.rewrite.ColumnPruner;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
 /**
  * Replaces aggregates over a few large window partitions, as in {@code x / sum(x) OVER ()}, with a
@@ -63,7 +56,7 @@ final class WindowAggregateSplitter {
         .allMatch(call -> coversPartition(call.frame(), window) && isPlainAggregate(call));
   }
 
-  private static boolean coversPartition(WindowFrame frame, Window window) {
+  static boolean coversPartition(WindowFrame frame, Window window) {
     boolean allRowsArePeers = window.orderBy().isEmpty() && frame.unit() == WindowFrame.Unit.RANGE;
     return frame.exclusion() == WindowFrame.Exclusion.NO_OTHERS
         && frame.start().kind() == BoundKind.UNBOUNDED_PRECEDING
@@ -122,18 +115,7 @@ final class WindowAggregateSplitter {
             Aggregate.Step.SINGLE,
             keys,
             Lists.map(window.calls(), WindowAggregateSplitter::convertCall));
-    PlanNode totals = allocator.copyPlan(aggregate);
-    Map<Column, Column> copies =
-        new HashMap<>(Lists.zipToMap(aggregate.outputs(), totals.outputs()));
-    List<Expression> conditions =
-        Lists.map(
-            keys,
-            key ->
-                Expressions.createComparison(
-                    CoreFunction.IS_NOT_DISTINCT_FROM,
-                    key,
-                    Objects.requireNonNull(copies.remove(key))));
-    return PlanNodes.createProject(
-        Joins.createJoin(JoinType.INNER, rows, totals, conditions, null), window.outputs(), copies);
+    return PlanNodes.selectColumns(
+        Joins.appendGroupResults(rows, aggregate, keys, allocator), window.outputs());
   }
 }

@@ -36,6 +36,8 @@ record WindowReach(Side preceding, Side following) {
     NEAREST_ROWS,
     /** Copies of the rows at the start or the end of the partition. */
     FARTHEST_ROWS,
+    /** Copies of the rows whose sort key is within the bound of a RANGE frame. */
+    KEY_RANGE,
     /** The aggregate state of all rows. */
     STATE,
     ROW_COUNT
@@ -43,11 +45,24 @@ record WindowReach(Side preceding, Side following) {
 
   /**
    * The reach in one direction. It has {@code rowCount} rows of those in which {@code nonNullValue}
-   * is not NULL and {@code filter} is TRUE.
+   * is not NULL and {@code filter} is TRUE, or extends to the key in {@code bound}.
    */
-  record Side(Kind kind, int rowCount, @Nullable Expression nonNullValue, @Nullable Column filter) {
+  record Side(
+      Kind kind,
+      int rowCount,
+      @Nullable Expression nonNullValue,
+      @Nullable Column filter,
+      @Nullable Column bound) {
+    Side(Kind kind, int rowCount, @Nullable Expression nonNullValue, @Nullable Column filter) {
+      this(kind, rowCount, nonNullValue, filter, null);
+    }
+
     Side withRowCount(int newRowCount) {
-      return new Side(kind, newRowCount, nonNullValue, filter);
+      return new Side(kind, newRowCount, nonNullValue, filter, bound);
+    }
+
+    boolean needsCopies() {
+      return rowCount > 0 || bound != null;
     }
   }
 
@@ -78,7 +93,7 @@ record WindowReach(Side preceding, Side following) {
                     Lists.map(call.arguments(), Expression::type));
         yield preceding == null
                 || following == null
-                || (canOverflow && preceding.rowCount() + following.rowCount() > 0)
+                || (canOverflow && (preceding.needsCopies() || following.needsCopies()))
             ? null
             : new WindowReach(preceding, following);
       }
@@ -148,13 +163,22 @@ record WindowReach(Side preceding, Side following) {
     WindowFrame frame = call.frame();
     WindowFrame.Bound outer = direction < 0 ? frame.start() : frame.end();
     WindowFrame.Bound inner = direction < 0 ? frame.end() : frame.start();
-    if (!isUnbounded(outer, window, frame)) {
-      Integer offset = findOffset(outer, window, frame);
+    if (frame.unit() == WindowFrame.Unit.RANGE
+        && outer.kind() == (direction < 0 ? BoundKind.PRECEDING : BoundKind.FOLLOWING)) {
+      return new Side(Kind.KEY_RANGE, 0, null, null, outer.value());
+    } else if (!isUnbounded(outer, window, frame)) {
+      Integer offset =
+          frame.unit() == WindowFrame.Unit.RANGE
+              ? Integer.valueOf(0)
+              : findOffset(outer, window, frame);
       return offset == null ? null : NO_ROWS.withRowCount(Math.max(0, offset * direction));
     }
     // Every frame must contain the whole of each segment on this side.
     Integer innerOffset =
-        isUnbounded(inner, window, frame) ? Integer.valueOf(0) : findOffset(inner, window, frame);
+        isUnbounded(inner, window, frame)
+                || inner.kind() == (direction < 0 ? BoundKind.FOLLOWING : BoundKind.PRECEDING)
+            ? Integer.valueOf(0)
+            : findOffset(inner, window, frame);
     return innerOffset == null || innerOffset * direction > 1
         ? null
         : analyzeUnboundedSide(call, window, direction);

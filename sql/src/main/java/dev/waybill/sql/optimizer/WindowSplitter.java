@@ -1,9 +1,9 @@
 package dev.waybill.sql.optimizer;
 
 import dev.waybill.common.type.Type;
+import dev.waybill.plan.estimate.ColumnEstimate;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.WindowFunctionKind;
-import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.DefinitionRead;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.GroupTopN;
@@ -17,7 +17,6 @@ import dev.waybill.plan.node.WorkingTable;
 import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.ColumnPruner;
-import dev.waybill.sql.rewrite.KeySampler;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.sql.rewrite.Windows;
@@ -35,21 +34,16 @@ import java.util.Map;
  * SegmentOverlap}). The results are those of one task, wherever the boundaries lie.
  */
 final class WindowSplitter {
-  private static final int MIN_RANGE_COUNT = 256;
+  private static final int MIN_RANGE_COUNT = 4;
 
-  /** The states of all pairs of segments are merged. */
-  private static final int MAX_RANGE_COUNT = 4096;
+  /** The segments of a partition whose frames have an unknown width. */
+  private static final int DEFAULT_OVERLAPPING_RANGE_COUNT = 32;
 
   /** One task orders the edges of all segments of a partition. */
   private static final int MAX_EDGE_ROW_COUNT = 1 << 22;
 
   /** The columns beyond ORDER BY that divide its peers. */
   private static final int MAX_EXTRA_KEY_COUNT = 2;
-
-  private static final int MAX_SAMPLED_PEER_COUNT = 16;
-
-  /** The sample is complete unless the input has this many times fewer rows than estimated. */
-  private static final double SAMPLE_RATE_MARGIN = 4;
 
   private final OptimizerContext context;
 
@@ -75,18 +69,18 @@ final class WindowSplitter {
     }
     Estimate estimate = context.estimator().estimateNode(window.input());
     List<SortKey> order = chooseOrder(window, estimate);
-    if (order.isEmpty()) {
+    int rangeCount = RangeSampler.chooseRangeCount(estimate, context);
+    for (WindowReach reach : reaches.values()) {
+      rangeCount =
+          Math.min(
+              rangeCount,
+              Math.min(
+                  limitRangeCount(reach.preceding(), window, estimate),
+                  limitRangeCount(reach.following(), window, estimate)));
+    }
+    if (order.isEmpty() || rangeCount < MIN_RANGE_COUNT) {
       return node;
     }
-    int edgeRowCount =
-        reaches.values().stream()
-            .mapToInt(reach -> Math.max(reach.preceding().rowCount(), reach.following().rowCount()))
-            .reduce(1, Math::max);
-    int rangeCount =
-        Math.clamp(
-            context.costModel().choosePartitionCount(estimate.getByteCount()),
-            MIN_RANGE_COUNT,
-            Math.min(MAX_RANGE_COUNT, MAX_EDGE_ROW_COUNT / edgeRowCount));
     WindowSegments segments = divideRows((Window) node, order, rangeCount, estimate);
     PlanNode result = PlanNodes.selectColumns(evaluateCalls(segments, reaches), window.outputs());
     prunableWindows.put(result, (Window) PlanNodes.replaceInput(window, segments.rows()));
@@ -98,6 +92,19 @@ final class WindowSplitter {
         && !window.isDistinctMarker()
         && !WorkingTable.isReadBy(window)
         && context.hasOversizedGroup(window.input(), window.partitionBy());
+  }
+
+  /** Returns the most ranges for which the copies that {@code side} requires are affordable. */
+  private static int limitRangeCount(WindowReach.Side side, Window window, Estimate estimate) {
+    if (side.bound() == null) {
+      return MAX_EDGE_ROW_COUNT / Math.max(1, side.rowCount());
+    }
+    // A segment that is as wide as a frame receives as many copies as it has rows.
+    ColumnEstimate key = estimate.getColumn(window.orderBy().getFirst().column());
+    double frameCount =
+        (key.maximum() - key.minimum())
+            / Math.abs(estimate.getColumn(side.bound()).minimum() - key.minimum());
+    return Double.isNaN(frameCount) ? DEFAULT_OVERLAPPING_RANGE_COUNT : (int) frameCount;
   }
 
   /** Returns the keys by which a partition is divided. */
@@ -136,17 +143,8 @@ final class WindowSplitter {
       input = context.definitions().definePlan(input, List.of());
       population = PlanNodes.selectColumns(input, keyColumns);
     }
-    double rowCount = estimate.rowCount();
-    // Peers have equal hashes, so a few large groups of them would fill the sample.
-    if (rowCount > MAX_SAMPLED_PEER_COUNT * estimate.getGroupCount(keyColumns)) {
-      population = new Aggregate(population, Aggregate.Step.SINGLE, keyColumns, List.of());
-      rowCount = estimate.getGroupCount(keyColumns);
-    }
     ColumnAllocator allocator = context.allocator();
-    PlanNode sample =
-        allocator.copyPlan(
-            new KeySampler(keys, rangeCount, rowCount / SAMPLE_RATE_MARGIN, allocator)
-                .sampleKeys(population));
+    PlanNode sample = RangeSampler.sampleKeys(population, keys, rangeCount, estimate, allocator);
     Column segment = allocator.createColumn(Type.BIGINT);
     DefinitionRead rows =
         context
@@ -204,7 +202,7 @@ final class WindowSplitter {
       List<WindowCall> numbering,
       List<WindowCall> calls,
       WindowReach reach) {
-    boolean hasCopies = reach.preceding().rowCount() + reach.following().rowCount() > 0;
+    boolean hasCopies = reach.preceding().needsCopies() || reach.following().needsCopies();
     Column isOwn = segments.createColumn(Type.BOOLEAN);
     SegmentStates.Result states =
         SegmentStates.appendStates(

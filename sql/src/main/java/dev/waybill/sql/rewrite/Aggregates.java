@@ -14,9 +14,11 @@ import dev.waybill.plan.node.Aggregate.Step;
 import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Union;
+import dev.waybill.plan.node.WindowCall;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,28 @@ public final class Aggregates {
       AggregateHandle function, List<Column> inputs, @Nullable Column filter, Column output) {
     return new AggregateCall(
         function, Column.getTypes(inputs), inputs, false, filter, List.of(), List.of(output));
+  }
+
+  /** Returns the aggregate of {@code call}, and adds its literal arguments to {@code literals}. */
+  public static AggregateCall convertWindowCall(
+      WindowCall call, Map<Column, Expression> literals, ColumnAllocator allocator) {
+    List<Column> arguments = new ArrayList<>();
+    for (Expression argument : call.arguments()) {
+      arguments.add(
+          argument instanceof Column column ? column : allocator.createColumn(argument.type()));
+      literals.put(arguments.getLast(), argument);
+    }
+    var function = (AggregateHandle) call.function();
+    boolean isDistinct =
+        call.isDistinct() && !function.hasTrait(AggregateHandle.Trait.IGNORES_DUPLICATES);
+    return new AggregateCall(
+        function,
+        Column.getTypes(arguments),
+        List.copyOf(arguments),
+        isDistinct,
+        call.filter(),
+        List.of(),
+        List.of(call.output()));
   }
 
   public static boolean isDecomposable(List<AggregateCall> calls) {
@@ -104,10 +128,9 @@ public final class Aggregates {
     return createCall(function, List.of(partResult), null, allocator.createColumn(type));
   }
 
-  /** Returns the result of {@code call} from that of {@code merge}, which may have had no rows. */
-  public static Expression convertMergedResult(AggregateCall call, AggregateCall merge) {
+  /** Returns the result of {@code call} from {@code merged}, which combines those of any parts. */
+  public static Expression convertMergedResult(AggregateCall call, Column merged) {
     Type type = call.outputs().getFirst().type();
-    Column merged = merge.outputs().getFirst();
     Expression result =
         merged.type().equals(type) ? merged : new SpecialForm(Form.TRY_CAST, List.of(merged), type);
     return getFunction(call).isZeroOnEmptyInput()

@@ -1,5 +1,7 @@
 package dev.waybill.sql.rewrite;
 
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.expression.Call;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.ComparisonOperator;
 import dev.waybill.plan.expression.CoreFunction;
@@ -10,7 +12,9 @@ import dev.waybill.plan.node.JoinType;
 import dev.waybill.plan.node.PlanNode;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +43,27 @@ public final class Joins {
     return new Join(type, left, right, List.of(), createResidual(conditions), mark, outputs);
   }
 
+  /**
+   * Appends to {@code rows} the other outputs of a copy of {@code groups}, which has their keys.
+   */
+  public static PlanNode appendGroupResults(
+      PlanNode rows, PlanNode groups, List<Column> keys, ColumnAllocator allocator) {
+    PlanNode copy = allocator.copyPlan(groups);
+    Map<Column, Column> copies =
+        new LinkedHashMap<>(Lists.zipToMap(groups.outputs(), copy.outputs()));
+    List<Expression> conditions =
+        Lists.map(
+            keys,
+            key ->
+                createEquality(
+                    new Join.Key(
+                        key, Objects.requireNonNull(copies.remove(key)), /* isNullSafe= */ true)));
+    return PlanNodes.createProject(
+        createJoin(JoinType.INNER, rows, copy, conditions, null),
+        Lists.union(rows.outputs(), copies.keySet()),
+        copies);
+  }
+
   public static @Nullable Expression createResidual(List<Expression> conditions) {
     return conditions.isEmpty() ? null : Expressions.createAnd(conditions);
   }
@@ -52,6 +77,14 @@ public final class Joins {
     return (Join)
         PlanNodes.replaceInputs(
             join, inputIndex == 0 ? List.of(input, join.right()) : List.of(join.left(), input));
+  }
+
+  /** Returns {@code join} over new inputs, with a further key. */
+  public static Join addKey(
+      Join join, PlanNode left, Column leftKey, PlanNode right, Column rightKey) {
+    List<Join.Key> keys =
+        Lists.union(join.keys(), List.of(new Join.Key(leftKey, rightKey, /* isNullSafe= */ false)));
+    return new Join(join.type(), left, right, keys, join.residual(), join.mark(), join.outputs());
   }
 
   public static List<Column> getLeftKeys(Join join) {
@@ -117,6 +150,29 @@ public final class Joins {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns {@code condition} as an inequality whose first operand reads {@code firstColumns}, or
+   * null.
+   */
+  public static @Nullable Call matchInequality(
+      Expression condition, Collection<Column> firstColumns, Collection<Column> secondColumns) {
+    ComparisonOperator operator = ComparisonOperator.findOperator(condition);
+    List<Expression> operands = condition.arguments();
+    if (operator == null
+        || !(operator.isLowerBound() || operator.isUpperBound())
+        || operands.getFirst().type().isNested()) {
+      return null;
+    }
+    Call call =
+        readsOnly(operands.getFirst(), firstColumns)
+            ? new Call(operator, operands, Type.BOOLEAN)
+            : new Call(operator.getCommutator(), List.copyOf(operands.reversed()), Type.BOOLEAN);
+    return readsOnly(call.arguments().getFirst(), firstColumns)
+            && readsOnly(call.arguments().getLast(), secondColumns)
+        ? call
+        : null;
   }
 
   /** Returns whether {@code expression} reads some of {@code columns} and no other column. */

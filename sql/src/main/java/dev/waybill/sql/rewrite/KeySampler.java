@@ -22,7 +22,7 @@ import java.util.List;
  * smallest hashes, so a recomputed sample, and with it every boundary, is the same.
  */
 public final class KeySampler {
-  private static final int SAMPLE_ROWS_PER_RANGE = 16;
+  public static final int SAMPLE_ROWS_PER_RANGE = 16;
 
   /** The results of {@code hash} are uniform from 0 up to this value. */
   private static final double HASH_VALUE_COUNT = 0x1p63;

@@ -1,7 +1,10 @@
 package dev.waybill.sql.rewrite;
 
+import dev.waybill.common.type.Type;
+import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.window.WindowFunctions;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
@@ -199,6 +202,11 @@ public final class PlanNodes {
     return new SortKey(column, /* isDescending= */ false, /* isNullsFirst= */ false);
   }
 
+  public static List<SortKey> reverseOrder(List<SortKey> keys) {
+    return Lists.map(
+        keys, key -> new SortKey(key.column(), !key.isDescending(), !key.isNullsFirst()));
+  }
+
   /** Returns {@code keys}, followed by the ascending order of each of {@code tieBreakers}. */
   public static List<SortKey> appendTieBreakers(List<SortKey> keys, List<Column> tieBreakers) {
     return Lists.union(keys, Lists.map(tieBreakers, PlanNodes::createAscendingKey));
@@ -231,6 +239,27 @@ public final class PlanNodes {
     return expressions.equals(outputs)
         ? selectColumns(input, outputs)
         : new Project(input, expressions, outputs);
+  }
+
+  /** Emits each row {@code count} times, with the numbers from {@code first} in {@code number}. */
+  public static PlanNode repeatRows(
+      PlanNode input,
+      Expression first,
+      Expression count,
+      Column number,
+      ColumnAllocator allocator) {
+    Column countColumn = allocator.createColumn(Type.BIGINT);
+    Column offset = allocator.createColumn(Type.BIGINT);
+    var repeated =
+        new Unnest(
+            appendColumns(input, Map.of(countColumn, count)),
+            input.outputs(),
+            List.of(countColumn),
+            List.of(offset),
+            null,
+            /* isOuter= */ false);
+    return appendColumns(
+        repeated, Map.of(number, FunctionRegistry.resolveCall(CoreFunction.ADD, first, offset)));
   }
 
   /** Returns {@code outputs}, with NULL in those that {@code input} lacks. */

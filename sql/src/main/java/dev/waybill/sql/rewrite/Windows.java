@@ -1,8 +1,11 @@
 package dev.waybill.sql.rewrite;
 
+import static dev.waybill.function.FunctionRegistry.resolveCall;
+
 import dev.waybill.common.type.Type;
 import dev.waybill.function.window.WindowFunctions;
 import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.expression.SpecialForm;
@@ -50,6 +53,14 @@ public final class Windows {
         filter,
         frame,
         allocator.createColumn(type));
+  }
+
+  public static Expression computePercentRank(Expression rank, Expression rowCount) {
+    Literal one = Literal.of(Type.BIGINT, 1L);
+    return resolveCall(
+        CoreFunction.DIVIDE,
+        resolveCall(CoreFunction.SUBTRACT, rank, one),
+        resolveCall(CoreFunction.GREATEST, resolveCall(CoreFunction.SUBTRACT, rowCount, one), one));
   }
 
   /** Returns the result of {@code call}, a sum of row counts, as a BIGINT that is 0 for no rows. */

@@ -35,6 +35,9 @@ final class Exchanges {
   /** The columns that suffice to spread rows evenly when no operator requires certain keys. */
   private static final int SPREAD_KEY_COUNT = 2;
 
+  /** A wider row counts as several toward the rows of a single task. */
+  private static final double WIDE_ROW_BYTES = 512;
+
   private final StageGraph graph;
   private final Estimator estimator;
   private final CostModel costModel;
@@ -104,7 +107,9 @@ final class Exchanges {
   }
 
   boolean fitsSingleTask(PlanNode node) {
-    return estimator.estimateRowCount(node) <= singleTaskRowCount;
+    Estimate estimate = estimator.estimateNode(node);
+    return estimate.rowCount() * Math.max(1, estimate.getRowWidth() / WIDE_ROW_BYTES)
+        <= singleTaskRowCount;
   }
 
   /** Returns whether one task has all rows, and its input has not turned out to be too large. */

@@ -220,17 +220,24 @@ final class FragmentPlanner {
    * @param reducesLocally whether the consumer shrinks large groups before a shuffle
    */
   private boolean canGroupInPlace(Fragment input, List<Column> keys, boolean reducesLocally) {
-    if (!exchanges.isGroupedBy(input, keys)) {
-      return false;
-    }
+    return exchanges.isGroupedBy(input, keys)
+        && (!hasSkewedJoin(input, keys)
+            || (!reducesLocally
+                && costModel.hasOversizedGroup(estimator.estimateNode(input.getRoot()), keys)));
+  }
+
+  /**
+   * Returns whether {@code input} joins on an oversized key among {@code columns}, and can be
+   * split.
+   */
+  private boolean hasSkewedJoin(Fragment input, List<Column> columns) {
     PlanNode root = input.getRoot();
-    List<Column> hashKeys = Lists.map(input.getDistribution().findKeyIndexes(keys), keys::get);
-    Estimate estimate = estimator.estimateNode(root);
-    return hashKeys.isEmpty()
-        || !costModel.hasOversizedGroup(estimate, hashKeys)
-        || (!reducesLocally && costModel.hasOversizedGroup(estimate, keys))
-        || ShuffleRead.findPartitionedReads(root).size() < 2
-        || SkewSplitMarker.findSplittableReads(root).isEmpty();
+    List<Column> hashKeys =
+        Lists.map(input.getDistribution().findKeyIndexes(columns), columns::get);
+    return !hashKeys.isEmpty()
+        && ShuffleRead.findPartitionedReads(root).size() > 1
+        && !SkewSplitMarker.findSplittableReads(root).isEmpty()
+        && costModel.hasOversizedGroup(estimator.estimateNode(root), hashKeys);
   }
 
   /** Returns whether an earlier plan already put a local step below {@code aggregate}. */
@@ -417,7 +424,9 @@ final class FragmentPlanner {
     List<Pipeline> merged = new ArrayList<>();
     for (Pipeline branch : branches) {
       boolean needsOwnStage =
-          branch.hasScan() || branch.distribution() == Distribution.Basic.ARBITRARY;
+          branch.hasScan()
+              || branch.distribution() == Distribution.Basic.ARBITRARY
+              || hasSkewedJoin(new Fragment(List.of(branch)), union.outputs());
       (needsOwnStage
               ? merged
               : colocatedBranches.computeIfAbsent(branch.distribution(), _ -> new ArrayList<>()))

@@ -359,6 +359,9 @@ final class DifferentialSession implements AutoCloseable {
       settings.put("join.broadcast_limit", choices.pickText("1k", "16k"));
     }
     settings.put(QuerySettings.REUSE_BUCKETS.key(), choices.pickText("auto", "true"));
+    if (choices.isPicked(25)) {
+      settings.put(QuerySettings.MAX_GROUP_ROWS.key(), "0");
+    }
 
     return settings;
   }
