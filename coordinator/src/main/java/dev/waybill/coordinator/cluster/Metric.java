@@ -31,6 +31,7 @@ public enum Metric {
   CACHE_BYPASSED_BYTES(
       true, "Bytes that scans downloaded because the disk of their cache was slow"),
   LAYOUTS_EVICTED(true, "Shared tables whose unused buckets were deleted"),
+  RESERVED_METADATA_BYTES(false, "Coordinator memory reserved for the tasks of running queries"),
   RESERVED_DISK_BYTES(false, "Disk space that buckets and running queries hold or have reserved"),
   DISK_CAPACITY_BYTES(false, "Disk space of all workers for shuffles, spills and caches"),
 

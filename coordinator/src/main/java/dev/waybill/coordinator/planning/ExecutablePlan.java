@@ -11,6 +11,7 @@ import dev.waybill.coordinator.record.WritePlan;
 import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
@@ -162,9 +163,25 @@ public record ExecutablePlan(
         record.toBuilder().setIsExplainAnalyze(false).build());
   }
 
-  /** Returns an upper bound on the scheduler's memory for the tasks and partitions of this plan. */
-  public long estimateMetadataBytes() {
-    return stages.stream().mapToLong(PlannedStage::estimateMetadataBytes).sum();
+  /**
+   * Estimates the scheduler's memory for the tasks and partitions of this plan. A coalesced stage
+   * has more than two tasks per slot only if each reads hundreds of megabytes, so the disks bound
+   * those.
+   */
+  public long estimateMetadataBytes(int slotCount) {
+    int maxTaskCount =
+        settings.get(QuerySettings.SHUFFLE_COALESCE) ? 2 * slotCount : Integer.MAX_VALUE;
+    long byteCount = 0;
+    for (PlannedStage stage : stages) {
+      int partitionCount =
+          stage.reads().stream()
+              .filter(read -> read.mode() != ShuffleRead.Mode.BROADCAST)
+              .mapToInt(read -> getStage(read.stageId()).stage().output().partitionCount())
+              .max()
+              .orElse(1);
+      byteCount += stage.estimateMetadataBytes(Math.min(partitionCount, maxTaskCount));
+    }
+    return byteCount;
   }
 
   /**

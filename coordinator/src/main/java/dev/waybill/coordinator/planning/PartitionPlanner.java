@@ -1,5 +1,7 @@
 package dev.waybill.coordinator.planning;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.waybill.coordinator.record.PartitionRanges;
 import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.plan.node.BucketSource;
@@ -70,6 +72,10 @@ public final class PartitionPlanner {
       this(mode, mapCount, totals, /* isDivisible= */ false, List.of());
     }
   }
+
+  /** The hundreds of stages of a pass share the lists of their equal ranges. */
+  private static final Cache<List<Integer>, PartitionRanges> BUCKET_RANGES =
+      CacheBuilder.newBuilder().maximumSize(16).build();
 
   private final PartitionRanges.Builder ranges = PartitionRanges.newBuilder();
   private final long[] costs;
@@ -165,21 +171,32 @@ public final class PartitionPlanner {
                 .mapToLong(source -> ROW_COST * FileGroup.sumRowCounts(source.groups()))
                 .sum();
     int partitionsPerBucket = partitionCount / sources.getFirst().layout().bucketCount();
+    int bucketCount = sources.getFirst().layout().bucketCount();
     var ranges =
-        PartitionRanges.newBuilder()
+        BUCKET_RANGES
+            .asMap()
+            .computeIfAbsent(
+                List.of(bucketCount, partitionsPerBucket),
+                _ -> createBucketRanges(bucketCount, partitionsPerBucket))
+            .toBuilder()
             .setTasksPerLaunch(1)
             .setInputBytes(cost)
             .setPartitionsPerSlice(
                 Math.clamp(
                     SLICE_COST * partitionCount / Math.max(1, cost), 1, partitionsPerBucket));
-    for (int start = 0; start < partitionCount; start += partitionsPerBucket) {
+    return new PartitionLayout(ranges.build());
+  }
+
+  private static PartitionRanges createBucketRanges(int bucketCount, int partitionsPerBucket) {
+    var ranges = PartitionRanges.newBuilder();
+    for (int start = 0; start < bucketCount * partitionsPerBucket; start += partitionsPerBucket) {
       ranges
           .addPartitionStarts(start)
           .addPartitionCounts(partitionsPerBucket)
           .addMapStarts(0)
           .addMapEnds(0);
     }
-    return new PartitionLayout(ranges.build());
+    return ranges.build();
   }
 
   private void addTasks(

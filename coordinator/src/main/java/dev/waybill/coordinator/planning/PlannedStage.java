@@ -42,11 +42,11 @@ public record PlannedStage(
     @Nullable ScanLayout scanLayout) {
   private static final int MAX_ENCODED_BYTES = Connection.MAX_FRAME_BYTES / 2;
 
-  /** The totals of one partition, and the range, state and location of its task. */
-  private static final long METADATA_BYTES_PER_PARTITION = 60;
+  /** The row and byte totals of one partition. */
+  private static final long METADATA_BYTES_PER_PARTITION = 16;
 
-  /** The split, state and location of one scan task. */
-  private static final long METADATA_BYTES_PER_SCAN_TASK = 40;
+  /** The split or partition range, the state and the location of one task. */
+  private static final long METADATA_BYTES_PER_TASK = 44;
 
   /** The nodes of a fragment and its encodings, per encoded byte. */
   private static final long METADATA_BYTES_PER_ENCODED_BYTE = 12;
@@ -108,11 +108,19 @@ public record PlannedStage(
             OutputSummary.mergeSummaries(left.toByteArray(), right.toByteArray()));
   }
 
-  /** Estimates the scheduler's memory for the fragment, tasks and partitions of this stage. */
-  public long estimateMetadataBytes() {
+  /**
+   * Estimates the scheduler's memory for the fragment, tasks and partitions of this stage.
+   *
+   * @param reduceTaskCount the number of its tasks if it reads neither files nor buckets
+   */
+  long estimateMetadataBytes(int reduceTaskCount) {
+    int taskCount =
+        readsBuckets()
+            ? bucketSources.getFirst().layout().bucketCount()
+            : scanLayout == null ? reduceTaskCount : scanLayout.getTaskCount();
     return METADATA_BYTES_PER_ENCODED_BYTE * encodedStage.size()
         + METADATA_BYTES_PER_PARTITION * stage.output().partitionCount()
-        + METADATA_BYTES_PER_SCAN_TASK * (scanLayout == null ? 0 : scanLayout.getTaskCount());
+        + METADATA_BYTES_PER_TASK * taskCount;
   }
 
   /** Returns the digest of the files that each scan of {@code tableName} selects. */

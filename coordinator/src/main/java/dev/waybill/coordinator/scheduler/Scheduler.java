@@ -298,6 +298,7 @@ public final class Scheduler implements ConnectionListener {
       metrics.put(metric, context.getCounter(metric));
     }
     metrics.putAll(queries.runs.getMetrics());
+    metrics.put(Metric.RESERVED_METADATA_BYTES, queries.sumMetadataBytes());
     metrics.put(Metric.RESERVED_DISK_BYTES, stages.disks.getReservedBytes());
     metrics.put(Metric.DISK_CAPACITY_BYTES, stages.disks.getCapacityBytes());
     metrics.put(Metric.WORKERS, (long) workers.getWorkers().size());

@@ -6,8 +6,10 @@ import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.simulation.SyntheticQuery.Volume;
+import dev.waybill.protocol.StoreKeys;
 import dev.waybill.protocol.worker.TaskOutcome;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,5 +68,22 @@ class FullDiskTest {
     cluster.taskInterceptor = task -> planCount.get() == 1 && task.readsBuckets() ? failure : null;
 
     cluster.awaitSuccess(cluster.submitQuery(SyntheticQuery.createBucketReader(2, 2, Volume.TINY)));
+  }
+
+  @Test
+  void deletesTheOffloadedFilesOfEndedWorkersOnly() {
+    SimulatedWorker endingWorker = cluster.addWorker(1);
+    cluster.runUntil(cluster::isStable);
+    String liveKey = StoreKeys.getShuffleDirectory(worker.getIncarnation()) + "/1.pages";
+    String endedKey = StoreKeys.getShuffleDirectory(endingWorker.getIncarnation()) + "/2.pages";
+    String foreignKey = StoreKeys.SHUFFLE_DIRECTORY + "/notes/3.txt";
+    Stream.of(liveKey, endedKey, foreignKey)
+        .forEach(key -> cluster.store.objects.put(key, new byte[1]));
+
+    endingWorker.process.crash();
+    cluster.runUntil(() -> !cluster.store.objects.containsKey(endedKey));
+    cluster.events.runFor(1000);
+
+    assertThat(cluster.store.objects).containsKeys(liveKey, foreignKey);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waybill.coordinator.cluster.ClusterStatus;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.cluster.WorkerInfo;
+import dev.waybill.coordinator.planning.Planner;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.scheduler.SchedulerInvariants;
 import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
@@ -54,6 +55,11 @@ final class SimulatedCluster {
   final List<SimulatedWorker.Task> completedTasks = new ArrayList<>();
 
   String buildId = "build-1";
+  long maxMetadataBytes = MAX_METADATA_BYTES;
+
+  /** Replaces {@link #planner} for the leaders that start from now on. */
+  Planner plannerOverride;
+
   boolean checksSchedulerState = true;
 
   /** Whether workers that start from now on have a cache id. */
@@ -68,7 +74,6 @@ final class SimulatedCluster {
   boolean reportsSimulatedTimes;
 
   /** The limit of the leaders that start from now on. */
-  long maxMetadataBytes = MAX_METADATA_BYTES;
 
   /** Runs before a task computes its output, and may return an outcome that replaces it. */
   Function<SimulatedWorker.Task, TaskOutcome> taskInterceptor = _ -> null;

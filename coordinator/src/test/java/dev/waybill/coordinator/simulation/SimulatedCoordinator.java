@@ -3,6 +3,7 @@ package dev.waybill.coordinator.simulation;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.log.FencedLog;
 import dev.waybill.coordinator.log.LeaderLease;
+import dev.waybill.coordinator.planning.Planner;
 import dev.waybill.coordinator.planning.RestoredPlans;
 import dev.waybill.coordinator.run.LeaderCrashes;
 import dev.waybill.coordinator.scheduler.Scheduler;
@@ -17,6 +18,7 @@ import dev.waybill.protocol.transport.ConnectionListener;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -153,6 +155,7 @@ final class SimulatedCoordinator implements ConnectionListener {
             backgroundPool,
             eventLoop,
             () -> eventLoop.execute(this::endTerm));
+    Planner planner = Objects.requireNonNullElse(cluster.plannerOverride, cluster.planner);
     scheduler =
         new Scheduler(
             cluster.options,
@@ -167,15 +170,14 @@ final class SimulatedCoordinator implements ConnectionListener {
                 log,
                 cluster.store,
                 new QueryArchive(cluster.store),
-                cluster.planner,
+                planner,
                 eventLoop,
                 backgroundPool,
                 backgroundPool,
                 backgroundPool,
                 this::resignToStandby),
             state,
-            RestoredPlans.restorePlans(
-                state, cluster.planner, buildId, Runnable::run, Duration.ZERO));
+            RestoredPlans.restorePlans(state, planner, buildId, Runnable::run, Duration.ZERO));
     connections.forEach(connection -> deliverEvent(leader -> leader.onConnected(connection)));
   }
 

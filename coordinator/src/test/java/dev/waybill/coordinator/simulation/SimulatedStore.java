@@ -6,6 +6,7 @@ import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectReader;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectWriter;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -100,7 +101,22 @@ final class SimulatedStore implements ObjectStore {
 
   @Override
   public ObjectWriter createObject(String key) {
-    throw new UnsupportedOperationException("The scheduler streams no writes");
+    var content = new ByteArrayOutputStream();
+    return new ObjectWriter() {
+      @Override
+      public void write(byte[] source, int offset, int length) {
+        content.write(source, offset, length);
+      }
+
+      @Override
+      public ObjectInfo commit() {
+        putObject(key, content.toByteArray());
+        return getObjectInfo(key);
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   List<String> listKeys(String directory) {

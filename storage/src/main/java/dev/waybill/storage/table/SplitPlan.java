@@ -70,10 +70,22 @@ public final class SplitPlan {
     this.files = files;
     this.grouping = grouping;
     this.placement = placement;
-    int rangeCount =
-        placement == null ? files.getSnapshot().files().getFileCount() : placeRanges(placement);
     var boundaries = new TaskBoundaries(targetBytes);
-    visitRanges(0, rangeCount, boundaries);
+    int rangeCount = files.getSnapshot().files().getFileCount();
+    if (placement == null) {
+      files.visitFiles((file, fileIndex) -> boundaries.addRange(fileIndex, file.size()));
+    } else {
+      // Decoding a file's entry for each of its ranges would take most of the time.
+      long[] fileSizes = placeRanges(placement);
+      rangeCount = placedRanges.length;
+      for (int rangeIndex = 0; rangeIndex < rangeCount; rangeIndex++) {
+        long fileSize = fileSizes[(int) (placedRanges[rangeIndex] >>> Integer.SIZE)];
+        int indexInFile = (int) placedRanges[rangeIndex];
+        boundaries.addRange(
+            rangeIndex,
+            getRangeStart(fileSize, indexInFile + 1) - getRangeStart(fileSize, indexInFile));
+      }
+    }
     startIndexes = boundaries.indexes.add(rangeCount).build().toArray();
     startOffsets = boundaries.offsets.add(0).build().toArray();
   }
@@ -114,13 +126,15 @@ public final class SplitPlan {
     return splits;
   }
 
-  /** Orders the ranges by cache and returns their count. */
-  private int placeRanges(CachePlacement caches) {
+  /** Orders the ranges by cache, and returns the size of each selected file by its index. */
+  private long[] placeRanges(CachePlacement caches) {
+    long[] fileSizes = new long[files.getSnapshot().files().getFileCount()];
     var rangesByOwner = new LongStream.Builder[caches.getCacheCount()];
     Arrays.setAll(rangesByOwner, _ -> LongStream.builder());
     long tableHash = files.getSnapshot().uri().hashCode();
     files.visitFiles((file, fileIndex) -> {
-      for (long index = 0; index < countPlacedRanges(file); index++) {
+      fileSizes[fileIndex] = file.size();
+      for (long index = 0; index < countPlacedRanges(file.size()); index++) {
         long hash = CachePlacement.hashRange(file.path(), tableHash + index);
         rangesByOwner[caches.findOwnerIndex(hash)].add(((long) fileIndex << Integer.SIZE) | index);
       }
@@ -132,11 +146,15 @@ public final class SplitPlan {
       ownerStarts[index] = ownerStarts[index - 1] + ranges[index - 1].length;
     }
     placedRanges = Arrays.stream(ranges).flatMapToLong(Arrays::stream).toArray();
-    return placedRanges.length;
+    return fileSizes;
   }
 
-  private static long countPlacedRanges(DataFile file) {
-    return Math.ceilDiv(file.size(), MAX_PLACED_RANGE_BYTES);
+  private static long countPlacedRanges(long fileSize) {
+    return Math.ceilDiv(fileSize, MAX_PLACED_RANGE_BYTES);
+  }
+
+  private static long getRangeStart(long fileSize, long indexInFile) {
+    return fileSize * indexInFile / countPlacedRanges(fileSize);
   }
 
   /** Returns the last cache whose ranges start at or before {@code rangeIndex}. */
@@ -160,17 +178,17 @@ public final class SplitPlan {
       int fileIndex = (int) (placedRanges[rangeIndex] >>> Integer.SIZE);
       long indexInFile = (int) placedRanges[rangeIndex];
       DataFile file = files.getSnapshot().files().getFile(fileIndex);
-      long rangeCount = countPlacedRanges(file);
+
       visitor.visitRange(
           rangeIndex,
           file,
           fileIndex,
-          file.size() * indexInFile / rangeCount,
-          file.size() * (indexInFile + 1) / rangeCount);
+          getRangeStart(file.size(), indexInFile),
+          getRangeStart(file.size(), indexInFile + 1));
     }
   }
 
-  private final class TaskBoundaries implements RangeVisitor {
+  private final class TaskBoundaries {
     final IntStream.Builder indexes = IntStream.builder().add(0);
     final LongStream.Builder offsets = LongStream.builder().add(0);
     private final long targetBytes;
@@ -182,12 +200,11 @@ public final class SplitPlan {
       this.targetBytes = targetBytes;
     }
 
-    @Override
-    public void visitRange(int rangeIndex, DataFile file, int fileIndex, long start, long end) {
-      long splitCount = Math.ceilDiv(end - start, targetBytes);
+    void addRange(int rangeIndex, long rangeBytes) {
+      long splitCount = Math.ceilDiv(rangeBytes, targetBytes);
       endsTask |= taskFileCount > 0 && Arrays.binarySearch(ownerStarts, rangeIndex) >= 0;
       for (long splitIndex = 0; splitIndex < splitCount; splitIndex++) {
-        long splitBytes = (end - start) / splitCount;
+        long splitBytes = rangeBytes / splitCount;
         if (splitIndex > 0 || endsTask || taskBytes + splitBytes / 2 > targetBytes) {
           indexes.add(rangeIndex);
           offsets.add(splitIndex * splitBytes);

@@ -80,6 +80,7 @@ class QueryIsolationTest {
     List<QueryId> queryIds = Stream.generate(() -> submitWindow(3)).limit(3).toList();
 
     queryIds.forEach(queryId -> assertWindowSucceeds(queryId, 3));
+    assertThat(cluster.getService().getMetrics()).containsEntry(Metric.TASKS_FAILED, 0L);
   }
 
   @Test
@@ -124,6 +125,7 @@ class QueryIsolationTest {
   private void assertWindowSucceeds(QueryId queryId, int copyCount) {
     QueryInfo query = awaitQuery(queryId);
     assertThat(query.error()).isNull();
+    assertThat(query.stages()).allMatch(stage -> stage.recomputedTaskCount() == 0);
     assertThat(ResultFiles.readRows(cluster.getResultFiles(query)))
         .containsExactly(List.of(copyCount * ROW_COUNT));
   }

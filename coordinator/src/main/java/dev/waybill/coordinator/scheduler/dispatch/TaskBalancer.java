@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds work for the slots that remain idle after {@link TaskDispatcher} has run: tasks that wait
@@ -82,7 +83,7 @@ public final class TaskBalancer {
   private void stealPendingTasks(StageExecution stage) {
     PendingTasks pendingTasks = stage.tasks.getPendingTasks();
     while (pendingTasks.hasLaunchableTask() && allowsStealing(stage)) {
-      WorkerState worker = pool.findIdleWorker(null);
+      WorkerState worker = findIdleWorker(stage, null);
       if (worker == null) {
         return;
       }
@@ -101,15 +102,27 @@ public final class TaskBalancer {
   private void moveQueuedTasks(Predicate<Attempt> isMovable) {
     for (WorkerState busyWorker : pool.listBackloggedWorkers()) {
       while (true) {
-        WorkerState idleWorker = pool.findIdleWorker(null);
-        if (idleWorker == null) {
+        if (pool.findIdleWorker(null) == null) {
           return;
         }
-        if (!moveLastLaunch(busyWorker, idleWorker, isMovable)) {
+        WorkerState idleWorker =
+            findIdleWorker(launcher.getAttempts(busyWorker).lastEntry().getValue().stage(), null);
+        if (idleWorker == null || !moveLastLaunch(busyWorker, idleWorker, isMovable)) {
           break;
         }
       }
     }
+  }
+
+  /** A worker with a full disk is often idle, but takes no further task that writes to it. */
+  private @Nullable WorkerState findIdleWorker(
+      StageExecution stage, @Nullable WorkerState avoidedWorker) {
+    WorkerState worker =
+        pool.findLeastLoadedMatch(candidate ->
+            candidate != avoidedWorker
+                && (!WorkerPool.hasIdleSlot(candidate)
+                    || launcher.disks.hasSpareSpace(stage, candidate)));
+    return worker != null && WorkerPool.hasIdleSlot(worker) ? worker : null;
   }
 
   /** Workers start tasks in launch order, so the last ones have not started. */
@@ -127,7 +140,6 @@ public final class TaskBalancer {
                   && movedAttempts.size() + 1 < busyWorker.getAttemptCount());
       if (!isQueued
           || !attempt.stage().equals(stage)
-          || !launcher.disks.hasSpace(stage, idleWorker)
           || !isMovable.test(attempt)
           || !allowsOptionalAttempt(attempt)) {
         break;
@@ -152,10 +164,9 @@ public final class TaskBalancer {
   }
 
   private void speculateTask(Attempt attempt) {
-    WorkerState worker = pool.findIdleWorker(attempt.worker());
+    WorkerState worker =
+        isStraggler(attempt) ? findIdleWorker(attempt.stage(), attempt.worker()) : null;
     if (worker != null
-        && worker != attempt.worker()
-        && isStraggler(attempt)
         && (allowsOptionalAttempt(attempt) || allowsBucketCopy(attempt, worker))
         && launcher.shares.allowsLaunch(attempt.stage())) {
       context.addToCounter(Metric.TASKS_SPECULATED, 1);

@@ -38,7 +38,7 @@ record DiskDemand(
       if (chargedStages.add(stage)) {
         long totalBytes = getMeanTaskBytes(stage) * stage.outputs.getTaskCount();
         heldBytes += getHeldBytes(stage);
-        remainingBytes += totalBytes - getHeldBytes(stage);
+        remainingBytes += getRemainingBytes(stage);
         // An input is released before the next stage starts.
         boolean isConsumed =
             runningStages.stream().anyMatch(reader -> reader.inputs.contains(stage));
@@ -64,6 +64,10 @@ record DiskDemand(
 
   static long getHeldBytes(StageExecution stage) {
     return getMeanTaskBytes(stage) * stage.outputs.getOutputCount();
+  }
+
+  static long getRemainingBytes(StageExecution stage) {
+    return getMeanTaskBytes(stage) * stage.outputs.getTaskCount() - getHeldBytes(stage);
   }
 
   /** Returns 0 for a stage that writes to the store or is not measured. */

@@ -10,6 +10,7 @@ import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerDisk;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
+import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.protocol.message.DiskStatus;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
@@ -80,6 +81,7 @@ public final class DiskLedger {
   private long capacityBytes;
   private long heldBytes;
   private long reservedBytes;
+  private long measuredShuffleBytes;
   private long smallAllowanceBytes;
 
   /** The layouts of a plan that starts as soon as the running queries have left space for them. */
@@ -162,7 +164,8 @@ public final class DiskLedger {
     List<WorkerDisk> disks = WorkerDisk.listDisks(workers.getWorkers());
     if (isLayoutRefreshDue) {
       isLayoutRefreshDue = false;
-      layouts.refreshReservations(stages.getQueries(), stages.getStages(), disks);
+      layouts.refreshReservations(
+          stages.getQueries(), stages.getStages(), disks, measuredShuffleBytes);
     }
     int workerCount = workers.getWorkers().size();
     capacityBytes =
@@ -181,10 +184,13 @@ public final class DiskLedger {
                 .mapToLong(DiskDemand::getHeldBytes)
                 .sum();
     heldBytes = Math.max(fileBytes, demands.stream().mapToLong(DiskDemand::heldBytes).sum());
-    grantStages(demands, selectQueries(demands));
+    Set<QueryExecution> selected = selectQueries(demands);
+    measuredShuffleBytes = reservedBytes - layouts.sumReservedBytes();
+    grantStages(demands, selected);
     if (isNewTick) {
       awaitedLayoutBytes = 0;
     }
+    reserveBucketSpace(chargedStages);
     launcher.disks.removeEndedWorkers();
     disks.forEach(this::applyStatus);
   }
@@ -278,17 +284,32 @@ public final class DiskLedger {
         boolean wasBlocked = !grant.allowsLaunch();
         grant.isReserved = reservedStages.contains(stage);
         grant.allowsFullWorker = unrestrictedStages.contains(stage);
-        grant.taskBytes =
-            DiskDemand.isMeasured(stage)
-                ? DiskDemand.getMeanTaskBytes(stage)
-                : Math.min(
-                    maxUnmeasuredTaskBytes,
-                    stage.layout.getInputBytes() / stage.layout.getTaskCount());
+        long inputBytes = stage.layout.getInputBytes() / stage.layout.getTaskCount();
+        if (stage.plan.stage().output() instanceof StageOutput.Cache) {
+          grant.taskBytes = inputBytes;
+        } else if (DiskDemand.isMeasured(stage)) {
+          grant.taskBytes = DiskDemand.getMeanTaskBytes(stage);
+        } else {
+          grant.taskBytes = Math.min(maxUnmeasuredTaskBytes, inputBytes);
+        }
         if (wasBlocked && grant.allowsLaunch()) {
           stage.getActiveConsumers().forEach(consumer -> consumer.query.requestUpdate());
         }
       }
     }
+  }
+
+  private void reserveBucketSpace(Set<StageExecution> neededStages) {
+    long outputBytes =
+        neededStages.stream()
+            .filter(stage -> stage.plan.readsBuckets() && stage.diskGrant.isReserved)
+            .mapToLong(DiskDemand::getRemainingBytes)
+            .sum();
+    // A query that runs without a reservation must not block the small ones.
+    long maxOutputBytes = Math.max(0, getUsableBytes() - layouts.sumReservedBytes() - heldBytes);
+    int slotCount = workers.getClusterShape().slotCount();
+    launcher.disks.reserveBucketSpace(
+        layouts.sumMissingBytes() / slotCount, Math.min(outputBytes, maxOutputBytes) / slotCount);
   }
 
   private static boolean hasPendingShuffleTask(DiskDemand demand) {

@@ -69,11 +69,16 @@ final class LayoutReservations {
     this.context = context;
   }
 
-  /** Derives all reservations again, from the plans, the log and the workers' reports. */
+  /**
+   * Derives all reservations again, from the plans, the log and the workers' reports.
+   *
+   * @param shuffleBytes the space that shuffles hold, or have reserved by their measured sizes
+   */
   void refreshReservations(
       Collection<QueryExecution> queries,
       Collection<StageExecution> stages,
-      List<WorkerDisk> disks) {
+      List<WorkerDisk> disks,
+      long shuffleBytes) {
     Set<BucketLayout> previousLayouts = Set.copyOf(reservations.keySet());
     reservations.clear();
     queries.forEach(query ->
@@ -112,7 +117,7 @@ final class LayoutReservations {
                 getCachedBytes(layout),
                 layout.tableUri(),
                 Lists.map(layout.getKeys(), Field::name)));
-    evictIdleLayout(idleLayouts, disks);
+    evictIdleLayout(idleLayouts, disks, shuffleBytes);
     pinLayouts(
         Stream.concat(reservations.keySet().stream(), idleLayouts.stream())
             .map(BucketLayout::id)
@@ -124,6 +129,11 @@ final class LayoutReservations {
   long sumReservedBytes() {
     return reservations.keySet().stream().mapToLong(this::getCachedBytes).sum()
         + sumMissingBytes(reservations);
+  }
+
+  /** Returns the part of {@link #sumReservedBytes} that is not written yet. */
+  long sumMissingBytes() {
+    return sumMissingBytes(reservations);
   }
 
   /** Returns by how much {@link #reserveLayouts} would raise {@link #sumReservedBytes}. */
@@ -196,7 +206,8 @@ final class LayoutReservations {
     return cachedBytesByLayoutId.getOrDefault(layout.id(), 0L);
   }
 
-  private void evictIdleLayout(List<BucketLayout> idleLayouts, List<WorkerDisk> disks) {
+  private void evictIdleLayout(
+      List<BucketLayout> idleLayouts, List<WorkerDisk> disks, long shuffleBytes) {
     long nowMillis = context.getTickMillis();
     // The log lists the most recently filled layout first, which decides ties after a failover.
     BucketLayout victim =
@@ -206,20 +217,7 @@ final class LayoutReservations {
     if (victim == null || nowMillis < nextEvictionMillis) {
       return;
     }
-    long missingBytesPerWorker =
-        sumMissingBytes(reservations)
-            / Math.max(1, context.state.getDirectory().getEntries().size());
-    long fullCount =
-        disks.stream()
-            .filter(disk ->
-                exceedsShare(
-                        disk.getPinnedBytes() + missingBytesPerWorker, disk.cacheCapacityBytes())
-                    || exceedsShare(disk.status().getUnevictableBytes(), disk.capacityBytes())
-                    || disk.worker().getHeartbeat().getDiskShortageCount() > 0)
-            .filter(disk -> disk.cacheCapacityBytes() > 0)
-            .count();
-    if (fullCount * WORKERS_PER_FULL_WORKER > context.state.getDirectory().getEntries().size()
-        || nowMillis - getLastUseMillis(victim) > MAX_IDLE_MILLIS) {
+    if (lacksSpace(disks, shuffleBytes) || nowMillis - getLastUseMillis(victim) > MAX_IDLE_MILLIS) {
       LOGGER.info(
           "Deleting {} bytes of unused buckets of {}", getCachedBytes(victim), victim.tableUri());
       context.appendRecord(
@@ -228,6 +226,23 @@ final class LayoutReservations {
       idleLayouts.remove(victim);
       nextEvictionMillis = nowMillis + EVICTION_INTERVAL_MILLIS;
     }
+  }
+
+  /** Assumes that the missing buckets and the shuffles spread evenly. */
+  private boolean lacksSpace(List<WorkerDisk> disks, long shuffleBytes) {
+    int workerCount = Math.max(1, context.state.getDirectory().getEntries().size());
+    long missingBytes = sumMissingBytes(reservations);
+    long fullCount = 0;
+    for (WorkerDisk disk : disks) {
+      long pinnedBytes = disk.getPinnedBytes() + missingBytes / workerCount;
+      boolean isFull =
+          exceedsShare(pinnedBytes, disk.cacheCapacityBytes())
+              || exceedsShare(pinnedBytes + shuffleBytes / workerCount, disk.capacityBytes())
+              || exceedsShare(disk.status().getUnevictableBytes(), disk.capacityBytes())
+              || disk.worker().getHeartbeat().getDiskShortageCount() > 0;
+      fullCount += isFull && disk.getPinnedBytes() > 0 ? 1 : 0;
+    }
+    return fullCount * WORKERS_PER_FULL_WORKER > workerCount;
   }
 
   private static boolean exceedsShare(long byteCount, long capacityBytes) {

@@ -62,6 +62,9 @@ final class ActiveQuery {
   /** The time since which a copy of the store may have continued the run, or 0. */
   long inheritedRunMillis;
 
+  /** The estimated metadata of the plan with which the query started or will start. */
+  long metadataBytes;
+
   /** The tick at which the layouts of {@link #pendingPlan} last did not fit. */
   long layoutRefusalMillis = -1;
 

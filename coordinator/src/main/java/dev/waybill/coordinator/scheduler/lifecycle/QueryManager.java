@@ -139,6 +139,17 @@ public final class QueryManager {
         && workers.hasUsableWorker();
   }
 
+  long estimateMetadataBytes(ExecutablePlan plan) {
+    return plan.estimateMetadataBytes(workers.getClusterShape().slotCount());
+  }
+
+  /** Returns the estimated metadata of the running queries. */
+  public long sumMetadataBytes() {
+    return admittedQueries.stream()
+        .mapToLong(query -> query.execution == null ? 0 : query.metadataBytes)
+        .sum();
+  }
+
   public int getQueuedCount() {
     return queuedQueriesByPool.size();
   }
@@ -261,20 +272,16 @@ public final class QueryManager {
         continue;
       }
       if (usedBytes < 0) {
-        usedBytes =
-            admittedQueries.stream()
-                .mapToLong(other ->
-                    other.execution == null ? 0 : other.execution.getPlan().estimateMetadataBytes())
-                .sum();
+        usedBytes = sumMetadataBytes();
       }
-      if (usedBytes + plan.estimateMetadataBytes() > context.environment.maxMetadataBytes()) {
+      if (usedBytes + query.metadataBytes > context.environment.maxMetadataBytes()) {
         return;
       }
       if (!stages.disks.tryReserveLayouts(plan)) {
         query.layoutRefusalMillis = context.getTickMillis();
         continue;
       }
-      usedBytes += plan.estimateMetadataBytes();
+      usedBytes += query.metadataBytes;
       query.pendingPlan = null;
       query.state = QueryState.RUNNING;
       query.execution = stages.startQuery(query.getId(), plan);

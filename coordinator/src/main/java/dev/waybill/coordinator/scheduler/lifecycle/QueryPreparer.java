@@ -21,6 +21,7 @@ record QueryPreparer(SchedulerContext context, QueryManager queries, StageSchedu
   private static final int MAX_DISK_RESTART_COUNT = 1;
 
   void restoreExecution(ActiveQuery query, DurableState.LoggedQuery logged, ExecutablePlan plan) {
+    query.metadataBytes = queries.estimateMetadataBytes(plan);
     query.execution = stages.resumeQuery(query.getId(), plan, logged.sealedStages());
     query.execution.hasDependents = queries.runs.hasDependents(query.submission);
     query.plannedInputs.complete(plan.record().getContentIdsByInputMap());
@@ -96,7 +97,8 @@ record QueryPreparer(SchedulerContext context, QueryManager queries, StageSchedu
   }
 
   private void acceptPlan(ActiveQuery query, ExecutablePlan plan) {
-    if (plan.estimateMetadataBytes() <= context.environment.maxMetadataBytes()) {
+    query.metadataBytes = queries.estimateMetadataBytes(plan);
+    if (query.metadataBytes <= context.environment.maxMetadataBytes()) {
       query.pendingPlan = plan;
       query.addWriteDirectories(plan.record());
       query.plannedInputs.complete(plan.record().getContentIdsByInputMap());
@@ -107,6 +109,6 @@ record QueryPreparer(SchedulerContext context, QueryManager queries, StageSchedu
         new WaybillException(
             ErrorCode.LIMIT_EXCEEDED,
             "The query needs %d bytes of task and partition metadata; the limit is %d"
-                .formatted(plan.estimateMetadataBytes(), context.environment.maxMetadataBytes())));
+                .formatted(query.metadataBytes, context.environment.maxMetadataBytes())));
   }
 }

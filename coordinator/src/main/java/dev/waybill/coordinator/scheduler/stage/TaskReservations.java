@@ -2,6 +2,7 @@ package dev.waybill.coordinator.scheduler.stage;
 
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.coordinator.scheduler.worker.WorkerState.Membership;
+import dev.waybill.plan.stage.StageOutput;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,6 +10,17 @@ import java.util.Map;
 /** The space of each worker's disk that neither its files nor its attempts have reserved. */
 public final class TaskReservations {
   private final Map<WorkerState, Long> unreservedBytes = new HashMap<>();
+  private long layoutBytesPerSlot;
+  private long bucketTaskBytesPerSlot;
+
+  /**
+   * Reserves space on every worker for what only it can write: its missing buckets, and the outputs
+   * of its tasks on buckets. Other tasks could run elsewhere, and leave that space free.
+   */
+  public void reserveBucketSpace(long layoutBytesPerSlot, long bucketTaskBytesPerSlot) {
+    this.layoutBytesPerSlot = layoutBytesPerSlot;
+    this.bucketTaskBytesPerSlot = bucketTaskBytesPerSlot;
+  }
 
   /**
    * Starts again from the {@code availableBytes} that a new heartbeat of {@code worker} reports.
@@ -24,10 +36,23 @@ public final class TaskReservations {
     unreservedBytes.keySet().removeIf(worker -> worker.getMembership() == Membership.REMOVED);
   }
 
-  /** Returns whether the output of one task of {@code stage} fits on {@code worker}. */
+  /**
+   * Returns whether {@code worker} has space for a task of {@code stage} that is assigned to it.
+   */
   public boolean hasSpace(StageExecution stage, WorkerState worker) {
+    return stage.plan.stage().output() instanceof StageOutput.Cache || hasSpareSpace(stage, worker);
+  }
+
+  /**
+   * Returns whether one more task of {@code stage} fits beside the reservations of {@code worker}.
+   */
+  public boolean hasSpareSpace(StageExecution stage, WorkerState worker) {
     long taskBytes = stage.diskGrant.taskBytes;
-    return taskBytes == 0 || taskBytes <= unreservedBytes.getOrDefault(worker, Long.MAX_VALUE);
+    long bytesPerSlot =
+        layoutBytesPerSlot + (stage.plan.readsBuckets() ? 0 : bucketTaskBytesPerSlot);
+    return taskBytes == 0
+        || taskBytes + bytesPerSlot * worker.entry.slotCount()
+            <= unreservedBytes.getOrDefault(worker, Long.MAX_VALUE);
   }
 
   public boolean allowsLaunch(StageExecution stage, WorkerState worker) {

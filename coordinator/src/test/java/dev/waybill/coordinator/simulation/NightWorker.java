@@ -1,0 +1,309 @@
+package dev.waybill.coordinator.simulation;
+
+import com.google.protobuf.ByteString;
+import dev.waybill.common.io.FileSplit;
+import dev.waybill.common.thread.TaskTimes;
+import dev.waybill.coordinator.simulation.NightPlanner.StageSize;
+import dev.waybill.metadata.FetchActivity;
+import dev.waybill.metadata.LocationTable;
+import dev.waybill.metadata.StageId;
+import dev.waybill.metadata.WorkerEntry;
+import dev.waybill.plan.bucket.BucketLayout;
+import dev.waybill.plan.bucket.BucketRange;
+import dev.waybill.plan.bucket.FileGroup;
+import dev.waybill.plan.node.PlanStageId;
+import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.message.DiskStatus;
+import dev.waybill.protocol.worker.PartitionTotals;
+import dev.waybill.protocol.worker.ResourceUsage;
+import dev.waybill.protocol.worker.StageContext;
+import dev.waybill.protocol.worker.TaskAssignment;
+import dev.waybill.protocol.worker.TaskOutcome;
+import dev.waybill.protocol.worker.WorkerBackend;
+import dev.waybill.protocol.worker.WorkerProperties;
+import dev.waybill.protocol.worker.WorkerSession;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A worker whose tasks compute nothing, and take the time and disk space of their stage's size. */
+final class NightWorker implements WorkerBackend {
+  /** An invented size may not make a single task large, which the planner prevents. */
+  private static final int MIN_TASKS_PER_DISK = 20;
+
+  private static final long OUTPUT_BYTES_PER_MILLISECOND = 100_000;
+  private static final long ROW_GROUP_BYTES = 2 << 20;
+  private static final long MAX_TASK_MILLIS = 5000;
+  static final long MEMORY_BYTES_PER_SLOT = 800L << 20;
+
+  /** What the workers of one cluster share. */
+  static final class Records {
+    final Map<StageId, StageSize> sizesByStage = new HashMap<>();
+    final Map<StageId, BitSet> finishedTasksByStage = new HashMap<>();
+    final Map<String, BitSet> builtBucketsByGroupKey = new HashMap<>();
+
+    /** The most that a worker's shuffles and buckets have filled of its disk. */
+    double maxDiskShare;
+
+    /** The parts of files that a worker read for the first time, whatever their columns. */
+    long downloadedBytes;
+
+    long taskMillis;
+
+    /** The part of {@link #taskMillis} that computed an output or a bucket again. */
+    long repeatedMillis;
+  }
+
+  private record Task(StageContext context, TaskAssignment assignment) {}
+
+  private final SimulatedCluster cluster;
+  private final NightPlanner planner;
+  private final Records records;
+  private final SimulatedProcess process;
+  private final WorkerSession session;
+  private final UUID incarnation;
+  private final int slotCount;
+  private final long diskBytes;
+  private final LinkedHashMap<AttemptId, Task> queuedTasks = new LinkedHashMap<>();
+  private final Set<AttemptId> runningIds = new HashSet<>();
+
+  private final Map<StageId, Long> bytesByStage = new HashMap<>();
+  private final Map<String, Long> pinnedBytesByLayout = new HashMap<>();
+  private final Map<String, BitSet> cachedRowGroupsByUri = new HashMap<>();
+  private SimulatedNetwork.Endpoint endpoint;
+  private long shuffleBytes;
+
+  NightWorker(
+      SimulatedCluster cluster,
+      NightPlanner planner,
+      Records records,
+      int index,
+      int slotCount,
+      long diskBytes) {
+    this.cluster = cluster;
+    this.planner = planner;
+    this.records = records;
+    this.slotCount = slotCount;
+    this.diskBytes = diskBytes;
+    incarnation = new UUID(1, index);
+    process = new SimulatedProcess(cluster.events, "worker-" + index);
+    session =
+        new WorkerSession(
+            new WorkerProperties(
+                process.host,
+                9000,
+                slotCount,
+                slotCount * MEMORY_BYTES_PER_SLOT,
+                cluster.buildId,
+                index,
+                "",
+                index + 1,
+                diskBytes),
+            this,
+            process);
+    process.scheduleRepeatedly(WorkerSession.HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeat);
+  }
+
+  @Override
+  public UUID getIncarnation() {
+    return incarnation;
+  }
+
+  @Override
+  public void restartIncarnation() {
+    cluster.events.checkInvariant(false, "%s was removed", process.host);
+  }
+
+  @Override
+  public String readClusterId() {
+    return SimulatedCluster.CLUSTER_ID;
+  }
+
+  @Override
+  public void launchTasks(
+      StageContext stage, Map<PlanStageId, LocationTable> inputTables, List<TaskAssignment> tasks) {
+    tasks.forEach(task -> queuedTasks.put(task.id(), new Task(stage, task)));
+    startTasks();
+  }
+
+  @Override
+  public void cancelTask(AttemptId id) {
+    queuedTasks.remove(id);
+    runningIds.remove(id);
+    process.execute(this::startTasks);
+  }
+
+  @Override
+  public CompletableFuture<PartitionTotals> sealShuffle(
+      StageId shuffleId, int[] mapIndexes, int[] attempts) {
+    // The coordinator divides what no worker reports evenly.
+    return CompletableFuture.completedFuture(new PartitionTotals(new long[1], new long[1]));
+  }
+
+  @Override
+  public void finishStage(StageId stageId) {}
+
+  @Override
+  public void releaseShuffle(StageId shuffleId) {
+    shuffleBytes -= Objects.requireNonNullElse(bytesByStage.remove(shuffleId), 0L);
+  }
+
+  @Override
+  public void disconnectWorker(WorkerEntry worker) {}
+
+  @Override
+  public CompletableFuture<Boolean> probePeer(WorkerEntry peer) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
+  public FetchActivity pollFetchActivity() {
+    return FetchActivity.NONE;
+  }
+
+  @Override
+  public ResourceUsage getResourceUsage() {
+    return new ResourceUsage(
+        0, shuffleBytes, shuffleBytes > diskBytes - getUsedBytes(), false, Map.of());
+  }
+
+  @Override
+  public DiskStatus getDiskStatus() {
+    return DiskStatus.newBuilder()
+        .setLimitBytes(diskBytes)
+        .setFreeBytes(diskBytes)
+        .setUsedBytes(getUsedBytes())
+        .setUnevictableBytes(getUsedBytes())
+        .putAllPinnedBytesByLayout(pinnedBytesByLayout)
+        .build();
+  }
+
+  @Override
+  public void pinLayouts(Set<String> layoutIds) {
+    pinnedBytesByLayout.keySet().retainAll(layoutIds);
+    layoutIds.forEach(id -> pinnedBytesByLayout.putIfAbsent(id, 0L));
+  }
+
+  private long getUsedBytes() {
+    return shuffleBytes + pinnedBytesByLayout.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private void sendHeartbeat() {
+    if (endpoint == null || endpoint.isClosed()) {
+      endpoint = cluster.network.connect(process, session, cluster.coordinators.getFirst());
+    }
+    session.sendHeartbeat();
+  }
+
+  private void startTasks() {
+    while (runningIds.size() < slotCount && !queuedTasks.isEmpty()) {
+      Task task = queuedTasks.pollFirstEntry().getValue();
+      StageContext context = task.context();
+      StageSize size =
+          records.sizesByStage.computeIfAbsent(
+              context.stageId(), _ -> planner.getSize(context.stage()));
+      double meanMillis =
+          Math.min(MAX_TASK_MILLIS, size.taskNanos() / context.taskCount() / 1e6)
+              + (double) computeTaskBytes(context, size) / OUTPUT_BYTES_PER_MILLISECOND;
+      long durationMillis = 1 + (long) (cluster.events.random.nextDouble(0.7, 1.3) * meanMillis);
+      runningIds.add(task.assignment().id());
+      process.schedule(durationMillis, () -> finishTask(task, size, durationMillis));
+    }
+  }
+
+  private long computeTaskBytes(StageContext context, StageSize size) {
+    return Math.min(
+        diskBytes / MIN_TASKS_PER_DISK / slotCount,
+        (long) (size.byteCount() / context.taskCount()));
+  }
+
+  private void finishTask(Task task, StageSize size, long durationMillis) {
+    AttemptId id = task.assignment().id();
+    if (!runningIds.remove(id)) {
+      return;
+    }
+    StageContext context = task.context();
+    long byteCount = computeTaskBytes(context, size);
+    BitSet finishedTasks =
+        records.finishedTasksByStage.computeIfAbsent(id.stageId(), _ -> new BitSet());
+    boolean isRepeated = finishedTasks.get(id.taskIndex());
+    finishedTasks.set(id.taskIndex());
+    switch (context.stage().output()) {
+      case StageOutput.Result _ -> {}
+      case StageOutput.Cache output -> {
+        boolean isCopy = context.stage().getInputIds().isEmpty();
+        isRepeated |= buildBuckets(output, id.taskIndex()) && !isCopy;
+      }
+      default -> {
+        bytesByStage.merge(id.stageId(), byteCount, Long::sum);
+        shuffleBytes += byteCount;
+      }
+    }
+    task.assignment().input().splits().forEach(this::downloadSplit);
+    records.taskMillis += durationMillis;
+    records.repeatedMillis += isRepeated ? durationMillis : 0;
+    records.maxDiskShare =
+        Math.max(records.maxDiskShare, (double) getUsedBytes() / (double) diskBytes);
+    long nanos = TimeUnit.MILLISECONDS.toNanos(durationMillis);
+    task.assignment()
+        .outcomeListener()
+        .accept(
+            new TaskOutcome.Succeeded(
+                (long) (size.rowCount() / context.taskCount()),
+                byteCount,
+                0,
+                0,
+                0,
+                0,
+                nanos,
+                nanos,
+                false,
+                ByteString.EMPTY,
+                List.of(),
+                TaskTimes.NONE));
+    startTasks();
+  }
+
+  private void downloadSplit(FileSplit split) {
+    BitSet cachedRowGroups = cachedRowGroupsByUri.computeIfAbsent(split.uri(), _ -> new BitSet());
+    int previousCount = cachedRowGroups.cardinality();
+    cachedRowGroups.set(
+        (int) (split.offset() / ROW_GROUP_BYTES),
+        (int) ((split.offset() + split.length()) / ROW_GROUP_BYTES));
+    records.downloadedBytes += ROW_GROUP_BYTES * (cachedRowGroups.cardinality() - previousCount);
+  }
+
+  /** Returns whether one of the buckets was built before. */
+  private boolean buildBuckets(StageOutput.Cache output, int taskIndex) {
+    BucketLayout layout = output.layout();
+    BucketRange range = output.ranges().get(taskIndex).range();
+    cluster.events.checkInvariant(
+        pinnedBytesByLayout.containsKey(layout.id()), "%s is not pinned", layout);
+    boolean isRepeated = false;
+    for (FileGroup group : output.groups()) {
+      BitSet built =
+          records.builtBucketsByGroupKey.computeIfAbsent(
+              layout.getGroupKey(group.id()), _ -> new BitSet());
+      isRepeated |= !built.get(range.start(), range.end()).isEmpty();
+      built.set(range.start(), range.end());
+      pinnedBytesByLayout.merge(
+          layout.id(),
+          (long)
+              (NightPlanner.computeRowBytes(layout)
+                  * (double) group.rowCount()
+                  * range.getBucketCount()
+                  / layout.bucketCount()),
+          Long::sum);
+    }
+    return isRepeated;
+  }
+}

@@ -1,0 +1,64 @@
+# Reserving disk space
+
+## Problem
+
+The release learned that a disk was full only when it was. At 1 TB on 400 workers the first disks were full after 280 s. The caches then evicted
+buckets that running queries read, which restarted 27 queries, and the coordinator discarded the outputs of 27 more on all workers. The night was
+canceled after 1,688 s with 138 of 300 queries done. On one host, the night shared no fact table, because a table counted twice: as a shuffle and as buckets.
+
+"Real" figures are single runs of the 300 queries on 2.4 GB with 8 workers of one thread, through the S3 model, on a host that other work shared. All digests equal
+the release's. "Simulated" figures come from `SimulatedNight`: the production planner and scheduler, with stage sizes of 0.1 to 30 times their estimates.
+
+## Options
+
+| Design | Decision |
+|---|---|
+| Admit queries by the planner's estimates | The release did for members of a pass. Estimates summed to 31 GB for 10 GB, and sampled distinct counts were 1,000 times too low. Removed |
+| The banker's algorithm | It needs each query's maximum claim. With unknown claims, only running one query at a time is safe: any byte of another query can block one that fits alone |
+| Reserve measured sizes, and discard the youngest query as a last resort | Discards less often, but still discards. It also needs a precedence, a rule against two queries discarding each other, and attempts that do not count as failures |
+| **Reserve measured sizes, and move files to the store as a last resort** | Built. The last resort is local to the worker, needs no message, works without a leader, and replaced the coordinator's pauses. Reservations then decide only speed |
+| Evict layouts on each worker, last of all entries | The release. One worker's eviction costs a scan of the whole table, and the log still calls the layout cached |
+| **Pin every logged layout, and let the coordinator evict it whole** | Built. 32 bits of a bucket's key name its layout, so pins need no file format and survive restarts and copies |
+| Run a pass over a range of buckets at a time | Not built. Each range would scan the table again, and all stages after the first would wait for the last range anyway. It would help only a table that exceeds 75% of the disks alone |
+| **Let layouts take turns** | Built. With 1.8 lakes of disk, two passes keep 96% of the estimated saving; with 1.2 lakes, three keep 93% |
+
+A stage that has no measurement assumes its input size, and otherwise runs one task in 32. Running a first wave without a reservation would not do: all workers
+walk through the stages of a pass in the same order, so each stage would write a fifth of its output before its first report.
+
+## Results
+
+| Real | Disk, in lakes | Makespan | Downloaded, in lakes | Waits | Repeated tasks |
+|---|---|---|---|---|---|
+| The ledger, with shared shuffles beside their buckets | 3.6 | 54.7 s | 2.25 | 25 | 0 |
+| Waves, and downloads cached at their first use | 3.6 | 55.5 s | 1.23 | 0 | 0 |
+| The same with passes | 1.8 | 55.9 s | 2.0 | 31 | 0 |
+
+The layouts were estimated at 1.35 lakes and had 1.0, so that last run would also have fitted in one pass.
+
+| Simulated: 50 queries, 6 workers, 0.5 to 1.25 lakes of disk, 8 seeds | Fullest disk | Slots busy |
+|---|---|---|
+| Passes, but every stage and task is launched | 0.83 to 1.43 | 0.89 to 0.97 |
+| Stages and tasks reserve | 0.72 to 1.02 | 0.80 to 0.96 |
+| Each worker also keeps its share of what only bucket owners can write | 0.78 to 0.98 | 0.78 to 0.97 |
+
+A disk above 1 stands for files that a real worker moves to the store. That remains when one query does not fit beside the layouts: 1 of 18 seeds, at 1.04.
+
+## What the simulation found
+
+- An idle layout counted as free space, but was evicted only when the disks were really full: one reached 1.34. Measured reservations now evict it too.
+- A full worker is idle, so it attracted stolen tasks, including those that write buckets: 1.07 with only 67% of the cluster reserved.
+- A copy of buckets between owners continued after its layout was evicted. A wave now reserves its layout.
+
+## Coordinator metadata
+
+Every stage was charged 60 bytes per output partition, which assumed one reader task per partition, and each query paid for its shared shuffles again:
+1,250 MiB for the queries on buckets at 40 TB, or four passes. The tasks on buckets were not charged at all. A stage now costs 16 bytes per partition and 44 per task,
+with two tasks per slot for a coalesced stage, and the stages of a pass share their lists of ranges.
+
+| Simulated, about 200 running queries | Charged | Scheduler's heap, measured once early in the night |
+|---|---|---|
+| 1 TB | 197 MiB | 126 MiB |
+| 40 TB | 664 MiB | 292 MiB |
+
+One pass at 40 TB therefore needs a coordinator of 2 GiB; the default of 1 GiB needs two. Charging only started stages would need a second banker's rule,
+which could deadlock against the disk's. Tasks that cover a range of buckets would help more.
