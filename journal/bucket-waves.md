@@ -53,7 +53,7 @@ the night at scale 8 on 8 workers of a busy machine, where CPU times differ by u
 
 | Rows per bucket, least rows per frame, most groups | Tasks | Stages on buckets | Scanned, GB | Shuffled, GB | Task CPU, s |
 |---|---|---|---|---|---|
-| 2 million, 8,192, 64 | 13,633 | 105 | 40.0 | 8.8 | 303 |
+| 2 million, 8,192, 64 | 13,633 | 106 | 40.0 | 8.8 | 303 |
 | 4 million, 8,192, 64 | 10,515 | 130 | 40.8 | 8.0 | 284 |
 | 4 million, 2,048, 20 | 10,636 | 163 | 36.9 | 7.7 | 274 |
 | **4 million, 2,048, 40 or 64** | 10,678 | 163 | 36.2 | 7.7 | 256 |

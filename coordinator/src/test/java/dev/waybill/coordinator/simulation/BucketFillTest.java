@@ -3,9 +3,12 @@ package dev.waybill.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.io.FileSplit;
+import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.simulation.SyntheticQuery.Volume;
+import dev.waybill.plan.bucket.MissingBucketException;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.worker.TaskOutcome;
 import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -120,6 +123,25 @@ class BucketFillTest {
     cluster.events.runFor(10_000);
 
     cluster.awaitSuccess(submitReader());
+    assertThat(countScannedFiles()).isZero();
+  }
+
+  @Test
+  void repeatsCopiesThatFailBriefly() {
+    fillBuckets();
+    addWorkers(WORKER_COUNT);
+    cluster.taskInterceptor =
+        task ->
+            task.getId().attempt() < 2 && !task.assignment().input().bucketPeers().isEmpty()
+                ? new TaskOutcome.Failed(
+                    new MissingBucketException(
+                        "simulated",
+                        List.copyOf(cluster.getWorker("worker-0").cachedBuckets.keySet())))
+                : null;
+
+    cluster.awaitSuccess(submitReader());
+
+    assertThat(cluster.getMetric(Metric.TASKS_FAILED)).isPositive();
     assertThat(countScannedFiles()).isZero();
   }
 

@@ -91,9 +91,10 @@ public final class EntryWriter implements AutoCloseable {
     writeBytes(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
   }
 
-  /** Publishes the copied file, unless it does not fit or the disk has failed. */
-  public void commitCopy() {
+  /** Publishes the copied file, or returns false if it does not fit or the disk has failed. */
+  public boolean commitCopy() {
     finishWrite();
+    return !hasFailed;
   }
 
   /** Discards the entry unless it was committed. */

@@ -89,8 +89,9 @@ class SharedShuffleFaultTest extends EventLakeFixture {
     runQueries(QUERIES);
     cluster.addWorker(2, 768L << 20);
 
-    countShuffledRows(runQueries(QUERIES));
     assertThat(countShuffledRows(runQueries(QUERIES))).isZero();
+    assertThat(countShuffledRows(runQueries(QUERIES))).isZero();
+    assertThat(cluster.getService().getMetrics()).containsEntry(Metric.BUCKETS_RECOMPUTED, 0L);
   }
 
   @Test

@@ -77,7 +77,7 @@ final class BucketOwnership {
     for (Owner owner : owners.values()) {
       WorkerState worker = placement.findHolder(owner.cacheId);
       owner.isAvailable = placement.isEligible(owner.cacheId);
-      owner.hasSpaceForReplica = placement.hasSpaceForReplica(owner.cacheId);
+      owner.hasSpaceForReplica = placement.hasSpaceForCopies(owner.cacheId);
       owner.capacity = worker == null ? 1 : placement.speeds.getCapacity(worker);
     }
     BucketStealing.assignBuckets(owners.values(), pass);

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class TaskOutcomeHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskOutcomeHandler.class);
 
-  private static final long MISS_RETRY_DELAY_MILLIS = 100;
+  private static final long MISS_RETRY_DELAY_MILLIS = 300;
 
   private final SchedulerContext context;
   private final WorkerRegistry workers;

@@ -56,8 +56,13 @@ public final class BucketFills {
   /** A cache that loses a group more often than this does not keep its entries. */
   private static final int MAX_LOSS_COUNT = 2;
 
-  /** From this many attempts on, the dispatcher no longer returns a task to its owner. */
+  /**
+   * A holder from which this many attempts of one task could not copy counts as lacking the entry.
+   */
   private static final int CONCLUSIVE_ATTEMPT_COUNT = 4;
+
+  /** The entries stay on their holders while copies fail, for example on full disks. */
+  private static final long COPY_RETRY_DELAY_MILLIS = 10_000;
 
   /** What happened to one file group of a layout while queries read it. */
   private static final class GroupHistory {
@@ -77,6 +82,7 @@ public final class BucketFills {
 
   private BucketDemands demands;
   private boolean isPlanningDue;
+  private long nextCopyMillis;
 
   BucketFills(
       SchedulerContext context,
@@ -122,7 +128,8 @@ public final class BucketFills {
 
   /**
    * Handles an attempt that could neither open nor copy the entries of {@code groupKeys}. Their
-   * holders then count as having lost those groups, unless another attempt may succeed.
+   * holders count as having lost those groups if the attempt ran on them, or if copies keep
+   * failing.
    *
    * @param retry runs the task again soon, on the owner of its bucket
    */
@@ -130,7 +137,9 @@ public final class BucketFills {
     isPlanningDue = true;
     StageExecution stage = attempt.stage();
     int taskIndex = attempt.getTaskIndex();
-    if (stage.plan.stage().output() instanceof StageOutput.Cache output) {
+    boolean hasFailedRepeatedly =
+        stage.tasks.getAttemptCount(taskIndex) >= CONCLUSIVE_ATTEMPT_COUNT;
+    if (stage.plan.stage().output() instanceof StageOutput.Cache output && hasFailedRepeatedly) {
       BucketRange range = output.ranges().get(taskIndex).range();
       removeHolders(
           output.layout(), selectGroups(output.layout(), output.groups(), groupKeys), range);
@@ -140,16 +149,12 @@ public final class BucketFills {
           .ifPresent(this::stopWave);
       return;
     }
-    boolean isConclusive =
-        attempt.worker().getCacheId()
-                == placement.getOwners(stage.layout.getTaskCount()).getCacheId(taskIndex)
-            || stage.tasks.getAttemptCount(taskIndex) >= CONCLUSIVE_ATTEMPT_COUNT;
-    for (BucketSource source :
-        isConclusive ? stage.plan.bucketSources() : List.<BucketSource>of()) {
+    for (BucketSource source : stage.plan.bucketSources()) {
       BucketLayout layout = source.layout();
       List<FileGroup> groups =
           selectGroups(layout, source.groups(), groupKeys).stream()
               .filter(group -> getHistory(layout, group).lastWaveMillis < attempt.launchMillis())
+              .filter(group -> hasFailedRepeatedly || isHolder(attempt, layout, group))
               .toList();
       if (removeHolders(layout, groups, new BucketRange(taskIndex, taskIndex + 1))
           > MAX_LOSS_COUNT) {
@@ -213,7 +218,9 @@ public final class BucketFills {
       var planner =
           new WavePlanner(context, stages, placement, demands, workers.getClusterShape(), waves);
       planner.startFills();
-      layouts.forEach(planner::startCopies);
+      if (context.getTickMillis() >= nextCopyMillis) {
+        layouts.forEach(planner::startCopies);
+      }
       sendChangedHolders();
     } else if (placement.hasEligibleWorker()) {
       var error =
@@ -260,9 +267,7 @@ public final class BucketFills {
       LOGGER.warn(
           "Cannot cache buckets of {}: {}", target.layout().tableUri(), failure.getMessage());
       if (wave.isCopy()) {
-        target
-            .ranges()
-            .forEach(placed -> removeHolders(target.layout(), target.groups(), placed.range()));
+        nextCopyMillis = context.getTickMillis() + COPY_RETRY_DELAY_MILLIS;
       } else {
         // The wave also reads files and columns that a query may not select.
         var error =
@@ -329,6 +334,12 @@ public final class BucketFills {
           _ -> true);
     }
     return maxLossCount;
+  }
+
+  private boolean isHolder(Attempt attempt, BucketLayout layout, FileGroup group) {
+    BucketHolders holders = getHolders(layout).get(group.id());
+    return holders != null
+        && holders.getCacheId(attempt.getTaskIndex()) == attempt.worker().getCacheId();
   }
 
   private Set<Long> findLiveHolders(BucketHolders holders, BucketRange range) {

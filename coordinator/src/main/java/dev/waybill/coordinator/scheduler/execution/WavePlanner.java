@@ -101,9 +101,12 @@ final class WavePlanner {
       if (bucketIndexes.isEmpty() || waves.size() >= MAX_WAVE_COUNT) {
         continue;
       }
-      bucketIndexes.and(owners.selectBuckets(placement::isEligible));
+
       BitSet drainingIndexes = holders.selectBuckets(placement::isDraining);
       boolean isDrain = bucketIndexes.intersects(drainingIndexes);
+      bucketIndexes.and(
+          owners.selectBuckets(
+              id -> placement.isEligible(id) && (isDrain || placement.hasSpaceForCopies(id))));
       bucketIndexes.and(
           isDrain
               ? drainingIndexes

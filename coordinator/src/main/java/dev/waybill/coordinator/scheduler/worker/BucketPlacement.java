@@ -31,10 +31,12 @@ public final class BucketPlacement {
   /** Exceeds the exclusion of a worker after a failed task. */
   private static final long EXCLUDED_OWNER_TIMEOUT_MILLIS = 5000;
 
-  /** The buckets of the fastest worker may fill this share of its cache. */
+  /** The buckets that a worker owns may fill this share of its cache. */
   private static final double MAX_FILLED_SHARE = 0.8;
 
-  /** Even on full disks, a few slow workers can give away their buckets. */
+  /**
+   * Even on full disks, a worker may exceed its disk's share by this, to relieve a few slow ones.
+   */
   private static final double MIN_SHARE_RATIO = 1.05;
 
   public final WorkerSpeeds speeds = new WorkerSpeeds();
@@ -49,8 +51,8 @@ public final class BucketPlacement {
   /** The caches whose disks have no room for the buckets of other workers. */
   private Set<Long> fullCacheIds = Set.of();
 
-  /** The largest ratio of a worker's buckets per slot to the mean. */
-  private double maxShareRatio = MIN_SHARE_RATIO;
+  /** The largest fraction of all buckets that fits in each cache. */
+  private final Map<Long, Double> maxSharesByCacheId = new HashMap<>();
 
   /** The caches of recently removed workers, with the time at which each counts as lost. */
   private final Map<Long, Long> lossDeadlinesMillis = new HashMap<>();
@@ -89,7 +91,7 @@ public final class BucketPlacement {
     return pool.findCacheOwner(cacheId) != null;
   }
 
-  public boolean hasSpaceForReplica(long cacheId) {
+  public boolean hasSpaceForCopies(long cacheId) {
     return !fullCacheIds.contains(cacheId);
   }
 
@@ -155,21 +157,7 @@ public final class BucketPlacement {
   public void updateOwners(Set<Integer> bucketCounts, long layoutBytes) {
     if (!bucketCounts.isEmpty()) {
       speeds.reviseSpeeds(context.getTickMillis());
-      fullCacheIds =
-          WorkerDisk.listDisks(workers.getWorkers()).stream()
-              .filter(disk ->
-                  (double) disk.status().getUnevictableBytes()
-                          > MAX_FILLED_SHARE * (double) disk.capacityBytes()
-                      || (double) disk.getPinnedBytes()
-                          > MAX_FILLED_SHARE * (double) disk.cacheCapacityBytes())
-              .map(disk -> disk.worker().getCacheId())
-              .collect(Collectors.toSet());
-      maxShareRatio =
-          Math.max(
-              MIN_SHARE_RATIO,
-              MAX_FILLED_SHARE
-                  * (double) workers.getClusterShape().cacheBytes()
-                  / (double) Math.max(1, layoutBytes));
+      readDisks(layoutBytes);
     }
     ownersByBucketCount.keySet().retainAll(bucketCounts);
     ownersByBucketCount.replaceAll((_, owners) -> assignOwners(owners));
@@ -198,26 +186,38 @@ public final class BucketPlacement {
     return newOwners.equals(owners) ? owners : newOwners;
   }
 
-  /** Returns the capacities, closer to their mean if the fastest worker's disk requires it. */
+  private void readDisks(long layoutBytes) {
+    List<WorkerDisk> disks = WorkerDisk.listDisks(workers.getWorkers());
+    fullCacheIds =
+        disks.stream()
+            .filter(disk ->
+                (double) disk.status().getUnevictableBytes()
+                        > MAX_FILLED_SHARE * (double) disk.capacityBytes()
+                    || (double) disk.getPinnedBytes()
+                        > MAX_FILLED_SHARE * (double) disk.cacheCapacityBytes())
+            .map(disk -> disk.worker().getCacheId())
+            .collect(Collectors.toSet());
+    double totalBytes =
+        disks.stream()
+            .filter(disk -> isEligible(disk.worker().getCacheId()))
+            .mapToDouble(WorkerDisk::cacheCapacityBytes)
+            .sum();
+    double sharePerByte =
+        Math.max(
+            MAX_FILLED_SHARE / (double) Math.max(1, layoutBytes),
+            MIN_SHARE_RATIO / Math.max(1, totalBytes));
+    maxSharesByCacheId.clear();
+    disks.forEach(disk ->
+        maxSharesByCacheId.put(
+            disk.worker().getCacheId(),
+            sharePerByte * (double) Math.max(1, disk.cacheCapacityBytes())));
+  }
+
   private Map<Long, Double> computeWeights() {
-    List<WorkerState> candidates = pool.listCachingWorkers();
-    double meanSpeed =
-        candidates.stream().mapToDouble(speeds::getCapacity).sum()
-            / candidates.stream().mapToInt(worker -> worker.entry.slotCount()).sum();
-    double maxSpeed =
-        candidates.stream()
-            .mapToDouble(worker -> speeds.getCapacity(worker) / worker.entry.slotCount())
-            .max()
-            .orElse(0);
-    double speedShare =
-        maxSpeed > maxShareRatio * meanSpeed ? (maxShareRatio - 1) / (maxSpeed / meanSpeed - 1) : 1;
-    Map<Long, Double> weights = new LinkedHashMap<>();
-    candidates.forEach(worker ->
-        weights.put(
-            worker.getCacheId(),
-            speedShare * speeds.getCapacity(worker)
-                + (1 - speedShare) * meanSpeed * worker.entry.slotCount()));
-    return weights;
+    Map<Long, Double> capacities = new LinkedHashMap<>();
+    pool.listCachingWorkers()
+        .forEach(worker -> capacities.put(worker.getCacheId(), speeds.getCapacity(worker)));
+    return BucketShares.limitShares(capacities, id -> maxSharesByCacheId.getOrDefault(id, 1.0));
   }
 
   private boolean keepsBuckets(long cacheId) {

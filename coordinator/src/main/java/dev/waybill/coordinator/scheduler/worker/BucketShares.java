@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Divides buckets among caches in proportion to their weights, in ranges of adjacent indexes. It
@@ -41,6 +42,29 @@ final class BucketShares {
    */
   static void assignBuckets(long[] ownerIds, Map<Long, Double> weights) {
     new BucketShares(ownerIds, weights).assignBuckets();
+  }
+
+  /** Returns fractions in proportion to {@code weights}, of which none exceeds its maximum. */
+  static Map<Long, Double> limitShares(
+      Map<Long, Double> weights, ToDoubleFunction<Long> maxShareFunction) {
+    Map<Long, Double> shares = new LinkedHashMap<>(weights);
+    double remainingShare = 1;
+    double remainingWeight = weights.values().stream().mapToDouble(Double::doubleValue).sum();
+    for (Map.Entry<Long, Double> entry :
+        weights.entrySet().stream()
+            .sorted(
+                Comparator.comparingDouble(
+                    entry -> maxShareFunction.applyAsDouble(entry.getKey()) / entry.getValue()))
+            .toList()) {
+      double share =
+          Math.min(
+              maxShareFunction.applyAsDouble(entry.getKey()),
+              remainingShare * entry.getValue() / remainingWeight);
+      shares.put(entry.getKey(), share);
+      remainingShare -= share;
+      remainingWeight -= entry.getValue();
+    }
+    return shares;
   }
 
   private void assignBuckets() {

@@ -61,6 +61,14 @@ class BucketSharesTest {
     assertThat(ownerIds).containsExactly(1, 1, 2, 2, 3, 3);
   }
 
+  @Test
+  void dividesWhatASmallDiskCannotTakeByWeight() {
+    Map<Long, Double> shares =
+        BucketShares.limitShares(Map.of(1L, 4.0, 2L, 1.0, 3L, 3.0), id -> id == 1 ? 0.25 : 1);
+
+    assertThat(shares).isEqualTo(Map.of(1L, 0.25, 2L, 0.1875, 3L, 0.5625));
+  }
+
   private static Map<Long, Double> createWeights(long firstId, long lastId) {
     Map<Long, Double> weights = new LinkedHashMap<>();
     LongStream.rangeClosed(firstId, lastId).forEach(id -> weights.put(id, 1.0));
