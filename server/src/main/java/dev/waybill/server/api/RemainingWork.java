@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -20,24 +21,25 @@ import org.jspecify.annotations.Nullable;
  * The options and their errors are in journal/remaining-time.md.
  */
 public final class RemainingWork {
-  /** Larger inputs cost less per value, because fixed costs and filters matter more. */
-  private static final double SIZE_EXPONENT = 0.7;
-
   /** The rate is that of this last part of the elapsed time. */
   private static final double RATE_WINDOW_FRACTION = 0.5;
 
-  /** Sums of a value and of the size that it belongs to. */
+  /** The weighted sums of a value and of the size that it belongs to. */
   private static final class Ratio {
-    double valueSum;
-    double sizeSum;
+    private double valueSum;
+    private double sizeSum;
 
     void addSample(double weight, double value, double size) {
       valueSum += weight * value;
       sizeSum += weight * size;
     }
 
+    boolean isKnown() {
+      return sizeSum > 0;
+    }
+
     double predictValue(double size) {
-      return sizeSum == 0 ? 0 : size * valueSum / sizeSum;
+      return isKnown() ? size * valueSum / sizeSum : 0;
     }
   }
 
@@ -49,41 +51,39 @@ public final class RemainingWork {
   }
 
   private final RunInfo run;
+  private final Map<String, Double> baselineSecondsByName = new HashMap<>();
   private final double elapsedSeconds;
   private final Map<StagePhase, StageCosts> costsByPhase = new EnumMap<>(StagePhase.class);
   private final StageCosts tableCosts = new StageCosts();
+  private final Ratio secondsPerStatement = new Ratio();
+  private final Ratio secondsPerValue = new Ratio();
+  private final Ratio secondsPerBaselineSecond = new Ratio();
   private double recentSeconds;
 
-  private RemainingWork(RunInfo run) {
+  private RemainingWork(RunInfo run, @Nullable RunSummary baseline) {
     this.run = run;
     elapsedSeconds = run.elapsedTime().toMillis() / 1e3;
-    for (StagePhase phase : StagePhase.values()) {
-      costsByPhase.put(phase, new StageCosts());
+    if (baseline != null) {
+      baseline.statements().stream()
+          .filter(statement -> statement.hasComputedResult() && statement.slotSeconds() > 0)
+          .forEach(
+              statement -> baselineSecondsByName.put(statement.name(), statement.slotSeconds()));
     }
-    for (StatementInfo statement : run.statements()) {
-      if (statement.startTime() != null) {
-        long offsetMillis =
-            Duration.between(run.submissionTime(), statement.startTime()).toMillis();
-        statement.stages().forEach(stage -> addStage(stage, offsetMillis));
-      }
-    }
+    List<StatementInfo> started =
+        run.statements().stream().filter(statement -> statement.startTime() != null).toList();
+    started.forEach(statement -> statement.stages().forEach(stage -> addStage(statement, stage)));
+    started.forEach(this::addStatement);
   }
 
   /** Returns nothing until a task of {@code run}, which has all its statements, has finished. */
   public static Optional<Duration> estimateTime(RunInfo run, @Nullable RunSummary baseline) {
-    Map<String, Double> baselineSeconds = new HashMap<>();
-    if (baseline != null) {
-      baseline.statements().stream()
-          .filter(statement -> statement.hasComputedResult() && statement.slotSeconds() > 0)
-          .forEach(statement -> baselineSeconds.put(statement.name(), statement.slotSeconds()));
+    var work = new RemainingWork(run, baseline);
+    if (work.costsByPhase.isEmpty() || work.recentSeconds == 0) {
+      return Optional.empty();
     }
-    var work = new RemainingWork(run);
-    double slotsInUse = work.recentSeconds / (RATE_WINDOW_FRACTION * work.elapsedSeconds);
-    double seconds = work.sumRemainingSeconds(baselineSeconds) / slotsInUse;
-    return Double.isFinite(seconds)
-            && work.costsByPhase.values().stream().anyMatch(costs -> costs.seconds.valueSum > 0)
-        ? Optional.of(Duration.ofMillis(Math.round(seconds * 1e3)))
-        : Optional.empty();
+    double slotCount = work.recentSeconds / (RATE_WINDOW_FRACTION * work.elapsedSeconds);
+    double slotSeconds = run.statements().stream().mapToDouble(work::estimateStatement).sum();
+    return Optional.of(Duration.ofMillis(Math.round(1e3 * slotSeconds / slotCount)));
   }
 
   /** Returns the slot time of the stages that serve only {@code statement}. */
@@ -91,83 +91,85 @@ public final class RemainingWork {
     return listOwnStages(statement).stream().mapToDouble(RemainingWork::getSeconds).sum();
   }
 
-  private void addStage(StageInfo stage, long offsetMillis) {
-    double lengthSeconds = Math.max(1, stage.elapsedMillis()) / 1e3;
-    double endSeconds = (offsetMillis + stage.startOffsetMillis()) / 1e3 + lengthSeconds;
+  private void addStage(StatementInfo statement, StageInfo stage) {
+    double endSeconds = getEndSeconds(statement, stage);
     double windowStart = (1 - RATE_WINDOW_FRACTION) * elapsedSeconds;
     recentSeconds +=
-        getSeconds(stage) * Math.clamp((endSeconds - windowStart) / lengthSeconds, 0, 1);
-    if (stage.completedTaskCount() == 0) {
+        getSeconds(stage)
+            * Math.clamp((endSeconds - windowStart) * 1e3 / Math.max(1, stage.elapsedMillis()), 0, 1);
+    if (stage.completedTaskCount() == 0 || stage.phase() == null) {
       return;
     }
-    // Early stages ran with cold code and caches.
-    double weight = Math.pow(Math.min(1, endSeconds / elapsedSeconds), 2);
     boolean readsTable = stage.plannedValueCount() > 0;
     double size =
         readsTable
-            ? computeSize(stage.plannedValueCount())
-                * stage.completedTaskCount()
-                / stage.taskCount()
-            : stage.shuffleReadBytes();
+            ? (double) stage.plannedValueCount() * stage.completedTaskCount() / stage.taskCount()
+            : (double) stage.shuffleReadBytes();
+    StageCosts phaseCosts = costsByPhase.computeIfAbsent(stage.phase(), _ -> new StageCosts());
     for (StageCosts costs :
         readsTable && stage.phase() != StagePhase.FILL
-            ? List.of(getCosts(stage), tableCosts)
-            : List.of(getCosts(stage))) {
-      costs.seconds.addSample(weight, getSeconds(stage), size);
-      costs.outputBytes.addSample(weight, (double) stage.outputBytes(), size);
+            ? List.of(phaseCosts, tableCosts)
+            : List.of(phaseCosts)) {
+      costs.seconds.addSample(computeWeight(endSeconds), getSeconds(stage), size);
+      costs.outputBytes.addSample(computeWeight(endSeconds), (double) stage.outputBytes(), size);
     }
   }
 
-  private double sumRemainingSeconds(Map<String, Double> baselineSeconds) {
-    var perStatement = new Ratio();
-    var perSize = new Ratio();
-    var perBaselineSecond = new Ratio();
-    Map<String, Double> remainingByName = new HashMap<>();
-    for (StatementInfo statement : run.statements()) {
-      double doneSeconds = sumOwnSeconds(statement);
-      double remainingSeconds = statement.state().isTerminal() ? 0 : sumRemainingStages(statement);
-      double totalSeconds = doneSeconds + remainingSeconds;
-      if (totalSeconds > 0 && !statement.isReused()) {
-        remainingByName.put(statement.name(), remainingSeconds);
-        perStatement.addSample(1, totalSeconds, 1);
-        perSize.addSample(
-            1,
-            totalSeconds,
-            computeSize(
-                listOwnStages(statement).stream().mapToLong(StageInfo::plannedValueCount).sum()));
-        Optional.ofNullable(baselineSeconds.get(statement.name()))
-            .ifPresent(seconds ->
-                perBaselineSecond.addSample(doneSeconds / totalSeconds, totalSeconds, seconds));
-      }
+  /** An unfinished statement counts in proportion to its progress. */
+  private void addStatement(StatementInfo statement) {
+    double doneSeconds = sumOwnSeconds(statement);
+    if (doneSeconds == 0) {
+      return;
     }
-    double sum = 0;
-    for (StatementInfo statement : run.statements()) {
-      if (statement.state().isTerminal()) {
-        continue;
-      }
-      Double previousSeconds = baselineSeconds.get(statement.name());
-      double doneSeconds = sumOwnSeconds(statement);
-      double remainingSeconds =
-          remainingByName.getOrDefault(
-              statement.name(),
-              statement.plannedValueCount() > 0
-                  ? perSize.predictValue(computeSize(statement.plannedValueCount()))
-                  : perStatement.predictValue(1));
-      if (previousSeconds != null && perBaselineSecond.sizeSum > 0) {
-        // The baseline counts less as the statement's own progress grows.
-        double progress = doneSeconds == 0 ? 0 : doneSeconds / (doneSeconds + remainingSeconds);
-        remainingSeconds =
-            progress * remainingSeconds
-                + (1 - progress)
-                    * Math.max(0, perBaselineSecond.predictValue(previousSeconds) - doneSeconds);
-      }
-      sum += remainingSeconds;
+    List<StageInfo> stages = listOwnStages(statement);
+    double totalSeconds = doneSeconds + sumRemainingStages(statement);
+    double meanEndSeconds =
+        stages.stream()
+                .mapToDouble(stage -> getSeconds(stage) * getEndSeconds(statement, stage))
+                .sum()
+            / doneSeconds;
+    double weight = computeWeight(meanEndSeconds) * doneSeconds / totalSeconds;
+    secondsPerStatement.addSample(weight, totalSeconds, 1);
+    secondsPerValue.addSample(
+        weight, totalSeconds, stages.stream().mapToDouble(stage -> (double) stage.plannedValueCount()).sum());
+    Double baselineSeconds = baselineSecondsByName.get(statement.name());
+    if (baselineSeconds != null) {
+      secondsPerBaselineSecond.addSample(weight, totalSeconds, baselineSeconds);
     }
-    return sum;
+  }
+
+  /** Returns the remaining slot time of {@code statement}. */
+  private double estimateStatement(StatementInfo statement) {
+    if (statement.state().isTerminal()) {
+      return 0;
+    }
+    double seconds;
+    if (!statement.stages().isEmpty()) {
+      seconds = sumRemainingStages(statement);
+    } else if (statement.plannedValueCount() > 0 && secondsPerValue.isKnown()) {
+      seconds = secondsPerValue.predictValue((double) statement.plannedValueCount());
+    } else {
+      seconds = secondsPerStatement.predictValue(1);
+    }
+    Double baselineSeconds = baselineSecondsByName.get(statement.name());
+    if (baselineSeconds == null) {
+      return seconds;
+    }
+    // The baseline counts less as the statement's own progress grows.
+    double doneSeconds = sumOwnSeconds(statement);
+    double progress = doneSeconds == 0 ? 0 : doneSeconds / (doneSeconds + seconds);
+    double expectedSeconds =
+        secondsPerBaselineSecond.isKnown()
+            ? secondsPerBaselineSecond.predictValue(baselineSeconds)
+            : baselineSeconds;
+    return progress * seconds + (1 - progress) * Math.max(0, expectedSeconds - doneSeconds);
   }
 
   /** The stages of a statement follow their inputs. */
   private double sumRemainingStages(StatementInfo statement) {
+    if (statement.state().isTerminal()) {
+      return 0;
+    }
     Map<Integer, Double> outputBytesByStageId = new HashMap<>();
     double sum = 0;
     for (StageInfo stage : listOwnStages(statement)) {
@@ -180,10 +182,10 @@ public final class RemainingWork {
       }
       boolean readsTable = stage.plannedValueCount() > 0;
       StageCosts costs =
-          readsTable && getCosts(stage).seconds.sizeSum == 0 ? tableCosts : getCosts(stage);
+          costsByPhase.getOrDefault(stage.phase(), readsTable ? tableCosts : new StageCosts());
       double size =
           readsTable
-              ? computeSize(stage.plannedValueCount())
+              ? (double) stage.plannedValueCount()
               : stage.inputStageIds().stream()
                   .mapToDouble(stageId -> outputBytesByStageId.getOrDefault(stageId, 0.0))
                   .sum();
@@ -194,12 +196,15 @@ public final class RemainingWork {
     return sum;
   }
 
-  private StageCosts getCosts(StageInfo stage) {
-    StagePhase phase =
-        stage.phase() == StagePhase.FILL || (stage.plannedValueCount() > 0 && stage.phase() != null)
-            ? stage.phase()
-            : StagePhase.SHUFFLE;
-    return costsByPhase.computeIfAbsent(phase, _ -> new StageCosts());
+  /** Early work counts less, because it ran with cold code and caches. */
+  private double computeWeight(double endSeconds) {
+    return Math.pow(Math.clamp(endSeconds / elapsedSeconds, 0, 1), 2);
+  }
+
+  private double getEndSeconds(StatementInfo statement, StageInfo stage) {
+    Duration offset =
+        Duration.between(run.submissionTime(), Objects.requireNonNull(statement.startTime()));
+    return (offset.toMillis() + stage.startOffsetMillis() + stage.elapsedMillis()) / 1e3;
   }
 
   private static List<StageInfo> listOwnStages(StatementInfo statement) {
@@ -208,9 +213,5 @@ public final class RemainingWork {
 
   private static double getSeconds(StageInfo stage) {
     return ProfileNumbers.sumSeconds(stage.slotSeconds());
-  }
-
-  private static double computeSize(long valueCount) {
-    return Math.pow((double) valueCount, SIZE_EXPONENT);
   }
 }

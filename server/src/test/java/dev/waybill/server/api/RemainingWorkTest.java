@@ -1,0 +1,120 @@
+package dev.waybill.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.waybill.coordinator.query.RunInfo;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The model runs one statement at a time on 10 slots: a scan, and a shuffle stage as long. */
+class RemainingWorkTest {
+  private static final int SLOT_COUNT = 10;
+  private static final int TASK_COUNT = 1000;
+
+  /** Each stage of the statement takes {@code stageSeconds}. */
+  private record Statement(double stageSeconds, long valueCount) {}
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void pricesStatementsByTheirPlannedInput(long seed) {
+    List<Statement> night =
+        drawSeconds(seed).stream()
+            .map(seconds -> new Statement(seconds, (long) (seconds * 1e6)))
+            .toList();
+
+    assertEstimates(night, null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void scalesTheBaselineWhereInputsDoNotPredictCosts(long seed) {
+    List<Double> stageSeconds = drawSeconds(seed);
+    List<Statement> previous =
+        stageSeconds.stream().map(seconds -> new Statement(seconds, 1000)).toList();
+    List<Statement> night =
+        stageSeconds.stream().map(seconds -> new Statement(3 * seconds, 1000)).toList();
+
+    assertEstimates(night, RunSummary.of(describeRun(previous, sumSeconds(previous) + 1)));
+  }
+
+  @Test
+  void hasNoEstimateBeforeTheFirstTaskEnds() {
+    assertThat(RemainingWork.estimateTime(describeRun(List.of(new Statement(1e4, 1)), 1), null))
+        .isEmpty();
+  }
+
+  private static void assertEstimates(List<Statement> night, RunSummary baseline) {
+    double makespanSeconds = sumSeconds(night);
+    for (double fraction : new double[] {0.3, 0.5, 0.7}) {
+      RunInfo run = describeRun(night, fraction * makespanSeconds);
+      assertThat(RemainingWork.estimateTime(run, baseline).orElseThrow().toMillis() / 1e3)
+          .isCloseTo((1 - fraction) * makespanSeconds, withinPercentage(10));
+    }
+  }
+
+  /** Later statements are larger, so that counting statements would not do. */
+  private static List<Double> drawSeconds(long seed) {
+    return new Random(seed).doubles(100, 0, 4).map(Math::exp).sorted().boxed().toList();
+  }
+
+  private static double sumSeconds(List<Statement> night) {
+    return night.stream().mapToDouble(statement -> 2 * statement.stageSeconds()).sum();
+  }
+
+  private static RunInfo describeRun(List<Statement> night, double elapsedSeconds) {
+    List<Map<String, Object>> statements = new ArrayList<>();
+    double startSeconds = 0;
+    for (Statement statement : night) {
+      double runningSeconds = elapsedSeconds - startSeconds;
+      Map<String, Object> json = new HashMap<>();
+      json.put("name", "q" + statements.size());
+      json.put("planned_value_count", statement.valueCount());
+      json.put("state", runningSeconds >= 2 * statement.stageSeconds() ? "SUCCEEDED" : "QUEUED");
+      json.put("stages", List.of());
+      if (runningSeconds > 0) {
+        json.put("start_time", Instant.ofEpochMilli(Math.round(startSeconds * 1e3)));
+        json.put(
+            "stages",
+            List.of(
+                describeStage(statement, 0, runningSeconds),
+                describeStage(statement, 1, runningSeconds - statement.stageSeconds())));
+      }
+      statements.add(json);
+      startSeconds += 2 * statement.stageSeconds();
+    }
+    return ApiJson.GSON.fromJson(
+        ApiJson.GSON.toJson(
+            Map.of(
+                "submission_time", Instant.EPOCH,
+                "elapsed_time", elapsedSeconds,
+                "statements", statements)),
+        RunInfo.class);
+  }
+
+  private static Map<String, Object> describeStage(
+      Statement statement, int stageId, double runningSeconds) {
+    double seconds = Math.clamp(runningSeconds, 0, statement.stageSeconds());
+    double progress = seconds / statement.stageSeconds();
+    long byteCount = Math.round(progress * statement.stageSeconds() * 1e6);
+    Map<String, Object> json = new HashMap<>();
+    json.put("stage_id", stageId);
+    json.put("input_stage_ids", stageId == 0 ? List.of() : List.of(0));
+    json.put("phase", stageId == 0 ? "SCAN" : "SHUFFLE");
+    json.put("planned_value_count", stageId == 0 ? statement.valueCount() : 0);
+    json.put(stageId == 0 ? "output_bytes" : "shuffle_read_bytes", byteCount);
+    json.put("task_count", TASK_COUNT);
+    json.put("completed_task_count", (int) (progress * TASK_COUNT));
+    json.put("start_offset_millis", Math.round(stageId * statement.stageSeconds() * 1e3));
+    json.put("elapsed_millis", Math.round(seconds * 1e3));
+    json.put("slot_seconds", Map.of("cpu", SLOT_COUNT * seconds));
+    return json;
+  }
+}
