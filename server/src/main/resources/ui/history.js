@@ -42,8 +42,9 @@ export const loadHistoryPage = async (before, isRefresh) => {
     return previous.render;
   }
   const cursor = previous?.before ?? before;
-  const page = await fetchJson(`query-history?${new URLSearchParams({ search: filter, ...(cursor && { before: cursor }) })}`);
-  const result = { queries: [...(previous?.queries ?? []), ...page.queries], before: page.next_before?.toString() ?? null };
+  const parameters = new URLSearchParams({ search: filter, ...(cursor && { before: cursor }) });
+  const { queries, next_before } = await fetchJson(`query-history?${parameters}`);
+  const result = { queries: [...(previous?.queries ?? []), ...queries], before: next_before?.toString() ?? null };
   latestSearch = { key, ...result, render: () => renderHistory(result, filter) };
   return latestSearch.render;
 };

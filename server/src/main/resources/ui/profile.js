@@ -154,7 +154,7 @@ const createHeatMap = (profile) => {
   const sorted = profile.workers.toSorted(
     (left, right) => Number(isNotable(right)) - Number(isNotable(left)) || right.slowdown - left.slowdown,
   );
-  const labeled = sorted.slice(0, MAX_LABELED_COUNT).filter((worker) => sorted.length <= MAX_LABELED_COUNT || isNotable(worker));
+  const labeled = sorted.length <= MAX_LABELED_COUNT ? sorted : sorted.slice(0, MAX_LABELED_COUNT).filter(isNotable);
   const others = profile.workers.filter((worker) => !labeled.includes(worker));
   const rowHeight = Math.min(MAX_ROW_HEIGHT / 2, MAX_HEAT_MAP_HEIGHT / others.length);
   const labeledHeight = labeled.length * MAX_ROW_HEIGHT;

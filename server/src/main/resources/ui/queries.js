@@ -100,7 +100,11 @@ const renderQuery = (query, baseline) => [
     ...(baseline
       ? [
           ". Baseline: ",
-          createHtml("a", { href: `#queries/${baseline.query_id}` }, `its query in ${baseline.run_id ?? "the previous run"}`),
+          createHtml(
+            "a",
+            { href: `#queries/${baseline.query_id}` },
+            `its query in ${baseline.run_id ?? "the previous run"}`,
+          ),
         ]
       : []),
   ),

@@ -49,10 +49,10 @@ export const createRunProgress = ({ elapsed_time, remaining_time }, finishedCoun
     ? createProgressBar(finishedCount, statementCount)
     : createProgressBar(elapsed_time, elapsed_time + remaining_time);
 
-/** @type {(run: Run) => Element | string} */
-const createRemainingCard = ({ state, submission_time, elapsed_time, remaining_time }) => {
+/** @type {(run: Run) => Element} */
+const createRemainingCard = ({ submission_time, elapsed_time, remaining_time }) => {
   if (remaining_time === null) {
-    return isTerminal(state) ? "" : createCard("Remaining", "unknown", "");
+    return createCard("Remaining", "unknown", "");
   }
   const endTime = new Date(Date.parse(submission_time) + 1000 * (elapsed_time + remaining_time));
   return createCard("Remaining", formatEstimate(remaining_time), `until ${endTime.toLocaleTimeString()}`);
@@ -80,7 +80,6 @@ const createTotals = (run, comparison) => {
       `${formatCount(finishedCount)} / ${formatCount(statements.length)}`,
       createRunProgress(run, finishedCount, statements.length),
     ),
-    createRemainingCard(run),
     createCard("Running", countStates("RUNNING", "PLANNING"), `${countStates("QUEUED")} queued`),
     createCard(
       "Failed",
@@ -96,11 +95,13 @@ const createTotals = (run, comparison) => {
       formatBytes(sumCounter("cached_bytes")),
       `and ${formatBytes(sumCounter("shared_bytes"))} by shared stages`,
     ),
-    createCard(
-      "Reused stages",
-      formatCount(sumCounter("reused_stage_count")),
-      `${formatCount(statements.filter(({ is_reused }) => is_reused).length)} reused results`,
-    ),
+    isTerminal(run.state)
+      ? createCard(
+          "Reused stages",
+          formatCount(sumCounter("reused_stage_count")),
+          `${formatCount(statements.filter(({ is_reused }) => is_reused).length)} reused results`,
+        )
+      : createRemainingCard(run),
   );
 };
 

@@ -46,9 +46,21 @@ const describeOperator = ({ name, row_count, nanos }) =>
 /** @type {(skew: number) => string} */
 const formatSkew = (skew) => `${skew.toFixed(1)}×`;
 
+/** @type {(seconds: Record<string, number>) => number} Omits the waits that other work causes. */
+const sumOwnSeconds = (seconds) =>
+  ["cpu", "cpu_wait", "disk", "store"].reduce((sum, state) => sum + (seconds[state] ?? 0), 0);
+
 /** @type {(stage: Stage) => number} The part of the elapsed time that the stage would need without other work. */
 const computeWorkingSeconds = ({ slot_seconds, tasks, max_task_nanos, elapsed_millis }) =>
-  Math.min(elapsed_millis / 1e3, Math.max(max_task_nanos / 1e9, sumValues(slot_seconds) / (tasks?.slot_count || Infinity)));
+  Math.min(
+    elapsed_millis / 1e3,
+    tasks
+      ? Math.max(
+          sumOwnSeconds(slot_seconds) / (tasks.slot_count || Infinity),
+          ...tasks.tasks.map((task) => sumOwnSeconds(task.thread_seconds)),
+        )
+      : max_task_nanos / 1e9,
+  );
 
 /** @type {(stages: Stage[]) => Stage | undefined} The stage with the longest working time, if there are several. */
 const findBottleneck = (stages) =>
@@ -127,7 +139,12 @@ const createStageBox = (stage, { x, y }, marks) => {
     createSvg(
       "title",
       {},
-      [...stage.tables, ...stage.operators.map(describeOperator).reverse(), ...describeLongestTask(stage)].join("\n"),
+      [
+        ...stage.tables,
+        ...stage.operators.map(describeOperator).reverse(),
+        `Output partitions: ${stage.output_partition_count}`,
+        ...describeLongestTask(stage),
+      ].join("\n"),
     ),
     createSvg("rect", { class: "box", width: BOX.width, height: BOX.height, rx: 4 }),
     createSvg("rect", { class: "bar", y: BOX.height - 5, width: BOX.width * fraction, height: 5 }),
@@ -162,7 +179,10 @@ export const createStageGraph = (stages) => {
 /** @type {(stages: Stage[]) => Element} */
 export const createStageTable = (stages) => {
   const bottleneck = findBottleneck(stages);
-  /** @type {(title: string, counter: "failed_attempt_count" | "recomputed_task_count" | "spilled_bytes", format: typeof formatCount) => {}} */
+  /**
+   * @type {(title: string, counter: "failed_attempt_count" | "recomputed_task_count" | "spilled_bytes",
+   *   format: typeof formatCount) => {}}
+   */
   const createOptionalColumn = (title, counter, format) =>
     stages.some((stage) => stage[counter] > 0) ? { [title]: createNumberColumn((stage) => stage[counter], format) } : {};
   return createSortableTable(stages, (stage) => stage.stage_id, {
@@ -185,7 +205,6 @@ export const createStageTable = (stages) => {
     Scanned: createNumberColumn((stage) => stage.scanned_bytes, formatBytes),
     Cached: createNumberColumn((stage) => stage.cached_bytes, formatBytes),
     Output: createNumberColumn((stage) => stage.output_bytes, formatBytes),
-    Partitions: createNumberColumn((stage) => stage.output_partition_count, formatCount),
     ...createOptionalColumn("Spilled", "spilled_bytes", formatBytes),
     CPU: createNumberColumn((stage) => stage.cpu_nanos / 1e9, formatSeconds),
     "Slot time": {

@@ -362,7 +362,9 @@ class WebUiTest extends BrowserFixture {
             const stages = [
               createStage(0, [], {is_reused: true, tables: ["events"]}),
               createStage(1, [0], {elapsed_millis: 6000, task_nanos: 8e9, max_task_nanos: 6e9, skew: 9}),
-              createStage(2, [0, 1], {failed_attempt_count: 1, recomputed_task_count: 2, elapsed_millis: 15000})];
+              createStage(2, [0, 1], {failed_attempt_count: 1, recomputed_task_count: 2, elapsed_millis: 15000,
+                  slot_seconds: {cpu: 0.3, network: 14.7}, tasks: {slot_count: 1, median_seconds: 1, tasks: [
+                    {worker_id: 1, elapsed_seconds: 15, thread_seconds: {cpu: 0.3, network: 14.7}}]}})];
             return import(location.origin + "/stages.js").then(({createStageGraph}) =>
               [...createStageGraph(stages).querySelectorAll("g")].map(box =>
                 [...box.querySelectorAll("text")].map(text => text.textContent).join("; ")));
