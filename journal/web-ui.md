@@ -39,3 +39,17 @@ keyed nodes in place and never moves the node that has the focus or the selectio
 A token in a header is enough against CSRF, but a page load cannot send one, so all UI files would be public. A cookie
 alone is also sent to other ports of the host. The cookie therefore permits only the UI's files, and API requests need
 both. Sessions are not in the log, so a failover requires a new sign-in.
+
+## Hundreds of workers
+
+A heat map of 400 workers and 64 intervals has 25,600 cells. As elements, the page would compare all of them at each refresh. It
+draws one path per shade instead, and one transparent row per worker for the tooltip. A slow worker in a row of under one pixel
+cannot be found, so slow and lost workers come first, in labeled rows.
+
+## Tests without timers
+
+The browser tests waited for real refresh timers, and one moved the lease with SIGSTOP, so a loaded machine changed what they saw.
+The test browser now replaces `setTimeout`, and a test fires the timers while it waits. A page cannot change between two steps,
+a refused page provably schedules no refresh, and the notice of a slow coordinator appears only when a test asks for it. The former leader
+is a coordinator in the test's JVM that has released its lease. `WebUiUsersTest` then passed 20 of 20 times on a loaded machine,
+in about 10 s.

@@ -43,9 +43,13 @@ final class CauseAnalyzer {
 
   private final Map<SlotState, Double> remainingSeconds;
   private final List<Cause> causes = new ArrayList<>();
-  private double discardedSeconds;
+  /** The part of the time with a slowest request in which a slot had nothing else to do. */
+private final double networkShare;
 
-  private CauseAnalyzer(Map<SlotState, Double> slotSeconds, double discardedSeconds) {
+private double discardedSeconds;
+
+  private CauseAnalyzer(Map<SlotState, Double> slotSeconds, double discardedSeconds, double readerSeconds) {
+networkShare = readerSeconds == 0 ? 0 : Math.min(1, slotSeconds.getOrDefault(SlotState.NETWORK, 0.0) / readerSeconds);
     remainingSeconds = new EnumMap<>(slotSeconds);
     this.discardedSeconds = discardedSeconds;
   }
@@ -57,7 +61,7 @@ final class CauseAnalyzer {
       double otherRunSeconds,
       List<RunMeasurements.Worker> workers,
       List<RunProfile.Stage> stages) {
-    var analyzer = new CauseAnalyzer(slotSeconds, discardedSeconds);
+    var analyzer = new CauseAnalyzer(slotSeconds, discardedSeconds, sumReaderSeconds(workers));
     var speeds = new WorkerSpeeds(workers);
     analyzer.addLostWorkers(workers, speeds);
     analyzer.addSlowWorkers(workers, speeds);
@@ -124,7 +128,7 @@ final class CauseAnalyzer {
   private double takeSlowWorkerCost(RunMeasurements.Worker worker, WorkerSpeeds speeds) {
     return takeSeconds(speeds.computeExcessSeconds(worker), CPU_WAIT, DISPATCH, MISSING_WORKER, CPU)
         + takeSeconds(worker.getAwaitedSeconds(), AWAITING_STATES)
-        + takeSeconds(worker.getReaderSeconds(), SlotState.NETWORK)
+        + takeSeconds(networkShare * worker.getReaderSeconds(), SlotState.NETWORK)
         + takeSeconds(worker.getUnavailableSeconds(), EXCLUDED_WORKER, MISSING_WORKER);
   }
 
@@ -268,8 +272,7 @@ final class CauseAnalyzer {
 
   /** Names the worker, if any, that readers waited for longer than for all others together. */
   private static String describeSlowestSource(List<RunMeasurements.Worker> workers) {
-    double totalSeconds =
-        workers.stream().mapToDouble(RunMeasurements.Worker::getReaderSeconds).sum();
+    double totalSeconds = sumReaderSeconds(workers);
     return workers.stream()
         .filter(worker -> 2 * worker.getReaderSeconds() > totalSeconds)
         .findAny()
@@ -278,7 +281,11 @@ final class CauseAnalyzer {
         .orElse("");
   }
 
-  private static String describeOthers(int workerCount) {
+  private static double sumReaderSeconds(List<RunMeasurements.Worker> workers) {
+return workers.stream().mapToDouble(RunMeasurements.Worker::getReaderSeconds).sum();
+}
+
+private static String describeOthers(int workerCount) {
     return workerCount == 1 ? "" : "; %d workers in all".formatted(workerCount);
   }
 }
