@@ -43,13 +43,18 @@ final class CauseAnalyzer {
 
   private final Map<SlotState, Double> remainingSeconds;
   private final List<Cause> causes = new ArrayList<>();
+
   /** The part of the time with a slowest request in which a slot had nothing else to do. */
-private final double networkShare;
+  private final double networkShare;
 
-private double discardedSeconds;
+  private double discardedSeconds;
 
-  private CauseAnalyzer(Map<SlotState, Double> slotSeconds, double discardedSeconds, double readerSeconds) {
-networkShare = readerSeconds == 0 ? 0 : Math.min(1, slotSeconds.getOrDefault(SlotState.NETWORK, 0.0) / readerSeconds);
+  private CauseAnalyzer(
+      Map<SlotState, Double> slotSeconds, double discardedSeconds, double readerSeconds) {
+    networkShare =
+        readerSeconds == 0
+            ? 0
+            : Math.min(1, slotSeconds.getOrDefault(SlotState.NETWORK, 0.0) / readerSeconds);
     remainingSeconds = new EnumMap<>(slotSeconds);
     this.discardedSeconds = discardedSeconds;
   }
@@ -282,10 +287,10 @@ networkShare = readerSeconds == 0 ? 0 : Math.min(1, slotSeconds.getOrDefault(Slo
   }
 
   private static double sumReaderSeconds(List<RunMeasurements.Worker> workers) {
-return workers.stream().mapToDouble(RunMeasurements.Worker::getReaderSeconds).sum();
-}
+    return workers.stream().mapToDouble(RunMeasurements.Worker::getReaderSeconds).sum();
+  }
 
-private static String describeOthers(int workerCount) {
+  private static String describeOthers(int workerCount) {
     return workerCount == 1 ? "" : "; %d workers in all".formatted(workerCount);
   }
 }

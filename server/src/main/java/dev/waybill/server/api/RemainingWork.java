@@ -96,7 +96,8 @@ public final class RemainingWork {
     double windowStart = (1 - RATE_WINDOW_FRACTION) * elapsedSeconds;
     recentSeconds +=
         getSeconds(stage)
-            * Math.clamp((endSeconds - windowStart) * 1e3 / Math.max(1, stage.elapsedMillis()), 0, 1);
+            * Math.clamp(
+                (endSeconds - windowStart) * 1e3 / Math.max(1, stage.elapsedMillis()), 0, 1);
     if (stage.completedTaskCount() == 0 || stage.phase() == null) {
       return;
     }
@@ -131,7 +132,9 @@ public final class RemainingWork {
     double weight = computeWeight(meanEndSeconds) * doneSeconds / totalSeconds;
     secondsPerStatement.addSample(weight, totalSeconds, 1);
     secondsPerValue.addSample(
-        weight, totalSeconds, stages.stream().mapToDouble(stage -> (double) stage.plannedValueCount()).sum());
+        weight,
+        totalSeconds,
+        stages.stream().mapToDouble(stage -> (double) stage.plannedValueCount()).sum());
     Double baselineSeconds = baselineSecondsByName.get(statement.name());
     if (baselineSeconds != null) {
       secondsPerBaselineSecond.addSample(weight, totalSeconds, baselineSeconds);

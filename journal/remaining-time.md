@@ -1,0 +1,51 @@
+# The remaining time of a run
+
+## Problem
+
+The progress showed 55% when 79% of the time had passed, and there was no estimated end. A night's statements differ in cost by
+a factor of 1,000, and the costly ones run together in a shared pass and end together.
+
+## Method
+
+Each night was polled about 30 times. An estimator was then replayed on those responses. The *error* is that of the
+remaining time, for the samples from 50% to 90% of the makespan. The *end error* is that of the predicted makespan, from 50% to the end.
+All nights have 300 queries and ran on a shared host whose load changed meanwhile.
+
+## Options
+
+Eight nights of 24 to 91 s (scales 3 to 8, four seeds, a first and a next night each) chose among these. The first row is from six earlier ones.
+
+| Estimator | Result |
+|---|---|
+| Extrapolate started stages; other stages cost the mean of their tables, and other statements the mean statement | Errors up to +288% on a first night: the queued statements were the cheap ones |
+| Price stages and queued statements by rows times columns of their plans | 47% of the samples within 25% (four of the nights) |
+| The same, by that size to the power 0.7 | 62% |
+| The same, and recent stages count more | 73% on those four, 70% on all eight |
+| Linear size; statements count by their progress and by the square of their time | 82%, mean error 16%. Chosen |
+| The same with exponents of 0.7 to 1 and powers of 2 or 4 | 76 to 85%. Not worth a fitted constant |
+
+Wrong guess: that the exponent described fixed costs. It mostly hid that early statements ran with cold code, which the weights handle.
+
+The rate is the slot time of the second half of the elapsed time, with each stage's time spread over its interval. That needs no
+history, so the first request to a new leader gets an estimate.
+
+The baseline is scaled by the ratio of the two nights so far. Its own first statements ran with cold code too, so on short nights it
+makes the estimate too low. Without it, the errors on three next nights were up to +51%; with it, −21 to +38%.
+
+## Nights that did not choose it
+
+Other seeds, one run each. The comparison extrapolates the count of finished statements.
+
+| Night | Makespan, first and next | Greatest end error | By count |
+|---|---|---|---|
+| Scale 8 on S3, 8 workers | 49 and 31 s | 13%, 10% | 40%, 140% |
+| Scale 4, 3 workers | 42 and 28 s | 8%, 14% | 25%, 18% |
+| Scale 4, one worker of 3 threads | 50 and 36 s | 5%, 4% | 18%, 25% |
+| Scale 3, concurrency 4 | 31 and 22 s | 7%, 8% | 130%, 93% |
+
+The error of the remaining time itself was within 25% in 70 of 93 samples (20 by count), and between −35% and +40% in the others.
+
+## Open
+
+- Buckets that are still to be filled are not counted.
+- A stage's last tasks are priced like its mean task and at the whole cluster's rate, so a run that ends in one long task is always "about to end".
