@@ -21,7 +21,7 @@ public final class SessionStatements {
   private static final Pattern USE =
       Pattern.compile("(?i)USE (?:SCHEMA |DATABASE )?(?:spark_catalog\\.)?([\\w.`\"]+)");
   private static final Pattern ASSIGNMENT =
-      Pattern.compile("(?is)SET ([\\w.:-]+)(?: ?= ?| TO )((['\"]?)(.*)\\3)");
+      Pattern.compile("(?is)SET `?([\\w.:-]+)`?(?: ?= ?| TO )((['\"]?)(.*)\\3)");
 
   /** The first parts of the names that are no variables. */
   private static final Set<String> SETTING_GROUPS =
@@ -50,6 +50,7 @@ public final class SessionStatements {
               + "|files\\.(maxpartitionbytes|maxrecordsperfile)|parquet\\.compression\\.codec)"
               + "|spark\\.sql\\.((sources|orc|avro)\\.compression\\.codec|csv\\.compression"
               + "|files\\.(opencostinbytes|(min|max)partitionnum)|(codegen|execution\\.arrow|inmemorycolumnarstorage|statistics)\\..+"
+              + "|iceberg\\.(distribution-mode|vectorization\\.enabled|compression-(codec|level)|advisory-partition-size)"
               + "|join\\.prefersortmergejoin|optimizer\\.(dynamicpartitionpruning|runtime).*"
               + "|parquet\\.(enablevectorizedreader|filterpushdown))"
               + "|spark\\.(app\\.name|default\\.parallelism|(speculation|yarn|network|task|scheduler)\\b.*)"

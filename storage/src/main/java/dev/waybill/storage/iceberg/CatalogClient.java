@@ -96,6 +96,7 @@ final class CatalogClient {
               .formatted(name));
     }
     properties.put(CatalogProperties.URI, parts.group(1));
+    RequestSigner.validateProperties(name, properties);
     for (String key : SECRET_KEYS) {
       if (properties.containsKey(key)) {
         throw new WaybillException(
@@ -230,8 +231,9 @@ final class CatalogClient {
 
   private synchronized RESTCatalog connectCatalog() {
     if (catalog == null) {
-      var client = new ObjectStoreRestCatalog();
-      client.initialize(name, createProperties());
+      Map<String, String> properties = createProperties();
+      var client = new ObjectStoreRestCatalog(RequestSigner.extractSigner(name, properties));
+      client.initialize(name, properties);
       catalog = client;
     }
     return catalog;
@@ -256,11 +258,18 @@ final class CatalogClient {
 
   /** Ignores the {@code io-impl} of a server, which names a class that Waybill does not have. */
   private static final class ObjectStoreRestCatalog extends RESTCatalog {
+
+    private final Optional<RequestSigner> signer;
+
+    ObjectStoreRestCatalog(Optional<RequestSigner> signer) {
+      this.signer = signer;
+    }
+
     @Override
     protected RESTSessionCatalog newSessionCatalog(
         Function<Map<String, String>, RESTClient> clientBuilder) {
       return new RESTSessionCatalog(
-          clientBuilder.andThen(CatalogHttpClient::wrapTransport),
+          clientBuilder.andThen(client -> CatalogHttpClient.wrapTransport(client, signer)),
           (_, _) -> new ObjectStoreFileIo());
     }
   }

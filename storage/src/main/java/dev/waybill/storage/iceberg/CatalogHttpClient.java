@@ -1,6 +1,7 @@
 package dev.waybill.storage.iceberg;
 
 import java.io.IOException;
+import java.util.Optional;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpResponse;
 import org.apache.hc.core5.http.ClassicHttpRequest;
@@ -32,16 +33,19 @@ final class CatalogHttpClient extends CloseableHttpClient {
 
   private final CloseableHttpClient delegate;
 
-  private CatalogHttpClient(CloseableHttpClient delegate) {
+  private final Optional<RequestSigner> signer;
+
+  private CatalogHttpClient(CloseableHttpClient delegate, Optional<RequestSigner> signer) {
+    this.signer = signer;
     this.delegate = delegate;
   }
 
   /** Returns {@code client}, which must be an {@link HTTPClient}, after wrapping its transport. */
-  static RESTClient wrapTransport(RESTClient client) {
+  static RESTClient wrapTransport(RESTClient client, Optional<RequestSigner> signer) {
     try {
       var field = HTTPClient.class.getDeclaredField("httpClient");
       field.setAccessible(true);
-      field.set(client, new CatalogHttpClient((CloseableHttpClient) field.get(client)));
+      field.set(client, new CatalogHttpClient((CloseableHttpClient) field.get(client), signer));
       return client;
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Iceberg's HTTPClient has no field httpClient", e);
@@ -52,14 +56,18 @@ final class CatalogHttpClient extends CloseableHttpClient {
   protected CloseableHttpResponse doExecute(
       HttpHost target, ClassicHttpRequest request, HttpContext context) throws IOException {
     // A token request has a form as its body, and may be repeated.
-    if (request.getEntity() != null
-        && request.getFirstHeader("Content-Type").getValue().contains("json")) {
-      HttpEntity body =
-          REQUEST_BODY.isBound()
-              ? new StringEntity(REQUEST_BODY.get(), ContentType.APPLICATION_JSON)
-              : request.getEntity();
+    boolean isChange =
+        request.getEntity() != null
+            && request.getFirstHeader("Content-Type").getValue().contains("json");
+    if (isChange && REQUEST_BODY.isBound()) {
+      request.setEntity(new StringEntity(REQUEST_BODY.get(), ContentType.APPLICATION_JSON));
+    }
+    if (signer.isPresent()) {
+      signer.get().signRequest(request);
+    }
+    if (isChange) {
       request.setEntity(
-          new HttpEntityWrapper(body) {
+          new HttpEntityWrapper(request.getEntity()) {
             @Override
             public boolean isRepeatable() {
               return false;

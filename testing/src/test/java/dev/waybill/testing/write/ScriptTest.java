@@ -84,7 +84,8 @@ class ScriptTest extends WriteFixture {
                 "a: "
                     + SPARK
                     + """
-                    SET spark.sql.shuffle.partitions=200; SET spark.sql.ansi.enabled=false; -- legacy
+                    SET spark.sql.shuffle.partitions=200; SET `spark.sql.iceberg.distribution-mode`=none;
+                    SET spark.sql.ansi.enabled=false; -- legacy
                     SET TIME ZONE 'Asia/Tokyo'; CREATE DATABASE IF NOT EXISTS db COMMENT 'x'; USE db;
                     CREATE OR REPLACE TEMPORARY VIEW v (n COMMENT 'first') AS SELECT 1;
                     CREATE GLOBAL TEMP VIEW g AS SELECT CAST('x' AS INT) AS i, CAST(CAST(0 AS TIMESTAMP) AS STRING) AS z;

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.sun.net.httpserver.Filter;
+import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -84,6 +86,7 @@ public final class TestRestCatalog implements AutoCloseable {
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .setPropertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE);
   private final HttpServer server;
+  private final HttpContext context;
 
   /** Starts a catalog with the namespace {@code db}. */
   public TestRestCatalog(Path warehouse) throws IOException {
@@ -91,13 +94,17 @@ public final class TestRestCatalog implements AutoCloseable {
     catalog.initialize("test", Map.of(CatalogProperties.WAREHOUSE_LOCATION, warehouse.toString()));
     catalog.createNamespace(Namespace.of("db"));
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/v1/", this::handleExchange);
+    context = server.createContext("/v1/", this::handleExchange);
     server.setExecutor(executor);
     server.start();
   }
 
   public String getUrl() {
     return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  void addFilter(Filter filter) {
+    context.getFilters().add(filter);
   }
 
   /** Passes one further commit to {@code interceptor}. */

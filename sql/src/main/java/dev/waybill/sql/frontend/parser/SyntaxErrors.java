@@ -90,7 +90,7 @@ final class SyntaxErrors {
           new Feature("SELECT INTO", "¦INTO\\b"),
           new Feature("LATERAL VIEW", "LATERAL ¦?VIEW"),
           new Feature("An interval with a range of units", "(YEAR|DAY|HOUR|MINUTE) ¦TO\\b"),
-          new Feature("Quoting a name with backticks instead of double quotes", "¦`"));
+          new Feature("Quoting a name with backticks instead of double quotes", "¦`(?= |$)"));
 
   private SyntaxErrors() {}
 
