@@ -7,6 +7,7 @@ import functools
 import io
 import os
 import pathlib
+import re
 import tempfile
 import time
 import unittest
@@ -200,6 +201,47 @@ class SessionTest(SessionTestCase):
         }
         for name, action in actions.items():
             self.assertRaisesRegex(UnsupportedOperationException, name, action)
+
+
+class CacheTest(SessionTestCase):
+    def test_reads_the_cache_until_the_session_writes_its_source(self):
+        other = open_session()
+        self.addCleanup(other.stop)
+        self.spark.range(3).write.saveAsTable("cache_source")
+        inner = self.spark.table("cache_source").select((F.col("id") * 2).alias("doubled"), "id").cache()
+        outer = inner.select("doubled").orderBy(F.desc("doubled")).cache()
+        self.assertEqual(outer.count(), 3)
+
+        other.range(3, 4).write.insertInto("cache_source")
+        outer.write.saveAsTable("cache_target")
+        inner.unpersist()
+        self.assertEqual([row.doubled for row in outer.collect()], [4, 2, 0])
+        self.assertNotIn("cache_source", capture_output(outer.explain))
+
+        self.spark.range(4, 5).write.insertInto("cache_source")
+        self.assertEqual([row.doubled for row in outer.collect()], [8, 6, 4, 2, 0])
+        self.assertEqual([row.doubled for row in outer.filter("id > 2").collect()], [8, 6])
+
+    def test_cache_follows_its_views_and_settings(self):
+        frame = self.spark.table("seconds").selectExpr("hour(timestamp_seconds(id))").cache()
+        for offset_hours, zone, expected in [(0, "UTC", 0), (1, "UTC", 1), (1, "+02:00", 3), (0, "UTC", 0)]:
+            self.spark.range(offset_hours * 3600, offset_hours * 3600 + 1).createOrReplaceTempView("seconds")
+            self.spark.conf.set("spark.sql.session.timeZone", zone)
+
+            self.assertEqual(collect_rows(frame), [(expected,)])
+
+    def test_user_without_grants_caches_and_uploads(self):
+        analyst = open_session("ANALYST_URL")
+        self.addCleanup(analyst.stop)
+        for row_count in [5_000, 150_000]:
+            expected = pandas.DataFrame({"id": range(row_count, 0, -1), "text": [str(index) for index in range(row_count)]})
+            frame = analyst.createDataFrame(expected).cache()
+
+            pandas.testing.assert_frame_equal(frame.localCheckpoint().toPandas(), expected)
+            plan = capture_output(frame.explain)
+            table = re.search(r"temp\$session\$[\w$]+", plan).group()
+            self.assertNotIn("upload", plan)
+            self.assertRaisesRegex(PySparkException, "PERMISSION_DENIED", self.spark.table(table).count)
 
 
 class WriterTest(SessionTestCase):

@@ -1,5 +1,6 @@
 package dev.waybill.connect;
 
+import dev.waybill.connect.session.CachedTables;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.connect.command.PlanAnalyzer;
@@ -205,6 +206,7 @@ final class ConnectService {
 
   ReleaseSessionResponse releaseSession(Caller caller, ReleaseSessionRequest request) {
     var _ = operations.cancelOperations(caller.principal(), request.getSessionId(), _ -> true);
+    new CachedTables(createRunner(caller, sessions.openSession(caller.principal(), request.getSessionId(), ""), "release")).dropAllTables();
     sessions.deleteSession(caller.principal(), request.getSessionId());
     return ReleaseSessionResponse.newBuilder().setSessionId(request.getSessionId()).build();
   }

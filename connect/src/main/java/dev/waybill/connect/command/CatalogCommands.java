@@ -1,5 +1,6 @@
 package dev.waybill.connect.command;
 
+import dev.waybill.connect.session.CachedTables;
 import com.google.common.base.CaseFormat;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.Type;
@@ -19,6 +20,7 @@ record CatalogCommands(StatementRunner runner) {
   LocalTable runCommand(Catalog command) {
     var reader = new CatalogReader(runner);
     var views = new TemporaryViews(runner);
+    var caches = new CachedTables(runner);
     return switch (command.getCatTypeCase()) {
       case CURRENT_CATALOG -> LocalTable.ofValue(Type.VARCHAR, CatalogReader.CATALOG_NAME);
       case CURRENT_DATABASE -> LocalTable.ofValue(Type.VARCHAR, reader.getCurrentDatabase());
@@ -84,6 +86,11 @@ record CatalogCommands(StatementRunner runner) {
                   + CaseFormat.UPPER_UNDERSCORE.to(
                       CaseFormat.LOWER_CAMEL, command.getCatTypeCase().name()));
     };
+  }
+
+  private static LocalTable runAction(Runnable action) {
+    action.run();
+    return NO_RESULT;
   }
 
   private static String qualifyName(String database, String table) {

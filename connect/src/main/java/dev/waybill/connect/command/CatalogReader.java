@@ -116,7 +116,7 @@ record CatalogReader(StatementRunner runner) {
   }
 
   LocalTable listColumns(String name) {
-    var translation = new Translation(runner);
+    var translation = Translation.forAnalysis(runner);
     Relation.Builder table = Relation.newBuilder();
     table.getReadBuilder().getNamedTableBuilder().setUnparsedIdentifier(name);
     List<DataType.StructField> columns =

@@ -1,5 +1,9 @@
 package dev.waybill.connect.command;
 
+import dev.waybill.connect.session.CacheRecord;
+import dev.waybill.connect.session.CachedTables;
+import java.util.List;
+import org.apache.spark.connect.proto.StorageLevel;
 import dev.waybill.connect.relation.Translation;
 import dev.waybill.connect.result.SchemaFormatter;
 import dev.waybill.connect.session.Messages;
@@ -19,6 +23,7 @@ public record PlanAnalyzer(StatementRunner runner) {
 
   public AnalyzePlanResponse.Builder analyzePlan(AnalyzePlanRequest request) {
     AnalyzePlanResponse.Builder response = AnalyzePlanResponse.newBuilder();
+    var caches = new CachedTables(runner);
     var _ =
         switch (request.getAnalyzeCase()) {
           case SCHEMA ->
@@ -41,7 +46,10 @@ public record PlanAnalyzer(StatementRunner runner) {
                       Messages.decompressPlan(request.getIsLocal().getPlan())
                           .getRoot()
                           .hasLocalRelation());
-          case IS_STREAMING -> response.getIsStreamingBuilder().setIsStreaming(false);
+          case IS_STREAMING -> {
+            var _ = describePlan(request.getIsStreaming().getPlan());
+            yield response.getIsStreamingBuilder().setIsStreaming(false);
+          }
           case SPARK_VERSION -> response.getSparkVersionBuilder().setVersion(SPARK_VERSION);
           case DDL_PARSE ->
               response
@@ -63,10 +71,19 @@ public record PlanAnalyzer(StatementRunner runner) {
               response
                   .getSemanticHashBuilder()
                   .setResult(formatCanonicalQuery(request.getSemanticHash().getPlan()).hashCode());
-          case PERSIST -> response.getPersistBuilder();
-          case UNPERSIST -> response.getUnpersistBuilder();
+          case PERSIST -> {
+            caches.persistPlan(request.getPersist().getRelation().getCommon().getPlanId(), request.getPersist().getStorageLevel());
+            yield response.getPersistBuilder();
+          }
+          case UNPERSIST -> {
+            caches.unpersistPlans(List.of(request.getUnpersist().getRelation().getCommon().getPlanId()));
+            yield response.getUnpersistBuilder();
+          }
           case GET_STORAGE_LEVEL ->
-              response.getGetStorageLevelBuilder().getStorageLevelBuilder().setReplication(1);
+              response.getGetStorageLevelBuilder().setStorageLevel(
+                  caches.findCache(request.getGetStorageLevel().getRelation().getCommon().getPlanId())
+                      .map(CacheRecord::getStorageLevel)
+                      .orElse(StorageLevel.newBuilder().setReplication(1).build()));
           case INPUT_FILES, ANALYZE_NOT_SET ->
               throw Refusals.createUnsupported("The analysis " + request.getAnalyzeCase());
         };
@@ -74,13 +91,13 @@ public record PlanAnalyzer(StatementRunner runner) {
   }
 
   private DataType describePlan(Plan plan) {
-    var translation = new Translation(runner);
+    var translation = Translation.forAnalysis(runner);
     return translation.describeFrame(
         translation.translateRelation(Messages.decompressPlan(plan).getRoot()));
   }
 
   private String formatQuery(Plan plan) {
-    return new Translation(runner)
+    return Translation.forAnalysis(runner)
         .translateRelation(Messages.decompressPlan(plan).getRoot())
         .formatQuery();
   }

@@ -1,5 +1,7 @@
 package dev.waybill.connect.command;
 
+import dev.waybill.connect.session.CachedTables;
+import java.util.function.Supplier;
 import dev.waybill.common.type.Type;
 import dev.waybill.connect.relation.Frame;
 import dev.waybill.connect.relation.Translation;
@@ -50,7 +52,7 @@ public record PlanExecutor(
             show.getInput(), show.getNumRows(), show.getTruncate(), TableFormatter::formatHtml);
       }
       default -> {
-        Frame frame = new Translation(runner).translateRelation(relation);
+        Frame frame = Translation.forAction(runner).translateRelation(relation);
         QueryInfo query = runner.runMainStatement(frame.formatQuery());
         responses.sendResult(query.queryId(), frame.createSchema(query.requireResult().fields()));
       }
@@ -60,7 +62,7 @@ public record PlanExecutor(
   private void sendText(
       Relation input, int rowCount, int maxLength, Function<TableFormatter, String> style) {
     int maxRowCount = Math.max(rowCount, 0);
-    var translation = new Translation(runner);
+    var translation = Translation.forAction(runner);
     Frame frame = translation.limitRows(translation.translateRelation(input), maxRowCount + 1L);
     List<List<Constant>> rows = runner.readRows(runner.runMainStatement(frame.formatQuery()));
     responses.sendTable(
@@ -91,6 +93,15 @@ public record PlanExecutor(
                 view.getReplace(),
                 /* isSql= */ false);
       }
+      case CHECKPOINT_COMMAND -> {
+        var translation = Translation.forAction(runner);
+        Relation relation = translation.getCaches().createCheckpoint(translation.translateRelation(command.getCheckpointCommand().getRelation()));
+        ExecutePlanResponse.Builder response = ExecutePlanResponse.newBuilder();
+        response.getCheckpointCommandResultBuilder().getRelationBuilder().setRelationId(runner.getSession().putObject(relation.toByteArray()));
+        responses.sendOnlyResponse(response);
+      }
+      // A temporary view can still read the checkpoint, so it stays until the session ends.
+      case REMOVE_CACHED_REMOTE_RELATION_COMMAND -> {}
       case WRITE_OPERATION -> runOnce(() -> writers.runWrite(command.getWriteOperation()));
       case WRITE_OPERATION_V2 -> runOnce(() -> writers.runWrite(command.getWriteOperationV2()));
       case MERGE_INTO_TABLE_COMMAND ->
@@ -103,10 +114,8 @@ public record PlanExecutor(
    * After a write has committed, its plan may no longer be valid, so a repetition does not
    * translate it.
    */
-  private void runOnce(Runnable write) {
-    if (runner.findMainStatement().isEmpty()) {
-      write.run();
-    }
+  private void runOnce(Supplier<QueryInfo> write) {
+    new CachedTables(runner).invalidateTargets(runner.findMainStatement().orElseGet(write));
   }
 
   private static String describeFeature(Command.CommandTypeCase kind) {

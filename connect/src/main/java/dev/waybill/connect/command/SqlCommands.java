@@ -1,5 +1,7 @@
 package dev.waybill.connect.command;
 
+import dev.waybill.connect.relation.ViewResolver;
+import dev.waybill.connect.session.CachedTables;
 import com.google.common.collect.Maps;
 import dev.waybill.connect.relation.StatementTranslator;
 import dev.waybill.connect.relation.Translation;
@@ -36,6 +38,7 @@ import org.apache.spark.connect.proto.ToDF;
 /** Runs {@code spark.sql}. A query is only validated; any other statement takes effect at once. */
 record SqlCommands(StatementRunner runner, BufferAllocator allocator) {
   private static final Pattern ASSIGNMENT = Pattern.compile("(?is)SET ([\\w.:-]+) ?= ?(.*?) ?;?");
+  private static final Pattern CACHE_STATEMENT = Pattern.compile("(?i)(CACHE|UNCACHE|REFRESH|CLEAR) (?:CACHE|(?:LAZY )?TABLE (?:IF EXISTS )?([\\w.`]+)) ?;?");
   private static final LocalTable NO_RESULT = new LocalTable(List.of(), List.of());
 
   /** Returns the relation of the DataFrame that the call returns. */
@@ -54,21 +57,24 @@ record SqlCommands(StatementRunner runner, BufferAllocator allocator) {
     Relation input = replaceSql(command, source);
     Optional<String> sessionStatement =
         ScriptScanner.findSessionStatement(source.getQuery(), SqlText.SPARK_SYNTAX);
-    if (sessionStatement.isPresent() && applySettings(sessionStatement.get())) {
+    if (sessionStatement.isPresent() && (applyCacheStatement(sessionStatement.get()) || applySettings(sessionStatement.get()))) {
       return NO_RESULT.toRelation(allocator);
     }
     StatementContext statement = SqlText.parseStatement(source.getQuery());
-    var translation = new Translation(runner);
     if (statement instanceof QueryStatementContext) {
-      var _ = translation.translateRelation(input);
+      var _ = Translation.forAnalysis(runner).translateRelation(input);
       return input;
     } else if (statement instanceof CreateContext create && create.TEMPORARY() != null) {
       createView(create, input, source);
+      if (written.getQuery().strip().regionMatches(true, 0, "CACHE", 0, "CACHE".length())) {
+        new TemporaryViews(runner).cacheView(create.name().getText());
+      }
       return NO_RESULT.toRelation(allocator);
     } else if (statement instanceof DropContext drop
         && new TemporaryViews(runner).dropView(drop.name().getText())) {
       return NO_RESULT.toRelation(allocator);
     }
+    var translation = Translation.forAction(runner);
     translation.addReferences(input.getWithRelations());
     QueryInfo query =
         runner
@@ -76,6 +82,7 @@ record SqlCommands(StatementRunner runner, BufferAllocator allocator) {
             .orElseGet(() ->
                 runner.runMainStatement(
                     new StatementTranslator(translation, source).translateStatement(statement)));
+    new CachedTables(runner).invalidateTargets(query);
     boolean returnsRows =
         statement.getStart().getText().matches("(?i)SHOW|DESC|DESCRIBE|EXPLAIN|CALL");
     return (returnsRows
@@ -85,6 +92,21 @@ record SqlCommands(StatementRunner runner, BufferAllocator allocator) {
                     runner.readRows(query), row -> row.stream().map(Constant::value).toList()))
             : NO_RESULT)
         .toRelation(allocator);
+  }
+
+  private boolean applyCacheStatement(String sql) {
+    Matcher statement = CACHE_STATEMENT.matcher(sql);
+    if (!statement.matches()) {
+      return false;
+    }
+    var views = new TemporaryViews(runner);
+    switch (Syntax.foldCase(statement.group(1))) {
+      case "cache" -> views.cacheView(statement.group(2));
+      case "uncache" -> views.uncacheView(statement.group(2));
+      case "refresh" -> new CachedTables(runner).invalidateSource(ViewResolver.getKey(SqlText.splitName(statement.group(2))));
+      default -> new CachedTables(runner).unpersistAllPlans();
+    }
+    return true;
   }
 
   /** Returns false if the cluster must run {@code sql}. */
@@ -116,11 +138,7 @@ record SqlCommands(StatementRunner runner, BufferAllocator allocator) {
     new TemporaryViews(runner)
         .createView(
             (create.GLOBAL() == null ? "" : TemporaryViews.GLOBAL_PREFIX) + create.name().getText(),
-            names.isEmpty()
-                ? relation
-                : Relation.newBuilder()
-                    .setToDf(ToDF.newBuilder().setInput(relation).addAllColumnNames(names))
-                    .build(),
+            (names.isEmpty() ? relation.toBuilder() : Relation.newBuilder().setToDf(ToDF.newBuilder().setInput(relation.toBuilder().clearCommon()).addAllColumnNames(names))).setCommon(input.getCommon()).build(),
             create.REPLACE() != null,
             /* isSql= */ true);
   }

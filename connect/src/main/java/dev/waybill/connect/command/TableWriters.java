@@ -1,5 +1,6 @@
 package dev.waybill.connect.command;
 
+import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.connect.relation.Frame;
 import dev.waybill.connect.relation.MergeTranslator;
@@ -32,7 +33,7 @@ record TableWriters(StatementRunner runner) {
           "(?i)compression|maxRecordsPerFile|overwriteSchema|fanout-enabled|distribution-mode|target-file-size-bytes|"
               + OVERWRITE_MODE);
 
-  void runWrite(WriteOperation write) {
+  QueryInfo runWrite(WriteOperation write) {
     String query = translateInput(write.getInput());
     String format = quoteFormatName(write.hasSource() ? write.getSource() : "parquet");
     String partitioning =
@@ -40,8 +41,7 @@ record TableWriters(StatementRunner runner) {
     Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     options.putAll(write.getOptionsMap());
     if (!write.hasTable()) {
-      runDirectoryWrite(write, format, options, partitioning + " " + query);
-      return;
+      return runDirectoryWrite(write, format, options, partitioning + " " + query);
     }
     checkOptions(options);
     String table = SqlText.quoteTableName(write.getTable().getTableName());
@@ -49,13 +49,12 @@ record TableWriters(StatementRunner runner) {
         == WriteOperation.SaveTable.TableSaveMethod.TABLE_SAVE_METHOD_INSERT_INTO) {
       checkNotView(write.getTable().getTableName());
       boolean overwrites = write.getMode() == WriteOperation.SaveMode.SAVE_MODE_OVERWRITE;
-      runStatement(
+      return runStatement(
           "INSERT %s %s %s".formatted(overwrites ? "OVERWRITE" : "INTO", table, query),
           options.get(OVERWRITE_MODE));
-      return;
     }
     String definition = "%s USING %s%s AS %s".formatted(table, format, partitioning, query);
-    runStatement(
+    return runStatement(
         switch (write.getMode()) {
           case SAVE_MODE_OVERWRITE -> "CREATE OR REPLACE TABLE " + definition;
           case SAVE_MODE_IGNORE -> "CREATE TABLE IF NOT EXISTS " + definition;
@@ -69,7 +68,7 @@ record TableWriters(StatementRunner runner) {
         null);
   }
 
-  void runWrite(WriteOperationV2 write) {
+  QueryInfo runWrite(WriteOperationV2 write) {
     checkOptions(write.getOptionsMap());
     checkNotView(write.getTableName());
     String query = translateInput(write.getInput());
@@ -84,12 +83,12 @@ record TableWriters(StatementRunner runner) {
                 formatPairs(" TBLPROPERTIES ", write.getTablePropertiesMap()),
                 query);
     String overwrite = "INSERT OVERWRITE %s BY NAME %s".formatted(table, query);
-    switch (write.getMode()) {
+    return switch (write.getMode()) {
       case MODE_CREATE -> runStatement("CREATE TABLE " + definition, null);
       case MODE_CREATE_OR_REPLACE -> runStatement("CREATE OR REPLACE TABLE " + definition, null);
       case MODE_REPLACE -> {
         var _ = runner.describeQuery("SELECT 1 FROM " + table);
-        runStatement("CREATE OR REPLACE TABLE " + definition, null);
+        yield runStatement("CREATE OR REPLACE TABLE " + definition, null);
       }
       case MODE_APPEND -> runStatement("INSERT INTO %s BY NAME %s".formatted(table, query), null);
       case MODE_OVERWRITE_PARTITIONS -> runStatement(overwrite, "dynamic");
@@ -98,18 +97,18 @@ record TableWriters(StatementRunner runner) {
           throw Refusals.createUnsupported(
               "overwrite with a condition other than lit(True), instead of overwritePartitions,");
         }
-        runStatement(overwrite, "static");
+        yield runStatement(overwrite, "static");
       }
       case MODE_UNSPECIFIED, UNRECOGNIZED -> throw Refusals.createUnsupported("This write mode");
-    }
+    };
   }
 
-  void runMerge(MergeIntoTableCommand merge) {
+  QueryInfo runMerge(MergeIntoTableCommand merge) {
     checkNotView(merge.getTargetTableName());
-    runStatement(new MergeTranslator(new Translation(runner)).translateMerge(merge), null);
+    return runStatement(new MergeTranslator(Translation.forAction(runner)).translateMerge(merge), null);
   }
 
-  private void runDirectoryWrite(
+  private QueryInfo runDirectoryWrite(
       WriteOperation write, String format, Map<String, String> options, String suffix) {
     String optionPath = options.remove("path");
     String path = write.hasPath() ? write.getPath() : optionPath;
@@ -121,7 +120,7 @@ record TableWriters(StatementRunner runner) {
       options.put(
           "mode", write.getMode() == WriteOperation.SaveMode.SAVE_MODE_IGNORE ? "ignore" : "error");
     }
-    runStatement(
+    return runStatement(
         "INSERT %s DIRECTORY %s USING %s%s%s"
             .formatted(
                 overwrites ? "OVERWRITE" : "INTO",
@@ -133,7 +132,7 @@ record TableWriters(StatementRunner runner) {
   }
 
   private String translateInput(Relation input) {
-    Frame frame = new Translation(runner).translateRelation(input);
+    Frame frame = Translation.forAction(runner).translateRelation(input);
     if (frame.getNames().stream().map(Syntax::foldCase).distinct().count()
         < frame.getNames().size()) {
       throw Refusals.createInvalid(
@@ -158,10 +157,9 @@ record TableWriters(StatementRunner runner) {
     };
   }
 
-  private void runStatement(String sql, @Nullable String overwriteMode) {
+  private QueryInfo runStatement(String sql, @Nullable String overwriteMode) {
     QuerySettings settings = runner.getSession().getSettings();
-    var _ =
-        runner.runMainStatement(
+    return runner.runMainStatement(
             sql,
             overwriteMode == null
                 ? settings

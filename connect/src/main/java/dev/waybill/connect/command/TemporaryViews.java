@@ -1,5 +1,9 @@
 package dev.waybill.connect.command;
 
+import dev.waybill.connect.session.CachedTables;
+import dev.waybill.connect.session.Messages;
+import java.util.Optional;
+import org.apache.spark.connect.proto.StorageLevel;
 import dev.waybill.connect.relation.Translation;
 import dev.waybill.connect.relation.ViewResolver;
 import dev.waybill.connect.session.Session;
@@ -14,6 +18,9 @@ import org.apache.spark.connect.proto.Relation;
 record TemporaryViews(StatementRunner runner) {
   static final String GLOBAL_PREFIX = "global_temp.";
 
+  private static final StorageLevel DEFAULT_LEVEL =
+      StorageLevel.newBuilder().setUseDisk(true).setUseMemory(true).setDeserialized(true).setReplication(1).build();
+
   boolean hasView(String name) {
     return runner.getSession().getRecord().containsViewIds(getKey(name));
   }
@@ -24,7 +31,7 @@ record TemporaryViews(StatementRunner runner) {
     if (session.hasAppliedOperation(runner.getOperationId())) {
       return;
     }
-    var translation = new Translation(runner);
+    var translation = Translation.forAnalysis(runner);
     var _ = translation.describeFrame(translation.translateRelation(relation));
     String key = getKey(name);
     Map<String, String> referencedIds = translation.getViews().getReferencedIds();
@@ -55,6 +62,25 @@ record TemporaryViews(StatementRunner runner) {
           .applyOperation(runner.getOperationId(), record -> record.removeViewIds(getKey(name)));
     }
     return runner.getSession().hasAppliedOperation(runner.getOperationId());
+  }
+
+  /** Has no effect on a table, whose files the workers cache anyway. */
+  void cacheView(String name) {
+    findPlanId(name).ifPresent(planId -> new CachedTables(runner).persistPlan(planId, DEFAULT_LEVEL));
+  }
+
+  void uncacheView(String name) {
+    new CachedTables(runner).unpersistPlans(findPlanId(name).stream().toList());
+  }
+
+  boolean isCached(String name) {
+    return findPlanId(name).flatMap(new CachedTables(runner)::findCache).isPresent();
+  }
+
+  private Optional<Long> findPlanId(String name) {
+    Session session = runner.getSession();
+    return Optional.ofNullable(session.getRecord().getViewIdsMap().get(getKey(name)))
+        .map(viewId -> Messages.parseMessage(ViewRecord.parser(), session.readObject(viewId)).getRelation().getCommon().getPlanId());
   }
 
   private static String getKey(String name) {

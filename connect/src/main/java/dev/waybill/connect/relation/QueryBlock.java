@@ -1,5 +1,8 @@
 package dev.waybill.connect.relation;
 
+import com.google.common.collect.Sets;
+import java.util.Map;
+import java.util.function.Function;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -53,6 +56,12 @@ final class QueryBlock {
   private final Set<Column> usedColumns = new HashSet<>();
   private String quantifier = "";
   private String clauses = "";
+  private boolean isOrdered;
+
+  /** The FROM clause of a table with the rows of this block, and its names of their columns. */
+  private String savedSource = "";
+
+  private Map<Column, String> savedNames = Map.of();
 
   /**
    * @param source the FROM clause without its keyword, or empty
@@ -70,6 +79,7 @@ final class QueryBlock {
     this.source = source;
     this.inputs = inputs;
     this.passedInputs = passedInputs;
+    isOrdered = inputs.size() == 1 && passedInputs.size() == 1 && inputs.getFirst().isOrdered;
   }
 
   static String joinNames(Collection<Column> columns) {
@@ -100,6 +110,23 @@ final class QueryBlock {
     return useColumns(columns);
   }
 
+  /** Returns whether the rows may have an order that later blocks retain. */
+  boolean isOrdered() {
+    return isOrdered;
+  }
+
+  @CanIgnoreReturnValue
+  QueryBlock markOrdered() {
+    isOrdered = true;
+    return this;
+  }
+
+  /** Lets a table replace the inputs, unless a later block reads a column that it lacks. */
+  void setSavedRows(String tableSource, Map<Column, String> columnNames) {
+    savedSource = tableSource;
+    savedNames = columnNames;
+  }
+
   /** Makes the inputs provide {@code columns}. */
   @CanIgnoreReturnValue
   QueryBlock useColumns(Collection<Column> columns) {
@@ -126,11 +153,13 @@ final class QueryBlock {
 
   /** Returns the columns that this tree reads, which include those of enclosing queries. */
   Set<Column> collectUsedColumns() {
+    return collectColumns(block -> block.usedColumns);
+  }
+
+  private Set<Column> collectColumns(Function<QueryBlock, Set<Column>> getter) {
     Set<Column> columns = new HashSet<>();
-    for (var blocks = new ArrayDeque<>(List.of(this));
-        !blocks.isEmpty();
-        blocks.addAll(blocks.remove().inputs)) {
-      columns.addAll(blocks.element().usedColumns);
+    for (var blocks = new ArrayDeque<>(List.of(this)); !blocks.isEmpty(); blocks.addAll(blocks.remove().inputs)) {
+      columns.addAll(getter.apply(blocks.element()));
     }
     return columns;
   }
@@ -139,8 +168,16 @@ final class QueryBlock {
    * Returns a query that selects {@code selectList}, which reads {@code columns}, from this block.
    */
   String formatQuery(String selectList, Collection<Column> columns) {
+    return formatQuery(selectList, columns, true);
+  }
+
+  String formatQueryWithoutCaches(String selectList, Collection<Column> columns) {
+    return formatQuery(selectList, columns, false);
+  }
+
+  private String formatQuery(String selectList, Collection<Column> columns, boolean readsCaches) {
     List<String> definitions = new ArrayList<>();
-    var _ = addDefinitions(new HashSet<>(columns), definitions);
+    var _ = addDefinitions(new HashSet<>(columns), definitions, readsCaches);
     return "WITH "
         + String.join(",\n", definitions)
         + "\nSELECT "
@@ -150,13 +187,18 @@ final class QueryBlock {
   }
 
   /** Returns the outputs: the block's items, and those of {@code required} that it can pass on. */
-  private List<Column> addDefinitions(Set<Column> required, List<String> definitions) {
+  private List<Column> addDefinitions(Set<Column> required, List<String> definitions, boolean readsCaches) {
+    if (readsCaches && !savedNames.isEmpty() && savedNames.keySet().containsAll(Sets.intersection(required, collectColumns(block -> block.ownColumns)))) {
+      String selectList = savedNames.entrySet().stream().map(saved -> saved.getValue() + " AS " + saved.getKey().sql()).collect(Collectors.joining(", "));
+      definitions.add("%s AS (SELECT %s FROM %s)".formatted(getName(), selectList, savedSource));
+      return List.copyOf(savedNames.keySet());
+    }
     Set<Column> requiredOfInputs = new HashSet<>(usedColumns);
     required.stream().filter(column -> !ownColumns.contains(column)).forEach(requiredOfInputs::add);
     List<Column> outputs = new ArrayList<>();
     List<Column> omitted = new ArrayList<>();
     for (QueryBlock input : inputs) {
-      List<Column> inputOutputs = input.addDefinitions(requiredOfInputs, definitions);
+      List<Column> inputOutputs = input.addDefinitions(requiredOfInputs, definitions, readsCaches);
       if (passedInputs.contains(input)) {
         inputOutputs.forEach(column -> (required.contains(column) ? outputs : omitted).add(column));
       }

@@ -1,5 +1,7 @@
 package dev.waybill.connect.relation;
 
+import dev.waybill.sql.frontend.parser.SqlParser.InlineRowsContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import com.google.common.collect.Iterables;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SqlText;
@@ -47,7 +49,13 @@ public final class StatementTranslator {
     }
     definesViewBlocks = true;
     String table = "(" + SqlText.replaceNodes(statement, this::replaceNode) + ")";
-    return new SourceTranslator(translation).createPositionalFrame(table, viewBlocks, Set.of());
+    Frame frame = new SourceTranslator(translation).createPositionalFrame(table, viewBlocks, Set.of());
+    if (viewBlocks.stream().anyMatch(QueryBlock::isOrdered)
+        || Syntax.findNodes(statement, QueryContext.class).stream().anyMatch(query -> query.orderBy() != null)
+        || !Syntax.findNodes(statement, InlineRowsContext.class).isEmpty()) {
+      frame.block().markOrdered();
+    }
+    return frame;
   }
 
   Optional<String> replaceNode(ParserRuleContext node) {
@@ -109,7 +117,7 @@ public final class StatementTranslator {
               .forEach(term ->
                   block.addItem(
                       QueryBlock.Item.of(term, new Column(SqlText.quoteName(term.name())))));
-          viewBlocks.add(block);
+          viewBlocks.add(view.block().isOrdered() ? block.markOrdered() : block);
           return block.getName();
         });
   }

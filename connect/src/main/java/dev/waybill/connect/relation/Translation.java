@@ -40,13 +40,26 @@ public final class Translation {
   private final Map<Column, Type> knownTypes = new HashMap<>();
   private final Map<Long, Relation> referencedPlans = new HashMap<>();
   private final ViewResolver views;
+  private final CacheTranslator caches;
+  private final boolean isAction;
   private @Nullable Scope outerScope;
   private int nameCount;
 
-  public Translation(StatementRunner runner) {
+  private Translation(StatementRunner runner, boolean isAction) {
     this.runner = runner;
+    this.isAction = isAction;
+    caches = new CacheTranslator(this);
     options = DialectOptions.of(runner.getSession().getSettings());
     views = new ViewResolver(this);
+  }
+
+  /** Starts the translation of a plan that will run. It fills the caches of the plan. */
+  public static Translation forAction(StatementRunner runner) {
+    return new Translation(runner, true);
+  }
+
+  public static Translation forAnalysis(StatementRunner runner) {
+    return new Translation(runner, false);
   }
 
   /** Removes the suffixes of generated names, and the positions in a generated text. */
@@ -61,8 +74,7 @@ public final class Translation {
 
   public Frame translateRelation(Relation relation) {
     Frame frame = new RelationTranslator(this).translateRelation(relation);
-    return frame.withPlanId(
-        relation.getCommon().hasPlanId() ? relation.getCommon().getPlanId() : -1);
+    return relation.getCommon().hasPlanId() ? caches.applyCache(frame.withPlanId(relation.getCommon().getPlanId()), isAction) : frame.withPlanId(-1);
   }
 
   /** Returns the schema, after the binder has validated the whole plan. */
@@ -76,6 +88,10 @@ public final class Translation {
 
   public DialectOptions getOptions() {
     return options;
+  }
+
+  public CacheTranslator getCaches() {
+    return caches;
   }
 
   public ViewResolver getViews() {

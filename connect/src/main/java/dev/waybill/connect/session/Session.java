@@ -1,5 +1,8 @@
 package dev.waybill.connect.session;
 
+import dev.waybill.coordinator.state.SessionNames;
+import dev.waybill.storage.store.ObjectWriter;
+import java.io.OutputStream;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import dev.waybill.common.error.ErrorCode;
@@ -11,8 +14,6 @@ import java.util.function.Consumer;
 
 /** The state of a session as one request sees it. Not thread-safe. */
 public final class Session {
-  static final String OBJECT_DIRECTORY = "/objects";
-
   private static final int MAX_APPLIED_OPERATION_COUNT = 100;
 
   private final SessionStore sessions;
@@ -70,6 +71,28 @@ public final class Session {
     return objectId;
   }
 
+  /** Returns the name of the table with {@code digest}, whose Parquet file {@code writer} writes once. */
+  public String uploadTable(String digest, Consumer<OutputStream> writer) {
+    String name = SessionNames.getUploadName(directory, digest);
+    String key = SessionNames.findUploadKey(name).orElseThrow();
+    if (store.findObject(key).isPresent()) {
+      return name;
+    }
+    sessions.runLocked(key, () -> {
+      if (store.findObject(key).isEmpty()) {
+        try (ObjectWriter output = store.createObject(key)) {
+          writer.accept(output);
+          var _ = output.commit();
+        }
+      }
+    });
+    return name;
+  }
+
+  String getTablePrefix() {
+    return SessionNames.getTablePrefix(directory);
+  }
+
   public boolean hasObject(String objectId) {
     return store.findObject(getObjectKey(objectId)).isPresent();
   }
@@ -87,6 +110,6 @@ public final class Session {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT, "Expected a SHA-256 digest, but found " + objectId);
     }
-    return directory + OBJECT_DIRECTORY + "/" + objectId;
+    return directory + SessionNames.OBJECT_DIRECTORY + "/" + objectId;
   }
 }

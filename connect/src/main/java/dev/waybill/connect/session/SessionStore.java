@@ -1,5 +1,6 @@
 package dev.waybill.connect.session;
 
+import dev.waybill.coordinator.state.SessionNames;
 import com.google.common.util.concurrent.Striped;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -26,16 +27,17 @@ public final class SessionStore {
   static final int FORMAT_VERSION = 1;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionStore.class);
-  private static final String ROOT_DIRECTORY = "sessions";
   private static final String RECORD_NAME = "/session";
   private static final Duration EXPIRY = Duration.ofDays(7);
   private static final Duration REFRESH_INTERVAL = Duration.ofHours(1);
   private static final int MAX_RECORD_BYTES = 1 << 20;
+  private static final int MAX_UPLOAD_COUNT = 2;
   private static final int LOCK_COUNT = 256;
 
   private final ObjectStore store;
   private final InstantSource clock;
   private final Striped<Lock> locks = Striped.lock(LOCK_COUNT);
+  private final Striped<Lock> uploadLocks = Striped.lock(MAX_UPLOAD_COUNT);
   private final AtomicLong sweepTimeMillis = new AtomicLong();
 
   public SessionStore(ObjectStore store, InstantSource clock) {
@@ -49,7 +51,7 @@ public final class SessionStore {
    * @param observedServerId the id in the client's earlier responses, or empty
    */
   public Session openSession(Principal principal, String sessionId, String observedServerId) {
-    String directory = getDirectory(principal, sessionId);
+    String directory = SessionNames.getDirectory(principal, sessionId);
     Optional<SessionRecord> stored = readRecord(directory);
     if (!observedServerId.isEmpty()
         && !observedServerId.equals(stored.map(SessionRecord::getServerSessionId).orElse(""))) {
@@ -66,7 +68,7 @@ public final class SessionStore {
   }
 
   public void deleteSession(Principal principal, String sessionId) {
-    deleteDirectory(getDirectory(principal, sessionId));
+    deleteDirectory(SessionNames.getDirectory(principal, sessionId));
   }
 
   /** Deletes the expired sessions in the background, at most once per refresh interval. */
@@ -81,8 +83,8 @@ public final class SessionStore {
 
   void deleteExpiredSessions() {
     try {
-      for (String child : store.listChildren(ROOT_DIRECTORY)) {
-        String directory = ROOT_DIRECTORY + "/" + child.replace("/", "");
+      for (String child : store.listChildren(SessionNames.ROOT_DIRECTORY)) {
+        String directory = SessionNames.ROOT_DIRECTORY + "/" + child.replace("/", "");
         if (readRecord(directory).filter(record -> isIdle(record, EXPIRY)).isPresent()) {
           deleteDirectory(directory);
         }
@@ -116,9 +118,20 @@ public final class SessionStore {
     }
   }
 
+  /** Runs {@code upload} while no other one with {@code key} runs. The few locks also bound their memory. */
+  void runLocked(String key, Runnable upload) {
+    Lock lock = uploadLocks.get(key);
+    lock.lock();
+    try {
+      upload.run();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** The record goes last, so that a later sweep completes an interrupted deletion. */
   private void deleteDirectory(String directory) {
-    store.deleteDirectory(directory + Session.OBJECT_DIRECTORY);
+    store.deleteDirectory(directory + SessionNames.OBJECT_DIRECTORY);
     store.deleteDirectory(directory);
   }
 
@@ -136,9 +149,5 @@ public final class SessionStore {
 
   private boolean isIdle(SessionRecord record, Duration duration) {
     return clock.millis() - record.getAccessTimeMillis() > duration.toMillis();
-  }
-
-  private static String getDirectory(Principal principal, String sessionId) {
-    return ROOT_DIRECTORY + "/" + principal.deriveId("session", sessionId);
   }
 }

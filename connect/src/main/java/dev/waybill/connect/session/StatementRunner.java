@@ -111,6 +111,16 @@ public final class StatementRunner {
     }
   }
 
+  /** Runs a statement once for all operations of the session that pass {@code key}. */
+  QueryInfo runSharedStatement(String key, String sql) {
+    return runStatement(createRequestWithId(IdDigests.deriveId(List.of(session.getKey(), key)), sql));
+  }
+
+  /** Submits a statement without waiting for it. */
+  void startStatement(String sql) {
+    var _ = service.submitQuery(createRequest(sql, sql));
+  }
+
   /** Runs a query on which the operation depends, and returns its few rows. */
   public List<List<Constant>> fetchRows(String sql) {
     return readRows(runStatement(createRequest(sql, sql)));
@@ -178,8 +188,12 @@ public final class StatementRunner {
   }
 
   private QueryRequest createRequest(String stepKey, String sql) {
+    return createRequestWithId(IdDigests.deriveId(List.of(session.getKey(), operationId, stepKey)), sql);
+  }
+
+  private QueryRequest createRequestWithId(String requestId, String sql) {
     return new QueryRequest(
-        IdDigests.deriveId(List.of(session.getKey(), operationId, stepKey)),
+        requestId,
         session.getRecord().getConfigOrDefault("spark.app.name", "spark-connect"),
         sql,
         Map.of(),

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.planning;
 
+import dev.waybill.coordinator.state.SessionNames;
 import com.google.common.collect.Maps;
 import dev.waybill.common.type.TableDefinition;
 import dev.waybill.coordinator.access.Privilege;
@@ -93,6 +94,7 @@ record AuthorizedCatalog(
   /** The location of an added table is authorized with the submission. */
   private boolean isOwnName(String name, Privilege privilege) {
     return submission.getTemporaryNamesMap().containsValue(name)
+        || SessionNames.isOwner(rights.principal(), name)
         || (privilege == Privilege.READ && QueryRecords.isAddedTable(submission, name));
   }
 

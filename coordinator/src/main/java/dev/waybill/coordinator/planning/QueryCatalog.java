@@ -1,5 +1,8 @@
 package dev.waybill.coordinator.planning;
 
+import dev.waybill.storage.scan.ParquetFiles;
+import dev.waybill.storage.parquet.ParquetFile;
+import dev.waybill.coordinator.state.SessionNames;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.TableDefinition;
@@ -78,7 +81,19 @@ final class QueryCatalog implements TableCatalog {
     }
     return findCreatedTable(name)
         .map(entry -> createdTables.computeIfAbsent(entry.getName(), _ -> loadCreatedTable(entry)))
+        .or(() -> SessionNames.findUploadKey(name).flatMap(store::findObject).map(file -> loadUpload(name, file)))
         .or(() -> sourceTables.findTable(name));
+  }
+
+  private TableSnapshot loadUpload(String name, ObjectInfo object) {
+    int nameIndex = object.key().lastIndexOf('/') + 1;
+    try (ParquetFile file = ParquetFile.open(store, object)) {
+      return TableSnapshot.of(
+          name,
+          store.resolveUri(object.key().substring(0, nameIndex - 1)),
+          TableSchema.of(ParquetFiles.readFields(store.resolveUri(object.key()))),
+          FileList.of(List.of(new DataFile(object.key().substring(nameIndex), object.size(), object.version(), file.getFooter().getRowCount()))));
+    }
   }
 
   @Override

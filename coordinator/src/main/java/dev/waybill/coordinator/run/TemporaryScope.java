@@ -69,7 +69,7 @@ final class TemporaryScope {
     List<String> expiredNames =
         context.state().getCatalog().entries().values().stream()
             .filter(entry ->
-                TemporaryNames.belongsToRunId(entry.getName())
+                TemporaryNames.hasRetention(entry.getName())
                     ? context.clock().millis() - entry.getCreationTimeMillis()
                         >= RETENTION.toMillis()
                     : TemporaryNames.isTemporary(entry.getName()))

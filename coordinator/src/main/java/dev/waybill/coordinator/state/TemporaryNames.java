@@ -7,13 +7,13 @@ import java.util.regex.Pattern;
 
 /**
  * The catalog names of temporary tables and views. Each starts with a prefix that identifies its
- * owner: a principal's run id, or a submission without one.
+ * owner: a principal's run id, a submission without one, or a principal's sessions.
  */
 public final class TemporaryNames {
 
   private static final String RUN_PREFIX = "temp$run$";
   private static final Pattern PREFIX =
-      Pattern.compile("temp\\$(run|submission)\\$\\p{XDigit}+\\$");
+      Pattern.compile("temp\\$(run|submission|session)\\$\\p{XDigit}+\\$");
 
   private TemporaryNames() {}
 
@@ -29,8 +29,9 @@ public final class TemporaryNames {
     return PREFIX.matcher(name).lookingAt();
   }
 
-  public static boolean belongsToRunId(String name) {
-    return name.startsWith(RUN_PREFIX);
+  /** Returns whether {@code name} belongs to a run id or a session, and so outlives its submission. */
+  public static boolean hasRetention(String name) {
+    return name.startsWith(RUN_PREFIX) || name.startsWith(SessionNames.TABLE_PREFIX);
   }
 
   /** Returns {@code text} with each temporary name as {@code temp.NAME}. */
