@@ -172,7 +172,9 @@ class ProgramGenerator:
         if self.random.random() < (0.5 if is_unique else 0.1):
             name = quote_name(str(column.name))
             return f"F.col({name.upper() if self.random.random() < 0.1 else name!r})"
-        return self.random.choice(column.references[:-1] if not is_unique and column.references[1:] else column.references)
+        return self.random.choice(
+            column.references[:-1] if not is_unique and column.references[1:] else column.references
+        )
 
     def generate_value(self, columns: list[Column], kind: str, depth: int = 2) -> str:
         candidates = [column for column in columns if column.name and column.kind == kind]
@@ -213,13 +215,17 @@ class ProgramGenerator:
             items.append(self.generate_item(self.generate_value(frame.columns, kind), kind))
         star = self.random.choice(["", "", "", "", "'*', ", f"{frame.variable}['*'], "])
         columns = (frame.columns if star else []) + [column for _, column in items]
-        return self.define_frame(f"{frame.variable}.select({star}{', '.join(code for code, _ in items)})", columns, frame)
+        return self.define_frame(
+            f"{frame.variable}.select({star}{', '.join(code for code, _ in items)})", columns, frame
+        )
 
     def add_select_text(self, frame: Frame) -> Frame:
         kind = self.random.choice(list(TEXT_TEMPLATES))
         name = self.random.choice([*NAMES, None, None, None])
         text = self.generate_text(frame, kind) + (f" AS `{name}`" if name else "")
-        return self.define_frame(f"{frame.variable}.selectExpr('*', {text!r})", [*frame.columns, Column(name, kind)], frame)
+        return self.define_frame(
+            f"{frame.variable}.selectExpr('*', {text!r})", [*frame.columns, Column(name, kind)], frame
+        )
 
     def assign_column(self, frame: Frame, code: str, kind: str) -> Frame:
         added = Column(self.random.choice(NAMES), kind)
@@ -321,7 +327,9 @@ class ProgramGenerator:
             columns = keys + [column for column in left.columns + right_columns if column.name not in names]
         else:
             sides = [self.select_named(frame, ["int", "long"]) for frame in [left, right]]
-            operands = [self.random.choice(self.random.choice(side).references[-2:]) if side else "F.lit(1)" for side in sides]
+            operands = [
+                self.random.choice(self.random.choice(side).references[-2:]) if side else "F.lit(1)" for side in sides
+            ]
             condition = f" {self.random.choice(['==', '==', '==', '<='])} ".join(operands)
             columns = left.columns + right_columns
         joined = self.define_frame(f"{left.variable}.join({right.variable}, {condition}, {join_type!r})", columns, left)
@@ -352,7 +360,9 @@ class ProgramGenerator:
         if method == "missing":
             other = self.add_select_text(frame)
             code = f"{frame.variable}.unionByName({other.variable}, allowMissingColumns=True)"
-            return self.define_frame(code, [*frame.columns, Column(other.columns[-1].name, other.columns[-1].kind)], frame)
+            return self.define_frame(
+                code, [*frame.columns, Column(other.columns[-1].name, other.columns[-1].kind)], frame
+            )
         other = self.add_filter(frame)
         combined = self.define_frame(f"{frame.variable}.{method}({other.variable})", frame.columns, frame)
         combined.columns = [Column(column.name, column.kind, column.references[-1:]) for column in combined.columns]
@@ -370,7 +380,9 @@ class ProgramGenerator:
         """The sort keys include every column, so ties are equal rows."""
         if len({column.name for column in frame.columns} - {None}) < len(frame.columns):
             code = f"{frame.variable}.toDF(*[f'c{{index}}' for index in range(len({frame.variable}.columns))])"
-            frame = self.define_frame(code, [Column(f"c{index}", column.kind) for index, column in enumerate(frame.columns)])
+            frame = self.define_frame(
+                code, [Column(f"c{index}", column.kind) for index, column in enumerate(frame.columns)]
+            )
         other_keys = f"*[f'`{{name}}`' for name in {frame.variable}.columns]"
         first_key = self.generate_value(frame.columns + frame.dropped_columns, "int", 1)
         direction = self.random.choice(["asc", "desc", "asc_nulls_last", "desc_nulls_first"])
@@ -390,7 +402,9 @@ class ProgramGenerator:
                 f"replace({self.random.choice(['1, 9', '[2, 3], [None, 4]', repr('a') + ', None'])}{arguments})",
             ]
         )
-        return self.define_frame(f"{frame.variable}.{call}", [Column(column.name, column.kind) for column in frame.columns])
+        return self.define_frame(
+            f"{frame.variable}.{call}", [Column(column.name, column.kind) for column in frame.columns]
+        )
 
     def add_view(self, frame: Frame) -> Frame:
         view = f"view_{self.seed}_{len(self.frames)}"
@@ -406,6 +420,8 @@ class ProgramGenerator:
         ids = self.sample_columns(self.select_named(frame, KINDS), 2)
         if not values:
             return frame
-        lists = [", ".join(self.generate_reference(column, frame.columns) for column in group) for group in [ids, values]]
+        lists = [
+            ", ".join(self.generate_reference(column, frame.columns) for column in group) for group in [ids, values]
+        ]
         columns = [*ids, Column("s", "string"), Column("v", "long")]
         return self.define_frame(f"{frame.variable}.unpivot([{lists[0]}], [{lists[1]}], 's', 'v')", columns)

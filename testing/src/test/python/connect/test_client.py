@@ -19,8 +19,13 @@ from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
 
 
+# The finalizer of a session waits for the client's threads, and can deadlock if the collector runs it in one of them.
+RETAINED_SESSIONS = []
+
+
 def open_session(variable="ADMINISTRATOR_URL"):
-    return SparkSession.builder.remote(os.environ[variable]).create()
+    RETAINED_SESSIONS.append(SparkSession.builder.remote(os.environ[variable]).create())
+    return RETAINED_SESSIONS[-1]
 
 
 def collect_rows(frame):
@@ -83,7 +88,9 @@ class ValuesTest(SessionTestCase):
         self.assertEqual(table["texts"].to_pylist(), [[str(value)] for value in range(399_999, -1, -1)])
 
     def test_shows_rows_and_schemas(self):
-        frame = self.spark.sql("VALUES (1, array('a', NULL), X'0A'), (NULL, array(repeat('b', 30)), NULL), (3, NULL, NULL)")
+        frame = self.spark.sql(
+            "VALUES (1, array('a', NULL), X'0A'), (NULL, array(repeat('b', 30)), NULL), (3, NULL, NULL)"
+        )
 
         self.assertEqual(
             capture_output(lambda: frame.show(2)).splitlines(),
@@ -104,11 +111,25 @@ class ValuesTest(SessionTestCase):
         self.spark.sql("SET depot = AMS")
         source = self.spark.range(5)
 
-        named = self.spark.sql("SELECT :text, '${depot}', IDENTIFIER(:name) FROM range(1)", {"text": "'?'", "name": "id"})
+        named = self.spark.sql(
+            "SELECT :text, '${depot}', IDENTIFIER(:name) FROM range(1)", {"text": "'?'", "name": "id"}
+        )
         positional = self.spark.sql("SELECT id - ? FROM {source} LIMIT ?", [-1, 2], source=source)
 
         self.assertEqual(collect_rows(named), [("'?'", "AMS", 0)])
         self.assertEqual(collect_rows(positional), [(1,), (2,)])
+
+    def test_random_values_are_equal_in_every_action(self):
+        rows = self.spark.range(200).groupBy((F.col("id") % 50).alias("key")).agg(F.max("id").alias("last"))
+        drawn = rows.withColumn("random", F.rand()).withColumn("text", F.expr("rand(7)"))
+        first, second = rows.randomSplit([0.5, 0.5], seed=1)
+
+        self.assertEqual(
+            collect_rows(drawn.select("random", "text")), sorted((row[2:] for row in drawn.collect()), key=repr)
+        )
+        self.assertEqual(
+            sorted(first.select("key").collect() + second.select("key").collect()), [(key,) for key in range(50)]
+        )
 
     def test_runs_long_sums_and_unions(self):
         total = F.expr(" + ".join(["id"] * 150))
@@ -148,8 +169,13 @@ class SessionTest(SessionTestCase):
 
         catalog.setCurrentDatabase("listed")
 
-        self.assertEqual([(table.name, table.isTemporary) for table in catalog.listTables()], [("scans", False), ("recent", True)])
-        self.assertEqual([(column.name, column.isPartition) for column in catalog.listColumns("scans")], [("id", False), ("day", True)])
+        self.assertEqual(
+            [(table.name, table.isTemporary) for table in catalog.listTables()], [("scans", False), ("recent", True)]
+        )
+        self.assertEqual(
+            [(column.name, column.isPartition) for column in catalog.listColumns("scans")],
+            [("id", False), ("day", True)],
+        )
         self.assertEqual([database.name for database in catalog.listDatabases("list*|default")], ["default", "listed"])
         self.assertEqual([catalog.dropTempView("recent"), catalog.dropTempView("recent")], [True, False])
 
@@ -231,17 +257,22 @@ class CacheTest(SessionTestCase):
             self.assertEqual(collect_rows(frame), [(expected,)])
 
     def test_user_without_grants_caches_and_uploads(self):
-        analyst = open_session("ANALYST_URL")
+        # The client attaches a checkpoint to its oldest open session.
+        self.spark.stop()
+        analyst, administrator = open_session("ANALYST_URL"), open_session()
         self.addCleanup(analyst.stop)
+        self.addCleanup(administrator.stop)
         for row_count in [5_000, 150_000]:
-            expected = pandas.DataFrame({"id": range(row_count, 0, -1), "text": [str(index) for index in range(row_count)]})
+            expected = pandas.DataFrame(
+                {"id": range(row_count, 0, -1), "text": [str(index) for index in range(row_count)]}
+            )
             frame = analyst.createDataFrame(expected).cache()
 
             pandas.testing.assert_frame_equal(frame.localCheckpoint().toPandas(), expected)
             plan = capture_output(frame.explain)
             table = re.search(r"temp\$session\$[\w$]+", plan).group()
             self.assertNotIn("upload", plan)
-            self.assertRaisesRegex(PySparkException, "PERMISSION_DENIED", self.spark.table(table).count)
+            self.assertRaisesRegex(PySparkException, "PERMISSION_DENIED", administrator.table(table).count)
 
 
 class WriterTest(SessionTestCase):
@@ -274,6 +305,8 @@ class WriterTest(SessionTestCase):
             self.create_rows((1, "a;b"), (2, None)).coalesce(1).write.csv(directory + "/rows", header=True, sep=";")
             self.spark.sql(f"CREATE TEMP VIEW files USING csv OPTIONS (path '{directory}/rows', header true, sep ';')")
 
-            self.assertEqual([path.read_text() for path in pathlib.Path(directory).glob("rows/part*")], ['id;day\n1;"a;b"\n2;\n'])
+            self.assertEqual(
+                [path.read_text() for path in pathlib.Path(directory).glob("rows/part*")], ['id;day\n1;"a;b"\n2;\n']
+            )
             self.assertEqual(collect_rows(self.spark.table("files")), [("1", "a;b"), ("2", None)])
             self.assertRaises(AnalysisException, lambda: self.create_rows((1, "a")).write.csv(directory + "/rows"))

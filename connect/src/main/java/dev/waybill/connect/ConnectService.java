@@ -1,11 +1,11 @@
 package dev.waybill.connect;
 
-import dev.waybill.connect.session.CachedTables;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.connect.command.PlanAnalyzer;
 import dev.waybill.connect.command.PlanExecutor;
 import dev.waybill.connect.result.ResponseStream;
+import dev.waybill.connect.session.CachedTables;
 import dev.waybill.connect.session.Messages;
 import dev.waybill.connect.session.Session;
 import dev.waybill.connect.session.SessionConfig;
@@ -206,7 +206,12 @@ final class ConnectService {
 
   ReleaseSessionResponse releaseSession(Caller caller, ReleaseSessionRequest request) {
     var _ = operations.cancelOperations(caller.principal(), request.getSessionId(), _ -> true);
-    new CachedTables(createRunner(caller, sessions.openSession(caller.principal(), request.getSessionId(), ""), "release")).dropAllTables();
+    new CachedTables(
+            createRunner(
+                caller,
+                sessions.openSession(caller.principal(), request.getSessionId(), ""),
+                "release"))
+        .dropAllTables();
     sessions.deleteSession(caller.principal(), request.getSessionId());
     return ReleaseSessionResponse.newBuilder().setSessionId(request.getSessionId()).build();
   }

@@ -1,10 +1,11 @@
 package dev.waybill.connect.command;
 
-import dev.waybill.connect.session.CachedTables;
 import com.google.common.base.CaseFormat;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.Type;
+import dev.waybill.connect.relation.ViewResolver;
 import dev.waybill.connect.result.LocalTable;
+import dev.waybill.connect.session.CachedTables;
 import dev.waybill.connect.session.SessionConfig;
 import dev.waybill.connect.session.StatementRunner;
 import dev.waybill.connect.type.Refusals;
@@ -71,15 +72,21 @@ record CatalogCommands(StatementRunner runner) {
               Type.BOOLEAN,
               views.dropView(
                   TemporaryViews.GLOBAL_PREFIX + command.getDropGlobalTempView().getViewName()));
-      // Every statement lists the current files of its tables, and the workers cache what they
-      // read.
-      case REFRESH_TABLE,
-          REFRESH_BY_PATH,
-          RECOVER_PARTITIONS,
-          CACHE_TABLE,
-          UNCACHE_TABLE,
-          CLEAR_CACHE ->
-          NO_RESULT;
+      case IS_CACHED ->
+          LocalTable.ofValue(Type.BOOLEAN, views.isCached(command.getIsCached().getTableName()));
+      case CACHE_TABLE -> runAction(() -> views.cacheView(command.getCacheTable().getTableName()));
+      case UNCACHE_TABLE ->
+          runAction(() -> views.uncacheView(command.getUncacheTable().getTableName()));
+      case CLEAR_CACHE -> runAction(caches::unpersistAllPlans);
+      case REFRESH_TABLE ->
+          runAction(() ->
+              caches.invalidateSource(
+                  ViewResolver.getKey(
+                      SqlText.splitName(command.getRefreshTable().getTableName()))));
+      case REFRESH_BY_PATH ->
+          runAction(() -> caches.invalidateSource(command.getRefreshByPath().getPath()));
+      // Every statement lists the current partitions of its tables.
+      case RECOVER_PARTITIONS -> NO_RESULT;
       default ->
           throw Refusals.createUnsupported(
               "The catalog method "

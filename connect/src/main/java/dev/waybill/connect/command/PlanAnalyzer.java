@@ -1,20 +1,20 @@
 package dev.waybill.connect.command;
 
-import dev.waybill.connect.session.CacheRecord;
-import dev.waybill.connect.session.CachedTables;
-import java.util.List;
-import org.apache.spark.connect.proto.StorageLevel;
 import dev.waybill.connect.relation.Translation;
 import dev.waybill.connect.result.SchemaFormatter;
+import dev.waybill.connect.session.CacheRecord;
+import dev.waybill.connect.session.CachedTables;
 import dev.waybill.connect.session.Messages;
 import dev.waybill.connect.session.StatementRunner;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SchemaParser;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.spark.connect.proto.AnalyzePlanRequest;
 import org.apache.spark.connect.proto.AnalyzePlanResponse;
 import org.apache.spark.connect.proto.DataType;
 import org.apache.spark.connect.proto.Plan;
+import org.apache.spark.connect.proto.StorageLevel;
 
 /** Answers an AnalyzePlan request. */
 public record PlanAnalyzer(StatementRunner runner) {
@@ -72,18 +72,25 @@ public record PlanAnalyzer(StatementRunner runner) {
                   .getSemanticHashBuilder()
                   .setResult(formatCanonicalQuery(request.getSemanticHash().getPlan()).hashCode());
           case PERSIST -> {
-            caches.persistPlan(request.getPersist().getRelation().getCommon().getPlanId(), request.getPersist().getStorageLevel());
+            caches.persistPlan(
+                request.getPersist().getRelation().getCommon().getPlanId(),
+                request.getPersist().getStorageLevel());
             yield response.getPersistBuilder();
           }
           case UNPERSIST -> {
-            caches.unpersistPlans(List.of(request.getUnpersist().getRelation().getCommon().getPlanId()));
+            caches.unpersistPlans(
+                List.of(request.getUnpersist().getRelation().getCommon().getPlanId()));
             yield response.getUnpersistBuilder();
           }
           case GET_STORAGE_LEVEL ->
-              response.getGetStorageLevelBuilder().setStorageLevel(
-                  caches.findCache(request.getGetStorageLevel().getRelation().getCommon().getPlanId())
-                      .map(CacheRecord::getStorageLevel)
-                      .orElse(StorageLevel.newBuilder().setReplication(1).build()));
+              response
+                  .getGetStorageLevelBuilder()
+                  .setStorageLevel(
+                      caches
+                          .findCache(
+                              request.getGetStorageLevel().getRelation().getCommon().getPlanId())
+                          .map(CacheRecord::getStorageLevel)
+                          .orElse(StorageLevel.newBuilder().setReplication(1).build()));
           case INPUT_FILES, ANALYZE_NOT_SET ->
               throw Refusals.createUnsupported("The analysis " + request.getAnalyzeCase());
         };

@@ -1,19 +1,19 @@
 package dev.waybill.connect.command;
 
-import dev.waybill.connect.session.CachedTables;
-import java.util.function.Supplier;
 import dev.waybill.common.type.Type;
 import dev.waybill.connect.relation.Frame;
 import dev.waybill.connect.relation.Translation;
 import dev.waybill.connect.result.LocalTable;
 import dev.waybill.connect.result.ResponseStream;
 import dev.waybill.connect.result.TableFormatter;
+import dev.waybill.connect.session.CachedTables;
 import dev.waybill.connect.session.StatementRunner;
 import dev.waybill.connect.type.Constant;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.coordinator.query.QueryInfo;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.spark.connect.proto.Command;
 import org.apache.spark.connect.proto.CreateDataFrameViewCommand;
@@ -95,9 +95,16 @@ public record PlanExecutor(
       }
       case CHECKPOINT_COMMAND -> {
         var translation = Translation.forAction(runner);
-        Relation relation = translation.getCaches().createCheckpoint(translation.translateRelation(command.getCheckpointCommand().getRelation()));
+        Relation relation =
+            translation
+                .getCaches()
+                .createCheckpoint(
+                    translation.translateRelation(command.getCheckpointCommand().getRelation()));
         ExecutePlanResponse.Builder response = ExecutePlanResponse.newBuilder();
-        response.getCheckpointCommandResultBuilder().getRelationBuilder().setRelationId(runner.getSession().putObject(relation.toByteArray()));
+        response
+            .getCheckpointCommandResultBuilder()
+            .getRelationBuilder()
+            .setRelationId(runner.getSession().putObject(relation.toByteArray()));
         responses.sendOnlyResponse(response);
       }
       // A temporary view can still read the checkpoint, so it stays until the session ends.

@@ -1,11 +1,11 @@
 package dev.waybill.connect.command;
 
-import dev.waybill.connect.relation.ViewResolver;
-import dev.waybill.connect.session.CachedTables;
 import com.google.common.collect.Maps;
 import dev.waybill.connect.relation.StatementTranslator;
 import dev.waybill.connect.relation.Translation;
+import dev.waybill.connect.relation.ViewResolver;
 import dev.waybill.connect.result.LocalTable;
+import dev.waybill.connect.session.CachedTables;
 import dev.waybill.connect.session.SessionConfig;
 import dev.waybill.connect.session.StatementRunner;
 import dev.waybill.connect.type.Constant;
@@ -38,7 +38,9 @@ import org.apache.spark.connect.proto.ToDF;
 /** Runs {@code spark.sql}. A query is only validated; any other statement takes effect at once. */
 record SqlCommands(StatementRunner runner, BufferAllocator allocator) {
   private static final Pattern ASSIGNMENT = Pattern.compile("(?is)SET ([\\w.:-]+) ?= ?(.*?) ?;?");
-  private static final Pattern CACHE_STATEMENT = Pattern.compile("(?i)(CACHE|UNCACHE|REFRESH|CLEAR) (?:CACHE|(?:LAZY )?TABLE (?:IF EXISTS )?([\\w.`]+)) ?;?");
+  private static final Pattern CACHE_STATEMENT =
+      Pattern.compile(
+          "(?i)(CACHE|UNCACHE|REFRESH|CLEAR) (?:CACHE|(?:LAZY )?TABLE (?:IF EXISTS )?([\\w.`]+)) ?;?");
   private static final LocalTable NO_RESULT = new LocalTable(List.of(), List.of());
 
   /** Returns the relation of the DataFrame that the call returns. */
@@ -57,7 +59,8 @@ record SqlCommands(StatementRunner runner, BufferAllocator allocator) {
     Relation input = replaceSql(command, source);
     Optional<String> sessionStatement =
         ScriptScanner.findSessionStatement(source.getQuery(), SqlText.SPARK_SYNTAX);
-    if (sessionStatement.isPresent() && (applyCacheStatement(sessionStatement.get()) || applySettings(sessionStatement.get()))) {
+    if (sessionStatement.isPresent()
+        && (applyCacheStatement(sessionStatement.get()) || applySettings(sessionStatement.get()))) {
       return NO_RESULT.toRelation(allocator);
     }
     StatementContext statement = SqlText.parseStatement(source.getQuery());
@@ -103,7 +106,9 @@ record SqlCommands(StatementRunner runner, BufferAllocator allocator) {
     switch (Syntax.foldCase(statement.group(1))) {
       case "cache" -> views.cacheView(statement.group(2));
       case "uncache" -> views.uncacheView(statement.group(2));
-      case "refresh" -> new CachedTables(runner).invalidateSource(ViewResolver.getKey(SqlText.splitName(statement.group(2))));
+      case "refresh" ->
+          new CachedTables(runner)
+              .invalidateSource(ViewResolver.getKey(SqlText.splitName(statement.group(2))));
       default -> new CachedTables(runner).unpersistAllPlans();
     }
     return true;
@@ -138,7 +143,15 @@ record SqlCommands(StatementRunner runner, BufferAllocator allocator) {
     new TemporaryViews(runner)
         .createView(
             (create.GLOBAL() == null ? "" : TemporaryViews.GLOBAL_PREFIX) + create.name().getText(),
-            (names.isEmpty() ? relation.toBuilder() : Relation.newBuilder().setToDf(ToDF.newBuilder().setInput(relation.toBuilder().clearCommon()).addAllColumnNames(names))).setCommon(input.getCommon()).build(),
+            (names.isEmpty()
+                    ? relation.toBuilder()
+                    : Relation.newBuilder()
+                        .setToDf(
+                            ToDF.newBuilder()
+                                .setInput(relation.toBuilder().clearCommon())
+                                .addAllColumnNames(names)))
+                .setCommon(input.getCommon())
+                .build(),
             create.REPLACE() != null,
             /* isSql= */ true);
   }

@@ -1,6 +1,5 @@
 package dev.waybill.connect.command;
 
-import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.connect.relation.Frame;
 import dev.waybill.connect.relation.MergeTranslator;
@@ -9,6 +8,7 @@ import dev.waybill.connect.session.StatementRunner;
 import dev.waybill.connect.type.Constant;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SqlText;
+import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.List;
@@ -105,7 +105,8 @@ record TableWriters(StatementRunner runner) {
 
   QueryInfo runMerge(MergeIntoTableCommand merge) {
     checkNotView(merge.getTargetTableName());
-    return runStatement(new MergeTranslator(Translation.forAction(runner)).translateMerge(merge), null);
+    return runStatement(
+        new MergeTranslator(Translation.forAction(runner)).translateMerge(merge), null);
   }
 
   private QueryInfo runDirectoryWrite(
@@ -160,10 +161,10 @@ record TableWriters(StatementRunner runner) {
   private QueryInfo runStatement(String sql, @Nullable String overwriteMode) {
     QuerySettings settings = runner.getSession().getSettings();
     return runner.runMainStatement(
-            sql,
-            overwriteMode == null
-                ? settings
-                : settings.withValue(QuerySettings.SQL_PARTITION_OVERWRITE, overwriteMode));
+        sql,
+        overwriteMode == null
+            ? settings
+            : settings.withValue(QuerySettings.SQL_PARTITION_OVERWRITE, overwriteMode));
   }
 
   private void checkNotView(String name) {

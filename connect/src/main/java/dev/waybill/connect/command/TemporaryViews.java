@@ -1,25 +1,30 @@
 package dev.waybill.connect.command;
 
-import dev.waybill.connect.session.CachedTables;
-import dev.waybill.connect.session.Messages;
-import java.util.Optional;
-import org.apache.spark.connect.proto.StorageLevel;
 import dev.waybill.connect.relation.Translation;
 import dev.waybill.connect.relation.ViewResolver;
+import dev.waybill.connect.session.CachedTables;
+import dev.waybill.connect.session.Messages;
 import dev.waybill.connect.session.Session;
 import dev.waybill.connect.session.StatementRunner;
 import dev.waybill.connect.session.ViewRecord;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SqlText;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.spark.connect.proto.Relation;
+import org.apache.spark.connect.proto.StorageLevel;
 
 /** Creates and drops the temporary views of a session. */
 record TemporaryViews(StatementRunner runner) {
   static final String GLOBAL_PREFIX = "global_temp.";
 
   private static final StorageLevel DEFAULT_LEVEL =
-      StorageLevel.newBuilder().setUseDisk(true).setUseMemory(true).setDeserialized(true).setReplication(1).build();
+      StorageLevel.newBuilder()
+          .setUseDisk(true)
+          .setUseMemory(true)
+          .setDeserialized(true)
+          .setReplication(1)
+          .build();
 
   boolean hasView(String name) {
     return runner.getSession().getRecord().containsViewIds(getKey(name));
@@ -66,7 +71,8 @@ record TemporaryViews(StatementRunner runner) {
 
   /** Has no effect on a table, whose files the workers cache anyway. */
   void cacheView(String name) {
-    findPlanId(name).ifPresent(planId -> new CachedTables(runner).persistPlan(planId, DEFAULT_LEVEL));
+    findPlanId(name)
+        .ifPresent(planId -> new CachedTables(runner).persistPlan(planId, DEFAULT_LEVEL));
   }
 
   void uncacheView(String name) {
@@ -80,7 +86,11 @@ record TemporaryViews(StatementRunner runner) {
   private Optional<Long> findPlanId(String name) {
     Session session = runner.getSession();
     return Optional.ofNullable(session.getRecord().getViewIdsMap().get(getKey(name)))
-        .map(viewId -> Messages.parseMessage(ViewRecord.parser(), session.readObject(viewId)).getRelation().getCommon().getPlanId());
+        .map(viewId ->
+            Messages.parseMessage(ViewRecord.parser(), session.readObject(viewId))
+                .getRelation()
+                .getCommon()
+                .getPlanId());
   }
 
   private static String getKey(String name) {

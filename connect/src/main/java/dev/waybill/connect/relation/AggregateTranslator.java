@@ -44,7 +44,10 @@ record AggregateTranslator(Translation translation) {
                   .map(set ->
                       formatGroupingSet(expressions.translateTerms(set.getGroupingSetList()), keys))
                   .collect(Collectors.joining(", ", "GROUPING SETS (", ")"));
-          default -> positions;
+          default ->
+              keys.stream().anyMatch(key -> key.term().sql().startsWith("session_window("))
+                  ? Term.joinSql(Lists.map(keys, SelectItem::term))
+                  : positions;
         };
     var aggregation = new Aggregation(input);
     boolean hasGroupingSets = aggregate.getGroupType() != Aggregate.GroupType.GROUP_TYPE_GROUPBY;

@@ -1,25 +1,22 @@
 package dev.waybill.connect.relation;
 
+import com.google.common.hash.Hashing;
 import dev.waybill.common.id.IdDigests;
 import dev.waybill.connect.session.CacheRecord;
 import dev.waybill.connect.session.CachedTables;
 import dev.waybill.connect.type.SqlText;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.spark.connect.proto.Relation;
 
 /** Reads cached and checkpointed DataFrames from their temporary tables. */
 public final class CacheTranslator {
-  private static final Pattern GENERATED_SUFFIX = Pattern.compile("#\\d+`");
-
   /** Retains the order of a sorted DataFrame. */
   private static final String ORDINAL = "ordinal";
 
@@ -35,22 +32,44 @@ public final class CacheTranslator {
   /** Saves the rows of {@code frame}, and returns a relation that reads them. */
   public Relation createCheckpoint(Frame frame) {
     String table = SqlText.quoteName(tables.createCheckpoint(formatSavedQuery(frame)));
-    String columns = IntStream.range(0, frame.attributes().size()).mapToObj(CacheTranslator::getSavedName).collect(Collectors.joining(", "));
+    String columns =
+        IntStream.range(0, frame.attributes().size())
+            .mapToObj(CacheTranslator::getSavedName)
+            .collect(Collectors.joining(", "));
     Relation.Builder relation = Relation.newBuilder();
-    relation.getToDfBuilder().addAllColumnNames(frame.getNames()).getInputBuilder().getSqlBuilder().setQuery("SELECT " + columns + " FROM " + table + formatOrder(frame));
+    relation
+        .getToDfBuilder()
+        .addAllColumnNames(frame.getNames())
+        .getInputBuilder()
+        .getSqlBuilder()
+        .setQuery("SELECT " + columns + " FROM " + table + formatOrder(frame));
     return relation.build();
   }
 
-  /** Returns {@code frame}, whose rows come from its cache if it has one. Only an action fills it. */
-  Frame applyCache(Frame frame, boolean isAction) {
+  /**
+   * Returns {@code frame}, whose rows come from its cache if it has one. Only an action fills it.
+   *
+   * @param viewIds the views that {@code relation} has expanded
+   */
+  Frame applyCache(Frame frame, Relation relation, List<String> viewIds, boolean isAction) {
     if (frame.attributes().isEmpty() || tables.findCache(frame.planId()).isEmpty()) {
       return frame;
     }
-    String queryKey = computeKey(frame);
+    String queryKey =
+        IdDigests.deriveId(
+            List.of(
+                Hashing.sha256().hashBytes(relation.toByteArray()).toString(),
+                viewIds.toString(),
+                frame.getNames().toString(),
+                translation.getOptions().toString()));
     Optional<CacheRecord> cache =
         tables
             .findFilledCache(frame.planId(), queryKey)
-            .or(() -> isAction ? tables.fillCache(frame.planId(), queryKey, formatSavedQuery(frame), cachedSources) : Optional.empty());
+            .or(() ->
+                isAction
+                    ? tables.fillCache(
+                        frame.planId(), queryKey, formatSavedQuery(frame), cachedSources)
+                    : Optional.empty());
     if (cache.isEmpty()) {
       return frame;
     }
@@ -60,26 +79,26 @@ public final class CacheTranslator {
     for (int index = 0; index < frame.attributes().size(); index++) {
       savedNames.putIfAbsent(frame.attributes().get(index).column(), getSavedName(index));
     }
-    block.setSavedRows(SqlText.quoteName(cache.get().getTableName()) + formatOrder(frame), savedNames);
-    return new Frame(block, frame.attributes(), frame.hidden(), frame.inputs(), frame.role(), frame.planId());
-  }
-
-  /** The numbers of generated names depend on the enclosing plan, and the key must not. */
-  private String computeKey(Frame frame) {
-    Map<String, Integer> numbersBySuffix = new HashMap<>();
-    String query =
-        GENERATED_SUFFIX
-            .matcher(frame.block().formatQueryWithoutCaches(QueryBlock.joinNames(frame.getColumns()), frame.getColumns()))
-            .replaceAll(suffix -> "#" + numbersBySuffix.computeIfAbsent(suffix.group(), _ -> numbersBySuffix.size()));
-    return IdDigests.deriveId(List.of(query, translation.getOptions().toString()));
+    block.setSavedRows(
+        SqlText.quoteName(cache.get().getTableName()) + formatOrder(frame), savedNames);
+    return new Frame(
+        block, frame.attributes(), frame.hidden(), frame.inputs(), frame.role(), frame.planId());
   }
 
   private static String formatSavedQuery(Frame frame) {
     String columns =
         IntStream.range(0, frame.attributes().size())
-            .mapToObj(index -> frame.attributes().get(index).column().sql() + " AS " + getSavedName(index))
+            .mapToObj(index ->
+                frame.attributes().get(index).column().sql() + " AS " + getSavedName(index))
             .collect(Collectors.joining(", "));
-    return frame.block().formatQuery(columns + (frame.block().isOrdered() ? ", row_number() OVER () AS " + ORDINAL : ""), frame.getColumns());
+    return frame
+        .block()
+        .formatQuery(
+            columns
+                + (frame.block().isOrdered()
+                    ? ", row_number() OVER (ORDER BY 0) AS " + ORDINAL
+                    : ""),
+            frame.getColumns());
   }
 
   private static String formatOrder(Frame frame) {

@@ -100,6 +100,13 @@ final class CallTranslator {
                   "mode() WITHIN GROUP (ORDER BY " + operands.getFirst().label() + " DESC)",
                   operands)
               : translateSpecialForm(operands.subList(0, 1));
+      case "window/2", "window/3", "window/4", "session_window/2" ->
+          translateSpecialForm(operands).withName(name);
+      case "current_catalog/0" -> createConstantCall("spark_catalog", name);
+      case "current_database/0", "current_schema/0" ->
+          createConstantCall(
+              Translation.getCurrentDatabase(expressions.translation().getOptions()),
+              "current_schema");
       case "isnull/1" -> formatNullTest(" IS NULL", operands.getFirst());
       case "isnotnull/1" -> formatNullTest(" IS NOT NULL", operands.getFirst());
       default -> translateSpecialForm(operands);
@@ -163,9 +170,13 @@ final class CallTranslator {
                 + String.join(", ", values)
                 + ")",
             SparkVocabulary.formatCall(name, isDistinct, Lists.map(operands, Term::label)),
-            operands)
+            concatenate(operands, expressions.listImplicitOperands(name)))
         .withTrait(Term.Trait.GENERATOR, SparkVocabulary.isGenerator(name))
         .withTrait(Term.Trait.NOT_NULL, isNotNull);
+  }
+
+  private static Term createConstantCall(String value, String function) {
+    return Term.compose(SqlText.quoteString(value), function + "()", List.of());
   }
 
   private static boolean isPlainStar(Expression argument) {

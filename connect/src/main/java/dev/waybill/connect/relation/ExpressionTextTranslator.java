@@ -114,6 +114,10 @@ final class ExpressionTextTranslator {
         hasAggregate |= added.isEmpty();
         yield added.map(this::addOperand);
       }
+      case FunctionCallContext call -> {
+        operands.addAll(expressions.listImplicitOperands(getName(call)));
+        yield Optional.empty();
+      }
       case QueryContext query -> Optional.of(translateSubquery(query));
       default -> Optional.empty();
     };

@@ -134,6 +134,16 @@ record ExpressionTranslator(Translation translation, Scope scope) {
         .orElseThrow(() -> scope.createUnresolvedError(nameParts));
   }
 
+  /**
+   * Returns the columns that a call of {@code function} reads besides its arguments. A random value
+   * derives from the whole row, which must not depend on the columns that later operators select.
+   */
+  List<Term> listImplicitOperands(String function) {
+    return function.matches("randn?|random|uuid|monotonically_increasing_id")
+        ? Lists.map(scope.getAttributes(), Term::ofAttribute)
+        : List.of();
+  }
+
   Term createLiteral(Constant constant) {
     String sql = constant.formatSql();
     return Term.compose(

@@ -1,5 +1,7 @@
 package dev.waybill.connect.relation;
 
+import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
+
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import dev.waybill.common.error.ErrorCode;
@@ -23,6 +25,7 @@ import dev.waybill.storage.writer.ParquetWriter;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,14 +39,13 @@ import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.ValueVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
+import org.apache.arrow.vector.ipc.ReadChannel;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.spark.connect.proto.ChunkedCachedLocalRelation;
 import org.apache.spark.connect.proto.DataType;
 import org.apache.spark.connect.proto.LocalRelation;
-import java.nio.channels.Channels;
-import org.apache.arrow.vector.ipc.message.MessageSerializer;
-import org.apache.arrow.vector.ipc.ReadChannel;
-import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
+
 /**
  * Translates the Arrow data of {@code createDataFrame}. A few rows become VALUES. More are written
  * once to a Parquet file of the session, which workers scan.
@@ -54,10 +56,14 @@ record LocalRows(Translation translation) {
   private static final int ROW_GROUP_BYTES = 8 << 20;
 
   Frame translateRelation(LocalRelation relation) {
-    List<byte[]> streams = relation.hasData() ? List.of(relation.getData().toByteArray()) : List.of();
+    List<byte[]> streams =
+        relation.hasData() ? List.of(relation.getData().toByteArray()) : List.of();
     return relation.getData().size() <= MAX_INLINE_BYTES
         ? createInlineFrame(streams, relation.getSchema())
-        : createUploadedFrame(streams, List.of(Hashing.sha256().hashBytes(streams.getFirst()).toString()), relation.getSchema());
+        : createUploadedFrame(
+            streams,
+            List.of(Hashing.sha256().hashBytes(streams.getFirst()).toString()),
+            relation.getSchema());
   }
 
   Frame translateChunks(ChunkedCachedLocalRelation relation) {
@@ -65,7 +71,9 @@ record LocalRows(Translation translation) {
     return createUploadedFrame(
         Iterables.transform(relation.getDataHashesList(), session::readObject),
         relation.getDataHashesList(),
-        relation.hasSchemaHash() ? new String(session.readObject(relation.getSchemaHash()), StandardCharsets.UTF_8) : "");
+        relation.hasSchemaHash()
+            ? new String(session.readObject(relation.getSchemaHash()), StandardCharsets.UTF_8)
+            : "");
   }
 
   private Frame createInlineFrame(List<byte[]> streams, String schemaText) {
@@ -77,20 +85,37 @@ record LocalRows(Translation translation) {
         : createFrame("VALUES " + rows, fields, LocalRows::getColumnName);
   }
 
-  private Frame createUploadedFrame(Iterable<byte[]> streams, List<String> digests, String schemaText) {
+  private Frame createUploadedFrame(
+      Iterable<byte[]> streams, List<String> digests, String schemaText) {
     List<DataType.StructField> fields = describeFields(streams, schemaText);
-    String table = translation.getRunner().getSession().uploadTable(IdDigests.deriveId(digests), output -> writeParquet(streams, output));
-    return createFrame("(SELECT * FROM %s ORDER BY ordinal)".formatted(SqlText.quoteName(table)), fields, LocalRows::getColumnName);
+    String table =
+        translation
+            .getRunner()
+            .getSession()
+            .uploadTable(IdDigests.deriveId(digests), output -> writeParquet(streams, output));
+    return createFrame(
+        "(SELECT * FROM %s ORDER BY ordinal)".formatted(SqlText.quoteName(table)),
+        fields,
+        LocalRows::getColumnName);
   }
 
-  private Frame createFrame(String source, List<DataType.StructField> fields, IntFunction<String> columnOfIndex) {
-    QueryBlock block = translation.createBlock(QueryBlock.Kind.CLOSED, source, List.of(), List.of()).markOrdered();
+  private Frame createFrame(
+      String source, List<DataType.StructField> fields, IntFunction<String> columnOfIndex) {
+    QueryBlock block =
+        translation.createBlock(QueryBlock.Kind.CLOSED, source, List.of(), List.of()).markOrdered();
     List<Attribute> attributes = new ArrayList<>();
     for (DataType.StructField field : fields) {
-      Attribute attribute = translation.createAttribute(field.getName()).withNullability(field.getNullable()).withMetadata(field.getMetadata());
+      Attribute attribute =
+          translation
+              .createAttribute(field.getName())
+              .withNullability(field.getNullable())
+              .withMetadata(field.getMetadata());
       Type type = DataTypes.decodeType(field.getDataType());
       translation.recordType(attribute.column(), type);
-      String value = type.equals(Type.VOID) ? "NULL" : SqlText.formatCast(columnOfIndex.apply(attributes.size()), type);
+      String value =
+          type.equals(Type.VOID)
+              ? "NULL"
+              : SqlText.formatCast(columnOfIndex.apply(attributes.size()), type);
       block.addItem(new QueryBlock.Item(value, List.of(attribute.column()), Set.of()));
       attributes.add(attribute);
     }
@@ -102,12 +127,20 @@ record LocalRows(Translation translation) {
     return "col" + (index + 1);
   }
 
-  private static List<DataType.StructField> describeFields(Iterable<byte[]> streams, String schemaText) {
+  private static List<DataType.StructField> describeFields(
+      Iterable<byte[]> streams, String schemaText) {
     if (schemaText.isEmpty()) {
-      return Lists.map(readSchema(streams).getFields(), field -> DataTypes.encodeField(ArrowValues.decodeField(field)).toBuilder().setNullable(field.isNullable()).build());
+      return Lists.map(
+          readSchema(streams).getFields(),
+          field ->
+              DataTypes.encodeField(ArrowValues.decodeField(field)).toBuilder()
+                  .setNullable(field.isNullable())
+                  .build());
     }
     DataType schema = SchemaParser.parseSchema(schemaText);
-    return schema.hasStruct() ? schema.getStruct().getFieldsList() : List.of(DataTypes.encodeField(new Field("value", DataTypes.decodeType(schema))));
+    return schema.hasStruct()
+        ? schema.getStruct().getFieldsList()
+        : List.of(DataTypes.encodeField(new Field("value", DataTypes.decodeType(schema))));
   }
 
   private static void addRows(VectorSchemaRoot root, StringJoiner rows) {
@@ -119,26 +152,45 @@ record LocalRows(Translation translation) {
         row.add(value == null ? "NULL" : new Constant(types.get(columnIndex), value).formatSql());
       }
       rows.add(row.toString());
-      SqlLimits.checkLimit("length of a local DataFrame as SQL text", rows.length(), SqlLimits.MAX_TEXT_LENGTH);
+      SqlLimits.checkLimit(
+          "length of a local DataFrame as SQL text", rows.length(), SqlLimits.MAX_TEXT_LENGTH);
     }
   }
 
   private static void writeParquet(Iterable<byte[]> streams, OutputStream output) {
     List<Type> types = decodeTypes(readSchema(streams));
-    List<Field> fields = IntStream.range(0, types.size()).mapToObj(index -> new Field(getColumnName(index), types.get(index))).toList();
-    var writer = new ParquetWriter(concatenate(fields, List.of(new Field("ordinal", Type.BIGINT))), output, ROW_GROUP_BYTES);
-    readBatches(streams, root -> {
-      for (int startRow = 0; startRow < root.getRowCount(); startRow += Batch.MAX_ROW_COUNT) {
-        int rowCount = Math.min(Batch.MAX_ROW_COUNT, root.getRowCount() - startRow);
-        var columns = new Vector[types.size() + 1];
-        for (int index = 0; index < types.size(); index++) {
-          ValueVector source = root.getVector(index);
-          columns[index] = Values.createVector(types.get(index), IntStream.range(startRow, startRow + rowCount).mapToObj(row -> ArrowValues.readValue(source, row)).toList());
-        }
-        columns[types.size()] = new LongVector(LongStream.range(writer.getRowCount(), writer.getRowCount() + rowCount).toArray(), null);
-        writer.addBatch(new Batch(rowCount, columns));
-      }
-    });
+    List<Field> fields =
+        IntStream.range(0, types.size())
+            .mapToObj(index -> new Field(getColumnName(index), types.get(index)))
+            .toList();
+    var writer =
+        new ParquetWriter(
+            concatenate(fields, List.of(new Field("ordinal", Type.BIGINT))),
+            output,
+            ROW_GROUP_BYTES);
+    readBatches(
+        streams,
+        root -> {
+          for (int startRow = 0; startRow < root.getRowCount(); startRow += Batch.MAX_ROW_COUNT) {
+            int rowCount = Math.min(Batch.MAX_ROW_COUNT, root.getRowCount() - startRow);
+            var columns = new Vector[types.size() + 1];
+            for (int index = 0; index < types.size(); index++) {
+              ValueVector source = root.getVector(index);
+              columns[index] =
+                  Values.createVector(
+                      types.get(index),
+                      IntStream.range(startRow, startRow + rowCount)
+                          .mapToObj(row -> ArrowValues.readValue(source, row))
+                          .toList());
+            }
+            columns[types.size()] =
+                new LongVector(
+                    LongStream.range(writer.getRowCount(), writer.getRowCount() + rowCount)
+                        .toArray(),
+                    null);
+            writer.addBatch(new Batch(rowCount, columns));
+          }
+        });
     var _ = writer.finishFile();
   }
 
@@ -147,7 +199,10 @@ record LocalRows(Translation translation) {
   }
 
   private static Schema readSchema(Iterable<byte[]> streams) {
-    try (var input = new ReadChannel(Channels.newChannel(new ByteArrayInputStream(Iterables.getFirst(streams, new byte[0]))))) {
+    try (var input =
+        new ReadChannel(
+            Channels.newChannel(
+                new ByteArrayInputStream(Iterables.getFirst(streams, new byte[0]))))) {
       return MessageSerializer.deserializeSchema(input);
     } catch (IOException e) {
       throw createMalformedError(e);
@@ -168,6 +223,9 @@ record LocalRows(Translation translation) {
   }
 
   private static WaybillException createMalformedError(IOException cause) {
-    return new WaybillException(ErrorCode.INVALID_ARGUMENT, "The Arrow data of a local DataFrame is malformed: " + cause.getMessage(), cause);
+    return new WaybillException(
+        ErrorCode.INVALID_ARGUMENT,
+        "The Arrow data of a local DataFrame is malformed: " + cause.getMessage(),
+        cause);
   }
 }

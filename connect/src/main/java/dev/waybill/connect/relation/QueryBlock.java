@@ -1,8 +1,6 @@
 package dev.waybill.connect.relation;
 
 import com.google.common.collect.Sets;
-import java.util.Map;
-import java.util.function.Function;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,8 +9,10 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -158,7 +158,9 @@ final class QueryBlock {
 
   private Set<Column> collectColumns(Function<QueryBlock, Set<Column>> getter) {
     Set<Column> columns = new HashSet<>();
-    for (var blocks = new ArrayDeque<>(List.of(this)); !blocks.isEmpty(); blocks.addAll(blocks.remove().inputs)) {
+    for (var blocks = new ArrayDeque<>(List.of(this));
+        !blocks.isEmpty();
+        blocks.addAll(blocks.remove().inputs)) {
       columns.addAll(getter.apply(blocks.element()));
     }
     return columns;
@@ -168,16 +170,8 @@ final class QueryBlock {
    * Returns a query that selects {@code selectList}, which reads {@code columns}, from this block.
    */
   String formatQuery(String selectList, Collection<Column> columns) {
-    return formatQuery(selectList, columns, true);
-  }
-
-  String formatQueryWithoutCaches(String selectList, Collection<Column> columns) {
-    return formatQuery(selectList, columns, false);
-  }
-
-  private String formatQuery(String selectList, Collection<Column> columns, boolean readsCaches) {
     List<String> definitions = new ArrayList<>();
-    var _ = addDefinitions(new HashSet<>(columns), definitions, readsCaches);
+    var _ = addDefinitions(new HashSet<>(columns), definitions);
     return "WITH "
         + String.join(",\n", definitions)
         + "\nSELECT "
@@ -187,9 +181,15 @@ final class QueryBlock {
   }
 
   /** Returns the outputs: the block's items, and those of {@code required} that it can pass on. */
-  private List<Column> addDefinitions(Set<Column> required, List<String> definitions, boolean readsCaches) {
-    if (readsCaches && !savedNames.isEmpty() && savedNames.keySet().containsAll(Sets.intersection(required, collectColumns(block -> block.ownColumns)))) {
-      String selectList = savedNames.entrySet().stream().map(saved -> saved.getValue() + " AS " + saved.getKey().sql()).collect(Collectors.joining(", "));
+  private List<Column> addDefinitions(Set<Column> required, List<String> definitions) {
+    if (!savedNames.isEmpty()
+        && savedNames
+            .keySet()
+            .containsAll(Sets.intersection(required, collectColumns(block -> block.ownColumns)))) {
+      String selectList =
+          savedNames.entrySet().stream()
+              .map(saved -> saved.getValue() + " AS " + saved.getKey().sql())
+              .collect(Collectors.joining(", "));
       definitions.add("%s AS (SELECT %s FROM %s)".formatted(getName(), selectList, savedSource));
       return List.copyOf(savedNames.keySet());
     }
@@ -198,7 +198,7 @@ final class QueryBlock {
     List<Column> outputs = new ArrayList<>();
     List<Column> omitted = new ArrayList<>();
     for (QueryBlock input : inputs) {
-      List<Column> inputOutputs = input.addDefinitions(requiredOfInputs, definitions, readsCaches);
+      List<Column> inputOutputs = input.addDefinitions(requiredOfInputs, definitions);
       if (passedInputs.contains(input)) {
         inputOutputs.forEach(column -> (required.contains(column) ? outputs : omitted).add(column));
       }

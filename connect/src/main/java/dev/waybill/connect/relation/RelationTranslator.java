@@ -1,8 +1,8 @@
 package dev.waybill.connect.relation;
 
-import dev.waybill.connect.session.Messages;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 
+import dev.waybill.connect.session.Messages;
 import dev.waybill.connect.type.Constant;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.sql.rewrite.Lists;
@@ -39,7 +39,13 @@ record RelationTranslator(Translation translation) {
       case CHUNKED_CACHED_LOCAL_RELATION ->
           new LocalRows(translation).translateChunks(relation.getChunkedCachedLocalRelation());
       case CACHED_REMOTE_RELATION ->
-          translation.translateRelation(Messages.parseMessage(Relation.parser(), translation.getRunner().getSession().readObject(relation.getCachedRemoteRelation().getRelationId())));
+          translation.translateRelation(
+              Messages.parseMessage(
+                  Relation.parser(),
+                  translation
+                      .getRunner()
+                      .getSession()
+                      .readObject(relation.getCachedRemoteRelation().getRelationId())));
       case WITH_RELATIONS -> {
         translation.addReferences(relation.getWithRelations());
         yield skipOperator(relation.getWithRelations().getRoot());
@@ -141,7 +147,9 @@ record RelationTranslator(Translation translation) {
       Term key = Term.ofAttribute(projection.addTerm(expressions.translateTerm(order.getChild())));
       keys.add(key.applyTemplate("%s" + ExpressionTranslator.formatSortOrder(order)));
     }
-    Frame sorted = translation.addClause(projection.createFrame(input.attributes()), "ORDER BY " + Term.joinSql(keys), keys);
+    Frame sorted =
+        translation.addClause(
+            projection.createFrame(input.attributes()), "ORDER BY " + Term.joinSql(keys), keys);
     sorted.block().markOrdered();
     return sorted;
   }
@@ -199,6 +207,9 @@ record RelationTranslator(Translation translation) {
     block.setQuantifier(
         keys.equals(columns) ? "DISTINCT" : "DISTINCT ON (" + QueryBlock.joinNames(keys) + ")",
         keys);
-    return Frame.create(input.block().isOrdered() ? block.markOrdered() : block, input.attributes(), List.of(input));
+    return Frame.create(
+        input.block().isOrdered() ? block.markOrdered() : block,
+        input.attributes(),
+        List.of(input));
   }
 }

@@ -1,15 +1,15 @@
 package dev.waybill.connect.relation;
 
-import dev.waybill.sql.frontend.parser.SqlParser.InlineRowsContext;
-import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import com.google.common.collect.Iterables;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SqlText;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
+import dev.waybill.sql.frontend.parser.SqlParser.InlineRowsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ModificationContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NamedTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ParameterContext;
+import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
@@ -49,9 +49,11 @@ public final class StatementTranslator {
     }
     definesViewBlocks = true;
     String table = "(" + SqlText.replaceNodes(statement, this::replaceNode) + ")";
-    Frame frame = new SourceTranslator(translation).createPositionalFrame(table, viewBlocks, Set.of());
+    Frame frame =
+        new SourceTranslator(translation).createPositionalFrame(table, viewBlocks, Set.of());
     if (viewBlocks.stream().anyMatch(QueryBlock::isOrdered)
-        || Syntax.findNodes(statement, QueryContext.class).stream().anyMatch(query -> query.orderBy() != null)
+        || Syntax.findNodes(statement, QueryContext.class).stream()
+            .anyMatch(query -> query.orderBy() != null)
         || !Syntax.findNodes(statement, InlineRowsContext.class).isEmpty()) {
       frame.block().markOrdered();
     }

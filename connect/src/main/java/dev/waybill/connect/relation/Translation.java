@@ -73,8 +73,15 @@ public final class Translation {
   }
 
   public Frame translateRelation(Relation relation) {
+    int viewCount = views.getExpandedIds().size();
     Frame frame = new RelationTranslator(this).translateRelation(relation);
-    return relation.getCommon().hasPlanId() ? caches.applyCache(frame.withPlanId(relation.getCommon().getPlanId()), isAction) : frame.withPlanId(-1);
+    return relation.getCommon().hasPlanId()
+        ? caches.applyCache(
+            frame.withPlanId(relation.getCommon().getPlanId()),
+            relation,
+            views.getExpandedIds().subList(viewCount, views.getExpandedIds().size()),
+            isAction)
+        : frame.withPlanId(-1);
   }
 
   /** Returns the schema, after the binder has validated the whole plan. */

@@ -6,6 +6,7 @@ import dev.waybill.connect.session.SessionRecord;
 import dev.waybill.connect.session.ViewRecord;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.sql.frontend.parser.Syntax;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class ViewResolver {
   private final Map<String, Relation> namedPlans = new HashMap<>();
   private final Map<String, String> referencedIds = new HashMap<>();
   private final Set<String> activeIds = new HashSet<>();
+  private final List<String> expandedIds = new ArrayList<>();
   private Map<String, String> visibleIds;
 
   ViewResolver(Translation translation) {
@@ -38,6 +40,11 @@ public final class ViewResolver {
   /** Returns the views that the request itself has named, which a view of it must keep reading. */
   public Map<String, String> getReferencedIds() {
     return referencedIds;
+  }
+
+  /** Returns the id of each view that has been expanded so far, at any depth. */
+  List<String> getExpandedIds() {
+    return expandedIds;
   }
 
   public boolean isView(List<String> nameParts) {
@@ -71,6 +78,7 @@ public final class ViewResolver {
     ViewRecord view =
         recordsById.computeIfAbsent(
             viewId, _ -> Messages.parseMessage(ViewRecord.parser(), session.readObject(viewId)));
+    expandedIds.add(viewId);
     Map<String, String> outerIds = visibleIds;
     visibleIds =
         view.getResolvesCurrentViews() ? session.getRecord().getViewIdsMap() : view.getViewIdsMap();

@@ -21,8 +21,8 @@ import org.apache.spark.connect.proto.StorageLevel;
 
 /**
  * The temporary tables that hold the rows of cached DataFrames. The name of one derives from the
- * query and the settings that computed it, so it has the rows of that query at an earlier
- * time, and no others. A write of this session discards those that read its target.
+ * query and the settings that computed it, so it has the rows of that query at an earlier time, and
+ * no others. A write of this session discards those that read its target.
  */
 public record CachedTables(StatementRunner runner) {
   /** Below the retention of temporary tables. */
@@ -39,7 +39,8 @@ public record CachedTables(StatementRunner runner) {
   }
 
   public void unpersistPlans(Collection<Long> planIds) {
-    List<CacheRecord> caches = planIds.stream().flatMap(planId -> findCache(planId).stream()).toList();
+    List<CacheRecord> caches =
+        planIds.stream().flatMap(planId -> findCache(planId).stream()).toList();
     if (!caches.isEmpty()) {
       runner.getSession().updateRecord(record -> planIds.forEach(record::removeCaches));
       caches.forEach(cache -> dropTable(cache.getTableName()));
@@ -52,7 +53,8 @@ public record CachedTables(StatementRunner runner) {
 
   /** Returns the cache of {@code planId} if it has the rows of the query with {@code queryKey}. */
   public Optional<CacheRecord> findFilledCache(long planId, String queryKey) {
-    return findCache(planId).filter(cache -> cache.getTableName().equals(getTableName(cache, queryKey)));
+    return findCache(planId)
+        .filter(cache -> cache.getTableName().equals(getTableName(cache, queryKey)));
   }
 
   /**
@@ -61,11 +63,15 @@ public record CachedTables(StatementRunner runner) {
    *
    * @param indirectSources the sources of the caches that {@code query} reads
    */
-  public Optional<CacheRecord> fillCache(long planId, String queryKey, String query, Set<String> indirectSources) {
+  public Optional<CacheRecord> fillCache(
+      long planId, String queryKey, String query, Set<String> indirectSources) {
     CacheRecord cache = findCache(planId).orElseThrow();
     if (!cache.getTableName().isEmpty()) {
       emptyCache(planId, cache);
-      return findCache(planId).isEmpty() ? Optional.empty() : findFilledCache(planId, queryKey).or(() -> fillCache(planId, queryKey, query, indirectSources));
+      return findCache(planId).isEmpty()
+          ? Optional.empty()
+          : findFilledCache(planId, queryKey)
+              .or(() -> fillCache(planId, queryKey, query, indirectSources));
     }
     String tableName = getTableName(cache, queryKey);
     QueryInfo creation;
@@ -81,7 +87,11 @@ public record CachedTables(StatementRunner runner) {
     CacheRecord filled =
         cache.toBuilder()
             .setTableName(tableName)
-            .addAllSources(Stream.of(indirectSources, creation.readNames(), creation.readLocations()).flatMap(Collection::stream).distinct().toList())
+            .addAllSources(
+                Stream.of(indirectSources, creation.readNames(), creation.readLocations())
+                    .flatMap(Collection::stream)
+                    .distinct()
+                    .toList())
             .build();
     if (!replaceCache(planId, cache, filled) && findFilledCache(planId, queryKey).isEmpty()) {
       dropTable(tableName);
@@ -89,10 +99,16 @@ public record CachedTables(StatementRunner runner) {
     return findFilledCache(planId, queryKey);
   }
 
-  /** Returns the name of a new table with the rows of {@code query}, which lasts as long as the session. */
+  /**
+   * Returns the name of a new table with the rows of {@code query}, which lasts as long as the
+   * session.
+   */
   public String createCheckpoint(String query) {
-    String tableName = runner.getSession().getTablePrefix() + IdDigests.deriveId(List.of(runner.getOperationId()));
-    runner.getSession().applyOperation(runner.getOperationId(), record -> record.addCheckpointTables(tableName));
+    String tableName =
+        runner.getSession().getTablePrefix() + IdDigests.deriveId(List.of(runner.getOperationId()));
+    runner
+        .getSession()
+        .applyOperation(runner.getOperationId(), record -> record.addCheckpointTables(tableName));
     var _ = runner.runMainStatement(formatCreation(tableName, query));
     return tableName;
   }
@@ -103,17 +119,25 @@ public record CachedTables(StatementRunner runner) {
       StatementNames names = SqlFrontend.findNames(statement.sql(), SqlText.SPARK_SYNTAX);
       Stream.of(names.createdName(), names.modifiedName(), names.droppedName())
           .filter(Objects::nonNull)
-          .forEach(name -> invalidateSource(PathTable.isPathName(name) ? PathTable.decodeName(name).getBaseUri() : name));
+          .forEach(name ->
+              invalidateSource(
+                  PathTable.isPathName(name) ? PathTable.decodeName(name).getBaseUri() : name));
     }
   }
 
-  /** Empties the caches that read a table, in any schema, or a path that overlaps {@code target}. */
+  /**
+   * Empties the caches that read a table, in any schema, or a path that overlaps {@code target}.
+   */
   public void invalidateSource(String target) {
-    runner.getSession().getRecord().getCachesMap().forEach((planId, cache) -> {
-      if (cache.getSourcesList().stream().anyMatch(source -> mayOverlap(source, target))) {
-        emptyCache(planId, cache);
-      }
-    });
+    runner
+        .getSession()
+        .getRecord()
+        .getCachesMap()
+        .forEach((planId, cache) -> {
+          if (cache.getSourcesList().stream().anyMatch(source -> mayOverlap(source, target))) {
+            emptyCache(planId, cache);
+          }
+        });
   }
 
   public void dropAllTables() {
@@ -126,7 +150,10 @@ public record CachedTables(StatementRunner runner) {
     if (source.contains("/") && target.contains("/")) {
       return source.startsWith(target) || target.startsWith(source);
     }
-    return target.endsWith("*") || source.substring(source.lastIndexOf('.') + 1).equalsIgnoreCase(target.substring(target.lastIndexOf('.') + 1));
+    return target.endsWith("*")
+        || source
+            .substring(source.lastIndexOf('.') + 1)
+            .equalsIgnoreCase(target.substring(target.lastIndexOf('.') + 1));
   }
 
   private void emptyCache(long planId, CacheRecord cache) {
@@ -138,12 +165,14 @@ public record CachedTables(StatementRunner runner) {
   /** Returns false if a concurrent request has changed the cache. */
   private boolean replaceCache(long planId, CacheRecord expected, CacheRecord replacement) {
     var isReplaced = new AtomicBoolean();
-    runner.getSession().updateRecord(record -> {
-      if (expected.equals(record.getCachesMap().get(planId))) {
-        record.putCaches(planId, replacement);
-        isReplaced.set(true);
-      }
-    });
+    runner
+        .getSession()
+        .updateRecord(record -> {
+          if (expected.equals(record.getCachesMap().get(planId))) {
+            record.putCaches(planId, replacement);
+            isReplaced.set(true);
+          }
+        });
     return isReplaced.get();
   }
 
@@ -155,7 +184,9 @@ public record CachedTables(StatementRunner runner) {
 
   /** The name changes before the table can expire. */
   private String getTableName(CacheRecord cache, String queryKey) {
-    long period = (runner.getSession().getRecord().getAccessTimeMillis() - cache.getCreationTimeMillis()) / MAX_AGE.toMillis();
+    long period =
+        (runner.getSession().getRecord().getAccessTimeMillis() - cache.getCreationTimeMillis())
+            / MAX_AGE.toMillis();
     return runner.getSession().getTablePrefix()
         + IdDigests.deriveId(List.of(cache.getGeneration(), String.valueOf(period), queryKey));
   }

@@ -1,14 +1,14 @@
 package dev.waybill.connect.session;
 
-import dev.waybill.coordinator.state.SessionNames;
-import dev.waybill.storage.store.ObjectWriter;
-import java.io.OutputStream;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.coordinator.state.SessionNames;
 import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectWriter;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -71,21 +71,26 @@ public final class Session {
     return objectId;
   }
 
-  /** Returns the name of the table with {@code digest}, whose Parquet file {@code writer} writes once. */
+  /**
+   * Returns the name of the table with {@code digest}, whose Parquet file {@code writer} writes
+   * once.
+   */
   public String uploadTable(String digest, Consumer<OutputStream> writer) {
     String name = SessionNames.getUploadName(directory, digest);
     String key = SessionNames.findUploadKey(name).orElseThrow();
     if (store.findObject(key).isPresent()) {
       return name;
     }
-    sessions.runLocked(key, () -> {
-      if (store.findObject(key).isEmpty()) {
-        try (ObjectWriter output = store.createObject(key)) {
-          writer.accept(output);
-          var _ = output.commit();
-        }
-      }
-    });
+    sessions.runLocked(
+        key,
+        () -> {
+          if (store.findObject(key).isEmpty()) {
+            try (ObjectWriter output = store.createObject(key)) {
+              writer.accept(output);
+              var _ = output.commit();
+            }
+          }
+        });
     return name;
   }
 

@@ -1,11 +1,11 @@
 package dev.waybill.connect.session;
 
-import dev.waybill.coordinator.state.SessionNames;
 import com.google.common.util.concurrent.Striped;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.Principal;
 import dev.waybill.connect.type.Refusals;
+import dev.waybill.coordinator.state.SessionNames;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.storage.store.ObjectStore;
 import java.time.Duration;
@@ -118,7 +118,10 @@ public final class SessionStore {
     }
   }
 
-  /** Runs {@code upload} while no other one with {@code key} runs. The few locks also bound their memory. */
+  /**
+   * Runs {@code upload} while no other one with {@code key} runs. The few locks also bound their
+   * memory.
+   */
   void runLocked(String key, Runnable upload) {
     Lock lock = uploadLocks.get(key);
     lock.lock();

@@ -113,7 +113,8 @@ public final class StatementRunner {
 
   /** Runs a statement once for all operations of the session that pass {@code key}. */
   QueryInfo runSharedStatement(String key, String sql) {
-    return runStatement(createRequestWithId(IdDigests.deriveId(List.of(session.getKey(), key)), sql));
+    return runStatement(
+        createRequestWithId(IdDigests.deriveId(List.of(session.getKey(), key)), sql));
   }
 
   /** Submits a statement without waiting for it. */
@@ -188,7 +189,8 @@ public final class StatementRunner {
   }
 
   private QueryRequest createRequest(String stepKey, String sql) {
-    return createRequestWithId(IdDigests.deriveId(List.of(session.getKey(), operationId, stepKey)), sql);
+    return createRequestWithId(
+        IdDigests.deriveId(List.of(session.getKey(), operationId, stepKey)), sql);
   }
 
   private QueryRequest createRequestWithId(String requestId, String sql) {

@@ -1,6 +1,5 @@
 package dev.waybill.coordinator.planning;
 
-import dev.waybill.coordinator.state.SessionNames;
 import com.google.common.collect.Maps;
 import dev.waybill.common.type.TableDefinition;
 import dev.waybill.coordinator.access.Privilege;
@@ -8,6 +7,7 @@ import dev.waybill.coordinator.access.Rights;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryRecords;
+import dev.waybill.coordinator.state.SessionNames;
 import dev.waybill.coordinator.state.TemporaryNames;
 import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.storage.table.PathTable;

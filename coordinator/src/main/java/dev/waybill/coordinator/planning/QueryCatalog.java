@@ -1,8 +1,5 @@
 package dev.waybill.coordinator.planning;
 
-import dev.waybill.storage.scan.ParquetFiles;
-import dev.waybill.storage.parquet.ParquetFile;
-import dev.waybill.coordinator.state.SessionNames;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.TableDefinition;
@@ -12,11 +9,14 @@ import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryRecords;
+import dev.waybill.coordinator.state.SessionNames;
 import dev.waybill.coordinator.write.TableDefinitions;
 import dev.waybill.coordinator.write.TableLoader;
 import dev.waybill.coordinator.write.TargetTable;
 import dev.waybill.protocol.StoreKeys;
 import dev.waybill.storage.iceberg.IcebergSnapshots;
+import dev.waybill.storage.parquet.ParquetFile;
+import dev.waybill.storage.scan.ParquetFiles;
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.table.DataFile;
@@ -81,7 +81,10 @@ final class QueryCatalog implements TableCatalog {
     }
     return findCreatedTable(name)
         .map(entry -> createdTables.computeIfAbsent(entry.getName(), _ -> loadCreatedTable(entry)))
-        .or(() -> SessionNames.findUploadKey(name).flatMap(store::findObject).map(file -> loadUpload(name, file)))
+        .or(() ->
+            SessionNames.findUploadKey(name)
+                .flatMap(store::findObject)
+                .map(file -> loadUpload(name, file)))
         .or(() -> sourceTables.findTable(name));
   }
 
@@ -92,7 +95,13 @@ final class QueryCatalog implements TableCatalog {
           name,
           store.resolveUri(object.key().substring(0, nameIndex - 1)),
           TableSchema.of(ParquetFiles.readFields(store.resolveUri(object.key()))),
-          FileList.of(List.of(new DataFile(object.key().substring(nameIndex), object.size(), object.version(), file.getFooter().getRowCount()))));
+          FileList.of(
+              List.of(
+                  new DataFile(
+                      object.key().substring(nameIndex),
+                      object.size(),
+                      object.version(),
+                      file.getFooter().getRowCount()))));
     }
   }
 

@@ -18,7 +18,8 @@ public final class SessionNames {
   static final String TABLE_PREFIX = "temp$session$";
 
   private static final Pattern UPLOAD =
-      Pattern.compile(Pattern.quote(TABLE_PREFIX) + "(\\p{XDigit}+)\\$(\\p{XDigit}+)_upload_(\\p{XDigit}+)");
+      Pattern.compile(
+          Pattern.quote(TABLE_PREFIX) + "(\\p{XDigit}+)\\$(\\p{XDigit}+)_upload_(\\p{XDigit}+)");
 
   private SessionNames() {}
 
@@ -36,15 +37,26 @@ public final class SessionNames {
     return getTablePrefix(directory) + "upload_" + digest;
   }
 
-  /** Returns the key of the only file of {@code name}, if that is a result of {@link #getUploadName}. */
+  /**
+   * Returns the key of the only file of {@code name}, if that is a result of {@link
+   * #getUploadName}.
+   */
   public static Optional<String> findUploadKey(String name) {
     return Optional.of(UPLOAD.matcher(name))
         .filter(Matcher::matches)
-        .map(parts -> "%s/%s-%s%s/rows-%s/rows.parquet".formatted(ROOT_DIRECTORY, parts.group(1), parts.group(2), OBJECT_DIRECTORY, parts.group(3)));
+        .map(parts ->
+            "%s/%s-%s%s/rows-%s/rows.parquet"
+                .formatted(
+                    ROOT_DIRECTORY,
+                    parts.group(1),
+                    parts.group(2),
+                    OBJECT_DIRECTORY,
+                    parts.group(3)));
   }
 
   public static boolean isOwner(Principal principal, String name) {
-    return name.startsWith(TABLE_PREFIX) && name.startsWith(TABLE_PREFIX + getOwnerId(principal) + "$");
+    return name.startsWith(TABLE_PREFIX)
+        && name.startsWith(TABLE_PREFIX + getOwnerId(principal) + "$");
   }
 
   private static String getOwnerId(Principal owner) {

@@ -29,7 +29,9 @@ public final class TemporaryNames {
     return PREFIX.matcher(name).lookingAt();
   }
 
-  /** Returns whether {@code name} belongs to a run id or a session, and so outlives its submission. */
+  /**
+   * Returns whether {@code name} belongs to a run id or a session, and so outlives its submission.
+   */
   public static boolean hasRetention(String name) {
     return name.startsWith(RUN_PREFIX) || name.startsWith(SessionNames.TABLE_PREFIX);
   }

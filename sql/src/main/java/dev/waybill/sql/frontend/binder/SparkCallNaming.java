@@ -34,6 +34,9 @@ final class SparkCallNaming {
     defineDefaults("round bround", 1, "0");
     defineDefaults("from_unixtime to_unix_timestamp", 1, TIME_PATTERN);
     defineDefaults("unix_timestamp", 0, "current_timestamp()", TIME_PATTERN);
+    defineDefaults("hll_sketch_agg", 1, "12");
+    defineDefaults("hll_union_agg", 1, "false");
+    defineDefaults("hll_union", 2, "false");
     defineDefaults("lag lead", 1, "1", "NULL");
     defineDefaults("listagg string_agg", 1, "NULL");
     defineDefaults("locate position percentile regexp_extract regexp_extract_all", 2, "1");
@@ -67,6 +70,7 @@ final class SparkCallNaming {
     String text = (isDistinct ? "DISTINCT " : "") + String.join(", ", arguments);
     return switch (name + "/" + arguments.size()) {
       case "count/0" -> "count(1)";
+      case "uuid/1" -> "uuid()";
       case "if/3" -> "(IF(" + text + "))";
       case "isnull/1" -> "(" + text + " IS NULL)";
       case "isnotnull/1" -> "(" + text + " IS NOT NULL)";

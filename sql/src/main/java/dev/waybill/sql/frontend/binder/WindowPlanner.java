@@ -47,7 +47,9 @@ final class WindowPlanner {
   }
 
   private static WindowOrder getOrder(WindowValue value, List<SortExpression> inputOrder) {
-    return value.order().orderBy().isEmpty() && POSITIONAL_FUNCTIONS.contains(value.function())
+    return value.order().orderBy().stream().allMatch(key -> key.value() instanceof Literal)
+            && !inputOrder.isEmpty()
+            && POSITIONAL_FUNCTIONS.contains(value.function())
         ? new WindowOrder(value.order().partitionBy(), inputOrder)
         : value.order();
   }
