@@ -147,8 +147,10 @@ public final class BucketCosts {
       Stage source = Objects.requireNonNull(stages.get(read.stageId()));
       if (source.output() instanceof StageOutput.Hash hash) {
         Estimate input = estimator.estimateNode(source.root());
+        // A worker fetches the partitions of its adjacent buckets together.
         cost +=
-            FETCH_REQUEST_COST * taskCount * shape.workerCount() + getIdleCost(input, hash.keys());
+            FETCH_REQUEST_COST * Math.min(taskCount, shape.slotCount()) * shape.workerCount()
+                + getIdleCost(input, hash.keys());
       }
     }
     for (Scan scan : stage.findNodes(Scan.class)) {

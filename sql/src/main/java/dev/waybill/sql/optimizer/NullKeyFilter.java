@@ -1,7 +1,9 @@
 package dev.waybill.sql.optimizer;
 
+import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
+import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.sql.cost.Estimate;
@@ -10,6 +12,7 @@ import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /** Drops the rows that cannot match because of a NULL key, which would all go to one partition. */
 final class NullKeyFilter {
@@ -48,12 +51,39 @@ final class NullKeyFilter {
     Estimate estimate = context.estimator().estimateNode(input);
     List<Expression> conjuncts =
         Expressions.findColumns(keys).stream()
-            .filter(column -> estimate.getColumn(column).nullFraction() >= MIN_NULL_FRACTION)
             .filter(column ->
                 keys.stream()
                     .anyMatch(key -> ExpressionProperties.propagatesNulls(key, List.of(column))))
-            .map(column -> Expressions.createNot(Expressions.createIsNull(column)))
+            .filter(column ->
+                estimate.getColumn(column).nullFraction() >= MIN_NULL_FRACTION
+                    || removesAggregatedRows(input, column, context, pushdown))
+            .map(NullKeyFilter::createNotNull)
             .toList();
     return conjuncts.isEmpty() ? input : pushdown.pushFilters(input, conjuncts);
+  }
+
+  /**
+   * Returns whether the filter drops many rows below an aggregate, whose output has only one NULL
+   * group. Its scan can then also read buckets that omit NULL keys.
+   */
+  private static boolean removesAggregatedRows(
+      PlanNode input, Column column, OptimizerContext context, FilterPushdown pushdown) {
+    List<Aggregate> aggregates = input.findNodes(Aggregate.class);
+    if (aggregates.isEmpty()
+        || context.estimator().estimateNode(input).getColumn(column).nullFraction() == 0) {
+      return false;
+    }
+    ToDoubleFunction<List<Aggregate>> rowCounter =
+        nodes ->
+            nodes.stream()
+                .mapToDouble(node -> context.estimator().estimateRowCount(node.input()))
+                .sum();
+    PlanNode filtered = pushdown.pushFilters(input, List.of(createNotNull(column)));
+    return rowCounter.applyAsDouble(filtered.findNodes(Aggregate.class))
+        < (1 - MIN_NULL_FRACTION) * rowCounter.applyAsDouble(aggregates);
+  }
+
+  private static Expression createNotNull(Column column) {
+    return Expressions.createNot(Expressions.createIsNull(column));
   }
 }

@@ -144,6 +144,20 @@ class SharedShuffleTest extends EventLakeFixture {
   }
 
   @Test
+  void omitsNullKeysForAJoinAboveAnAggregate() {
+    reference
+        .getDatabase()
+        .writeParquet(
+            "SELECT if(i % 3 = 0, NULL, i // 2) k, i % 7 v FROM range(9000) t(i)",
+            directory.resolve("data/skewed/0.parquet"));
+    String sql =
+        "SELECT sum(n), max(name) FROM (SELECT k, max(v) n FROM skewed GROUP BY k) JOIN keys USING (k)";
+
+    assertThat(countShuffledRows(runQueries(sql, sql.replace("max(v)", "min(v)"))))
+        .isEqualTo(6000 + KEY_COUNT);
+  }
+
+  @Test
   void breaksTiesAsAQueryWithoutBuckets() {
     String sql =
         "SELECT sum(n * id), sum(previous * id) FROM (SELECT id, row_number() OVER w n, lag(id) OVER w previous FROM events WINDOW w AS (PARTITION BY k ORDER BY v))";
