@@ -38,7 +38,7 @@ The decision is not logged. Once a named write has started, a later leader finds
 - The model found two errors of the first version in 150 seeds. After the rerun of `TRUNCATE t; CREATE d; DROP t; RENAME d TO t`, the
   `TRUNCATE` counted as undone by the new `d`. And `CREATE TABLE b; CREATE OR REPLACE TABLE b` failed only after a connected write had repeated.
   The first 2,000 seeds found three more: a query and a modification whose table the file had dropped were refused too late, and a retry
-  refused a `CREATE TABLE IF NOT EXISTS` before a `DROP SCHEMA`.
+  refused a `CREATE TABLE IF NOT EXISTS` before a `DROP SCHEMA`. Seeds 0 to 2,000 then passed.
 
 `ADD COLUMN` on the source of a staging table is the same kind of difference as another `now()`: the `CREATE` and the queries repeat, and
 the rows of the modifications' inputs are unchanged. It now uses the clock key of the content id.
