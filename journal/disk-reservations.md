@@ -19,7 +19,7 @@ the release's. "Simulated" figures come from `SimulatedNight`: the production pl
 | **Reserve measured sizes, and move files to the store as a last resort** | Built. The last resort is local to the worker, needs no message, works without a leader, and replaced the coordinator's pauses. Reservations then decide only speed |
 | Evict layouts on each worker, last of all entries | The release. One worker's eviction costs a scan of the whole table, and the log still calls the layout cached |
 | **Pin every logged layout, and let the coordinator evict it whole** | Built. 32 bits of a bucket's key name its layout, so pins need no file format and survive restarts and copies |
-| Run a pass over a range of buckets at a time | Not built. Each range would scan the table again, and all stages after the first would wait for the last range anyway. It would help only a table that exceeds 75% of the disks alone |
+| Run a pass over a range of buckets at a time | Not built. Each range would scan the table again, and all stages after the first would wait for the last range anyway. It would help only a table that exceeds two thirds of the disks alone |
 | **Let layouts take turns** | Built. With 1.8 lakes of disk, two passes keep 96% of the estimated saving; with 1.2 lakes, three keep 93% |
 
 A stage that has no measurement assumes its input size, and otherwise runs one task in 32. Running a first wave without a reservation would not do: all workers
@@ -41,7 +41,8 @@ The layouts were estimated at 1.35 lakes and had 1.0, so that last run would als
 | Stages and tasks reserve | 0.72 to 1.02 | 0.80 to 0.96 |
 | Each worker also keeps its share of what only bucket owners can write | 0.78 to 0.98 | 0.78 to 0.97 |
 
-A disk above 1 stands for files that a real worker moves to the store. That remains when one query does not fit beside the layouts: 1 of 18 seeds, at 1.04.
+A disk above 1 stands for files that a real worker moves to the store. That remained when a query did not fit beside one large layout.
+With a layout limited to two thirds of the disks, and assumed to have at least 2 bytes per value, the fullest disk of 24 seeds is 0.98, with 0.92 to 0.97 of the slots busy.
 
 ## What the simulation found
 

@@ -29,7 +29,7 @@ public final class LayoutSelector {
   /**
    * The limit of one layout. Layouts that do not fit together take turns; see {@link PassPlanner}.
    */
-  private static final double MAX_DISK_SHARE = 0.75;
+  private static final double MAX_DISK_SHARE = 2.0 / 3;
 
   private static final double MAX_MISSING_SHARE = 0.25;
 

@@ -49,6 +49,9 @@ final class LayoutReservations {
   /** Heartbeats show the effect of one eviction before the next. */
   private static final long EVICTION_INTERVAL_MILLIS = 1000;
 
+  /** Buckets lose the order and the compression that make the values of some files smaller. */
+  private static final double MIN_ESTIMATED_VALUE_BYTES = 2;
+
   private static final double MAX_FILLED_SHARE = 0.9;
 
   /** Fewer full workers than one in this many move files to the store instead. */
@@ -184,10 +187,12 @@ final class LayoutReservations {
         .map(InputTable::snapshot)
         .filter(table -> table.uri().equals(layout.tableUri()))
         .mapToDouble(table ->
-            (double) table.files().getSizeBytes()
-                / (double) Math.max(1, table.files().getRowCount())
-                * layout.columns().size()
-                / Math.max(1, table.getFields().size()))
+            layout.columns().size()
+                * Math.max(
+                    MIN_ESTIMATED_VALUE_BYTES,
+                    (double) table.files().getSizeBytes()
+                        / (double) Math.max(1, table.files().getRowCount())
+                        / Math.max(1, table.getFields().size())))
         .max()
         .orElse(0);
   }
