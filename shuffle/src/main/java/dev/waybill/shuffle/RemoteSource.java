@@ -12,6 +12,7 @@ import dev.waybill.shuffle.transport.FetchResponse;
 import dev.waybill.shuffle.transport.ShuffleClient;
 import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /**
@@ -31,12 +32,22 @@ final class RemoteSource extends WorkerSource {
 
   @Override
   public PendingChunk requestChunk(ChunkRequest request) {
-    Future<FetchResponse> response =
+    CompletableFuture<FetchResponse> response =
         client.fetchChunk(worker, isDigestKnown ? outputs.withoutOutputIds() : outputs, request);
-    return cancellationCheck -> awaitChunk(request, response, cancellationCheck);
+    return new PendingChunk() {
+      @Override
+      public Chunk awaitChunk(Runnable cancellationCheck) {
+        return awaitResponse(request, response, cancellationCheck);
+      }
+
+      @Override
+      public CompletableFuture<?> getArrival() {
+        return response;
+      }
+    };
   }
 
-  private Chunk awaitChunk(
+  private Chunk awaitResponse(
       ChunkRequest request, Future<FetchResponse> firstResponse, Runnable cancellationCheck) {
     int failureCount = 0;
     for (Future<FetchResponse> response = firstResponse;

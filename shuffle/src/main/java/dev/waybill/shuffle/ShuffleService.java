@@ -100,6 +100,8 @@ public final class ShuffleService implements AutoCloseable {
             networkThreadCount,
             new DefaultThreadFactory("shuffle-io", true),
             NioIoHandler.newFactory());
+    // A loop that a task started would inherit its lower priority.
+    eventLoops.forEach(loop -> loop.execute(() -> {}));
     client = new ShuffleClient(eventLoops, security, pool, limits.fetchTimeout());
     try {
       server =

@@ -14,6 +14,7 @@ import static dev.waybill.shuffle.TestWorker.readSlice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.Values;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.shuffle.output.OutputSet;
@@ -28,6 +29,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -255,6 +258,35 @@ class ShuffleRoundTripTest {
 
     assertThat(ids.stream().mapToLong(Long::longValue).sorted().toArray())
         .isEqualTo(filterIds(20_000, 2000, 20, 700));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsOtherSourcesWhileOneIsSilent(boolean isFirstSilent) {
+    int rowCount = 300_000;
+    TestWorker silentWorker = isFirstSilent ? memoryWorker : diskWorker;
+    memoryWorker.writeOutput(0, 4, createIds(0, rowCount));
+    diskWorker.writeOutput(1, 4, createIds(rowCount, 2 * rowCount));
+    var otherSourceEnd = new CompletableFuture<Boolean>();
+    silentWorker.serveAction = otherSourceEnd::join;
+    var readRowCount = new AtomicLong();
+
+    try (ShuffleReader slices =
+        reader.openReader(
+            reader.createInput(createTable(2, 4, memoryWorker.getEntry(), diskWorker.getEntry())),
+            PartitionRange.ofSingleSlice(0, 4))) {
+      slices.readSlice(
+          0,
+          batch -> {
+            if (readRowCount.addAndGet(batch.rowCount()) > rowCount - Batch.MAX_ROW_COUNT) {
+              otherSourceEnd.complete(true);
+            }
+          });
+    } finally {
+      otherSourceEnd.complete(false);
+    }
+
+    assertThat(readRowCount).hasValue(2 * rowCount);
   }
 
   /** Failure case 12. */

@@ -55,11 +55,12 @@ final class TaskThreads {
   private final BooleanSupplier hasSpareMemory;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(
-          Thread.ofPlatform()
-              .name("task-", 0)
-              .daemon()
-              .stackSize(ThreadPools.PLAN_STACK_BYTES)
-              .factory());
+          TaskPriority.wrapFactory(
+              Thread.ofPlatform()
+                  .name("task-", 0)
+                  .daemon()
+                  .stackSize(ThreadPools.PLAN_STACK_BYTES)
+                  .factory()));
 
   /** The non-empty queues, in the order of their turns. */
   private final Map<String, Deque<Task>> queuesByQueryId = new LinkedHashMap<>();

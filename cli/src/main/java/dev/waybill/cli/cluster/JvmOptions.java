@@ -1,5 +1,6 @@
 package dev.waybill.cli.cluster;
 
+import dev.waybill.worker.TaskPriority;
 import dev.waybill.worker.WorkerMemory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -89,6 +90,9 @@ public final class JvmOptions {
 
   private static final int MAX_SMALL_WORKER_THREAD_COUNT = 3;
 
+  /** Gives a task thread a third of the weight of the threads that serve and compile. */
+  private static final int TASK_NICENESS = 5;
+
   private JvmOptions() {}
 
   public static String getJavaExecutable() {
@@ -132,6 +136,7 @@ public final class JvmOptions {
                 "-Xmx" + heapBytes,
                 "-XX:MaxDirectMemorySize=" + memory.getDirectMemoryBytes(),
                 "-XX:TrimNativeHeapInterval=2000",
+                "-D" + TaskPriority.NICENESS_PROPERTY + "=" + TASK_NICENESS,
                 "-XX:ActiveProcessorCount=" + shape.threadCount()));
     if (shape.memoryBytes() < PACKED_LIMIT_BYTES) {
       options.addAll(List.of("-XX:+UseSerialGC", "-Xms" + heapBytes / 2, "-Xmn" + heapBytes / 8));

@@ -41,7 +41,7 @@ public final class PartitionPlanner {
   private static final long MAX_SLICE_COST = 32L << 20;
 
   /** Tasks grow up to this factor so that each reads whole groups. */
-  private static final int MAX_GROUPED_TASK_FACTOR = 2;
+  private static final int MAX_GROUPED_TASK_FACTOR = 3;
 
   /**
    * A task of larger page groups needs several chunks per source, which would divide their pages.

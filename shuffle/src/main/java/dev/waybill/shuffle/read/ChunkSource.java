@@ -6,6 +6,7 @@ import dev.waybill.shuffle.page.ChunkRequest;
 import dev.waybill.shuffle.run.RunSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
 
 /** Supplies the pages of the map outputs that one worker holds. */
 @FunctionalInterface
@@ -18,6 +19,11 @@ public interface ChunkSource {
   interface PendingChunk {
     /** Waits for the chunk, and meanwhile runs {@code cancellationCheck}, which may throw. */
     Chunk awaitChunk(Runnable cancellationCheck);
+
+    /** Completes, or fails, when the source has answered. A local source is read on demand. */
+    default CompletableFuture<?> getArrival() {
+      return CompletableFuture.completedFuture(null);
+    }
   }
 
   /** Returns a source that reads {@code runs}, whose storage the caller retains. */

@@ -65,11 +65,15 @@ public record ReaderFactory(
       ReadPattern pattern,
       Runnable cancellationCheck) {
     int maxChunkBytes = getMaxChunkBytes(sources.size());
+    var arrivals = new Arrivals(cancellationCheck);
     List<SourceCursor> cursors = new ArrayList<>(sources.size());
     for (ChunkSource source : sources) {
-      cursors.add(new SourceCursor(source, range, pattern, maxChunkBytes, pool, cancellationCheck));
+      cursors.add(
+          new SourceCursor(
+              source, range, pattern, maxChunkBytes, pool, arrivals, cancellationCheck));
     }
     int prefetchedSourceCount = Math.clamp(windowBytes / maxChunkBytes - 1, 1, Short.MAX_VALUE);
-    return new ShuffleReader(cursors, new BatchAssembler(projection), range, prefetchedSourceCount);
+    return new ShuffleReader(
+        cursors, arrivals, new BatchAssembler(projection), range, prefetchedSourceCount);
   }
 }

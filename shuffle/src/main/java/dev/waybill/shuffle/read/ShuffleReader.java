@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 /** Reads the slices of a partition range from all sources, as full batches. Not thread-safe. */
 public final class ShuffleReader implements AutoCloseable {
   private final List<SourceCursor> cursors;
+  private final Arrivals arrivals;
   private final BatchAssembler assembler;
   private final PartitionRange range;
   private final int prefetchedSourceCount;
@@ -23,10 +24,12 @@ public final class ShuffleReader implements AutoCloseable {
 
   ShuffleReader(
       List<SourceCursor> cursors,
+      Arrivals arrivals,
       BatchAssembler assembler,
       PartitionRange range,
       int prefetchedSourceCount) {
     this.cursors = cursors;
+    this.arrivals = arrivals;
     this.assembler = assembler;
     this.range = range;
     this.prefetchedSourceCount = prefetchedSourceCount;
@@ -76,7 +79,10 @@ public final class ShuffleReader implements AutoCloseable {
     cursors.forEach(SourceCursor::reset);
   }
 
-  /** Takes one chunk from each active source in turn, so that all their links stay busy. */
+  /**
+   * Takes one chunk in turn from each active source that has answered, so that all links stay busy
+   * and the waits for slow sources overlap.
+   */
   private void readSources(int start, int end, Consumer<Chunk> consumer) {
     Deque<SourceCursor> activeCursors = new ArrayDeque<>();
     Iterator<SourceCursor> remainingCursors = cursors.iterator();
@@ -85,7 +91,7 @@ public final class ShuffleReader implements AutoCloseable {
         activeCursors.addLast(remainingCursors.next());
         activeCursors.getLast().prefetchSlice(start);
       }
-      SourceCursor cursor = activeCursors.removeFirst();
+      SourceCursor cursor = arrivals.takeReadyCursor(activeCursors);
       if (!cursor.readNextChunk(start, end, consumer)) {
         activeCursors.addLast(cursor);
       }

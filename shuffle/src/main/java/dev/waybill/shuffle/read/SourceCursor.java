@@ -20,6 +20,7 @@ final class SourceCursor {
   private final ReadPattern pattern;
   private final int maxChunkBytes;
   private final ArrayPool pool;
+  private final Arrivals arrivals;
   private final Runnable cancellationCheck;
   private @Nullable Chunk currentChunk;
   private @Nullable Prefetch prefetch;
@@ -33,7 +34,9 @@ final class SourceCursor {
       ReadPattern pattern,
       int maxChunkBytes,
       ArrayPool pool,
+      Arrivals arrivals,
       Runnable cancellationCheck) {
+    this.arrivals = arrivals;
     this.source = source;
     this.range = range;
     this.pattern = pattern;
@@ -44,6 +47,11 @@ final class SourceCursor {
 
   long getFetchedBytes() {
     return fetchedBytes;
+  }
+
+  /** Returns whether {@link #readNextChunk} need not wait for the source's first answer. */
+  boolean isReady() {
+    return currentChunk != null || prefetch == null || prefetch.response().getArrival().isDone();
   }
 
   /** Requests the slice that begins at {@code start}, unless it is present or already requested. */
@@ -90,6 +98,7 @@ final class SourceCursor {
         || prefetch.request().cursor() != cursor) {
       var request = new ChunkRequest(range.withStart(start), cursor, maxChunkBytes, pattern);
       prefetch = new Prefetch(request, source.requestChunk(request));
+      arrivals.addArrival(prefetch.response().getArrival());
     }
     return prefetch;
   }

@@ -1,5 +1,6 @@
 package dev.waybill.shuffle.run;
 
+import static dev.waybill.common.io.NativeFunctions.linkFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -117,12 +118,5 @@ final class PageCacheAdvisor {
         linkFunction(
             "posix_fadvise",
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-
-    @SuppressWarnings("restricted") // The launcher enables native access.
-    private static MethodHandle linkFunction(
-        String name, FunctionDescriptor signature, Linker.Option... options) {
-      Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
-    }
   }
 }
