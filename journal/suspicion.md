@@ -39,3 +39,15 @@ workers, one round finds sides of 1, 5 and 40 exactly.
 
 Once readers kept waiting, the slow-source detector saw the sources across a partition as slow, and quarantined a healthy worker of the larger
 side. It had been protected only by fetches failing before its third second. It now skips every interval with an unreachable source.
+
+## On 400 workers
+
+The loaded night had no quarantine in two runs. The first terabyte night had 35 in 790 s, and 10% of its task time was discarded, mostly
+readers that had waited. Two mistakes caused that:
+
+- **I made the rate estimate wrong.** It summed the bytes that the waiting readers reported. With 400 sources a reader names only 8, and now only
+  while it has an idle slot, so the sum was a fraction of the true rate. It was compared with the best single second of a typical worker. A host
+  that was twice as slow, or briefly limited by its disk, then counted as five times as slow. The estimate now extrapolates to all busy
+  workers and is compared with a rate sustained for 10 s, and a source must stay eight times below that for 10 s.
+- **Withholding is cheap only if the replacement is.** A quarantined owner's buckets were copied from it, which saturated its disk further.
+  An overloaded host that missed one probe was readmitted by the next round, 3 s later, so nothing is withheld in the first 4 s.

@@ -27,7 +27,7 @@ class SuspicionTest {
     SimulatedClient client = submitAndSealFirstStage(cluster, 16);
     cluster.events.runFor(29_500);
 
-    interruptWorker(cluster, cluster.getWorker("worker-1"), isPaused, 7000);
+    interruptWorker(cluster, cluster.getWorker("worker-1"), isPaused, 9400);
 
     cluster.awaitSuccess(client);
     assertThat(cluster.getMetric(Metric.TABLE_SERIALIZATIONS))

@@ -27,6 +27,9 @@ import java.util.concurrent.TimeUnit;
  * duration.
  */
 public final class SuspectSources {
+  /** Outlasts the next round of probes, which readmits a worker whose host was only overloaded. */
+  private static final long MIN_SUSPICION_MILLIS = 4000;
+
   private final SchedulerContext context;
   private final WorkerRegistry workers;
   private final TaskLauncher launcher;
@@ -64,7 +67,8 @@ public final class SuspectSources {
     Long startMillis = suspicionStartMillisByWorkerId.get(sourceId);
     if (startMillis != null
         && input.outputs.hasOutputOn(sourceId)
-        && context.getTickMillis() - startMillis >= estimateReleasedInputMillis(input)) {
+        && context.getTickMillis() - startMillis
+            >= Math.max(MIN_SUSPICION_MILLIS, estimateReleasedInputMillis(input))) {
       // The readers would wait for the other suspects next.
       input.withholdOutputs(suspicionStartMillisByWorkerId::containsKey);
     }
@@ -108,7 +112,8 @@ public final class SuspectSources {
   private boolean hasWaitedLongerThanRun(Attempt attempt, int suspectId) {
     Long startMillis = suspicionStartMillisByWorkerId.get(suspectId);
     return startMillis != null
-        && context.getTickMillis() - startMillis >= startMillis - attempt.launchMillis();
+        && context.getTickMillis() - startMillis
+            >= Math.max(MIN_SUSPICION_MILLIS, startMillis - attempt.launchMillis());
   }
 
   /** Returns the time that the cluster needs to recompute the released inputs of {@code stage}. */

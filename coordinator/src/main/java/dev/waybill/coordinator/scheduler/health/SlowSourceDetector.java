@@ -17,21 +17,24 @@ import java.util.function.ToLongFunction;
  * speculation finds no straggler. A worker with an idle slot therefore names the sources that it
  * waits for. A source is slow if a large share of the busy workers wait for it, many more than for
  * the others, although it delivers only a small fraction of the rate that a typical worker has
- * reached. A source that is merely popular, because it holds a skewed or broadcast output, delivers
- * at a high rate.
+ * sustained. A source that is merely popular, because it holds a skewed or broadcast output,
+ * delivers at a high rate.
  */
 public final class SlowSourceDetector {
   private static final long INTERVAL_MILLIS = 1000;
   private static final long HEARTBEATS_PER_INTERVAL =
       INTERVAL_MILLIS / WorkerSession.HEARTBEAT_INTERVAL_MILLIS;
 
-  /** An interval adds 1 to the score of a slow source, and subtracts 1 from that of any other. */
-  private static final int QUARANTINE_SCORE = 3;
+  /** An interval adds 1 to the score of a slow source, and halves that of any other. */
+  private static final int QUARANTINE_SCORE = 10;
+
+  /** The time constant, in intervals, of the rate that a worker has sustained. */
+  private static final int SMOOTHING_INTERVAL_COUNT = 10;
 
   private static final int MIN_WAITING_READER_COUNT = 2;
   private static final int MIN_WAITING_READER_PERCENT = 35;
   private static final int WAITING_READER_FACTOR = 2;
-  private static final int SLOWDOWN_FACTOR = 5;
+  private static final int SLOWDOWN_FACTOR = 8;
 
   /** At most one of this many workers is quarantined as slow. */
   private static final int WORKERS_PER_QUARANTINE = 4;
@@ -49,6 +52,7 @@ public final class SlowSourceDetector {
     long servedBytes;
 
     long receivedBytes;
+    long smoothedReceivedBytes;
     long peakReceivedBytes;
     int score;
     long quarantineMillis;
@@ -98,16 +102,25 @@ public final class SlowSourceDetector {
       boolean isSlow =
           !hasFailedLink
               && activity.waitCount >= minWaitCount
-              && activity.servedBytes < slowBytes
+              // The other busy workers also receive from it, at no less than the waiting ones'
+              // rate.
+              && activity.servedBytes
+                      * busyWorkerCount
+                      * HEARTBEATS_PER_INTERVAL
+                      / activity.waitCount
+                  < slowBytes
               && worker.getMillisSinceMessage(nowMillis) <= INTERVAL_MILLIS;
-      activity.score = Math.clamp(activity.score + (isSlow ? 1L : -1L), 0, QUARANTINE_SCORE);
+      activity.score = isSlow ? Math.min(activity.score + 1, QUARANTINE_SCORE) : activity.score / 2;
       if (isSlow
           && activity.score == QUARANTINE_SCORE
           && worker.isAvailable(nowMillis)
           && allowsQuarantine()) {
         quarantineWorker(worker, activity);
       }
-      activity.peakReceivedBytes = Math.max(activity.peakReceivedBytes, activity.receivedBytes);
+      activity.smoothedReceivedBytes +=
+          (activity.receivedBytes - activity.smoothedReceivedBytes) / SMOOTHING_INTERVAL_COUNT;
+      activity.peakReceivedBytes =
+          Math.max(activity.peakReceivedBytes, activity.smoothedReceivedBytes);
       activity.waitCount = 0;
       activity.servedBytes = 0;
       activity.receivedBytes = 0;
