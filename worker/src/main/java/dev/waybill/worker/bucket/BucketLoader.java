@@ -86,6 +86,8 @@ public final class BucketLoader {
   }
 
   private void buildEntries(ShuffleRead read, PartitionFetcher fetcher) {
+    // An entry that a canceled attempt is still writing would be skipped, and then discarded.
+    listKeys(output.groups()).forEach(cache::awaitWrite);
     long validCount =
         output.groups().stream()
             .flatMap(group -> buckets.stream().filter(bucket -> bucket.verifyEntry(cache, group)))
