@@ -2,8 +2,8 @@
 
 ## Problem
 
-The progress showed 55% when 79% of the time had passed, and there was no estimated end. A night's statements differ in cost by
-a factor of 1,000, and the costly ones run together in a shared pass and end together.
+The progress showed 55% when 79% of the time had passed, and there was no estimated end. A night's statements differ widely in
+cost, and the costly ones run together in a shared pass and end together.
 
 ## Method
 
@@ -20,9 +20,9 @@ Eight nights of 24 to 91 s (scales 3 to 8, four seeds, a first and a next night 
 | Extrapolate started stages; other stages cost the mean of their tables, and other statements the mean statement | Errors up to +288% on a first night: the queued statements were the cheap ones |
 | Price stages and queued statements by rows times columns of their plans | 47% of the samples within 25% (four of the nights) |
 | The same, by that size to the power 0.7 | 62% |
-| The same, and recent stages count more | 73% on those four, 70% on all eight |
+| The same, and recent stages count more | 73% on those four, 71% on all eight |
 | Linear size; statements count by their progress and by the square of their time | 82%, mean error 16%. Chosen |
-| The same with exponents of 0.7 to 1 and powers of 2 or 4 | 76 to 85%. Not worth a fitted constant |
+| The same with exponents of 0.7 to 1 and powers of 2 or 4 | 72 to 85%. Not worth a fitted constant |
 
 Wrong guess: that the exponent described fixed costs. It mostly hid that early statements ran with cold code, which the weights handle.
 
@@ -43,7 +43,13 @@ Other seeds, one run each. The comparison extrapolates the count of finished sta
 | Scale 4, one worker of 3 threads | 50 and 36 s | 5%, 4% | 18%, 25% |
 | Scale 3, concurrency 4 | 31 and 22 s | 7%, 8% | 130%, 93% |
 
-The error of the remaining time itself was within 25% in 70 of 93 samples (20 by count), and between −35% and +40% in the others.
+The error of the remaining time itself was within 25% in 70 of 93 samples (20 by count), and between −51% and +40% in the others.
+
+## A spike at 1 TB
+
+On 400 workers, one estimate was 7,020 s between two of 850 and 1,030 s. A stage had finished 32 of 16,384 tasks, and its time also included
+288 running ones, which were fetching an input for all later tasks of their workers. Counting a running task as half done gave 2,116 s, and
+trusting a stage's own tasks fully only from 10% of them gave 1,159 s. The figures above changed by one sample.
 
 ## Open
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param startOffsetMillis the time from the query's submission to the start of the stage
  * @param isReused whether the stage stands for the waves of other queries, which filled the buckets
  * @param taskNanos the sum of the running times of the accepted and the running attempts
+ * @param timedAttemptCount the number of those attempts
  * @param cachedBytes the part of {@code scannedBytes} that the workers' caches served
  * @param skew the longest of those times divided by the mean of the others, or 0 if there is no
  *     other
@@ -43,6 +44,7 @@ public record StageInfo(
     boolean isReused,
     long cachedBytes,
     int recomputedTaskCount,
+    int timedAttemptCount,
     double skew,
     List<String> tables,
     List<Operator> operators,

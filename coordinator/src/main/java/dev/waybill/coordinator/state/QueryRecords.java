@@ -304,6 +304,7 @@ public final class QueryRecords {
         stage.getIsReused(),
         stage.getCachedBytes(),
         stage.getRecomputedTaskCount(),
+        stage.getTimedAttemptCount(),
         otherTaskNanos <= 0 || stage.getTimedAttemptCount() == 0
             ? 0
             : stage.getMaxTaskNanos() * (stage.getTimedAttemptCount() - 1.0) / otherTaskNanos,

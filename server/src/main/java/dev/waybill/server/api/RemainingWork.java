@@ -24,6 +24,9 @@ public final class RemainingWork {
   /** The rate is that of this last part of the elapsed time. */
   private static final double RATE_WINDOW_FRACTION = 0.5;
 
+  /** The first tasks of a stage also load what all of them share, so they count only in part. */
+  private static final double CONCLUSIVE_PROGRESS = 0.1;
+
   /** The weighted sums of a value and of the size that it belongs to. */
   private static final class Ratio {
     private double valueSum;
@@ -104,7 +107,7 @@ public final class RemainingWork {
     boolean readsTable = stage.plannedValueCount() > 0;
     double size =
         readsTable
-            ? (double) stage.plannedValueCount() * stage.completedTaskCount() / stage.taskCount()
+            ? stage.plannedValueCount() * computeProgress(stage)
             : (double) stage.shuffleReadBytes();
     StageCosts phaseCosts = costsByPhase.computeIfAbsent(stage.phase(), _ -> new StageCosts());
     for (StageCosts costs :
@@ -177,12 +180,6 @@ public final class RemainingWork {
     double sum = 0;
     for (StageInfo stage : listOwnStages(statement)) {
       double doneSeconds = getSeconds(stage);
-      if (stage.completedTaskCount() > 0) {
-        double factor = (double) stage.taskCount() / stage.completedTaskCount();
-        sum += doneSeconds * (factor - 1);
-        outputBytesByStageId.put(stage.stageId(), stage.outputBytes() * factor);
-        continue;
-      }
       boolean readsTable = stage.plannedValueCount() > 0;
       StageCosts costs =
           costsByPhase.getOrDefault(stage.phase(), readsTable ? tableCosts : new StageCosts());
@@ -193,8 +190,16 @@ public final class RemainingWork {
                   .mapToDouble(stageId -> outputBytesByStageId.getOrDefault(stageId, 0.0))
                   .sum();
       // A stage that has exceeded its estimate is not about to end.
-      sum += Math.max(costs.seconds.predictValue(size) - doneSeconds, doneSeconds / 2);
-      outputBytesByStageId.put(stage.stageId(), costs.outputBytes.predictValue(size));
+      double seconds = Math.max(costs.seconds.predictValue(size) - doneSeconds, doneSeconds / 2);
+      double outputBytes = costs.outputBytes.predictValue(size);
+      if (stage.completedTaskCount() > 0) {
+        double progress = computeProgress(stage);
+        double confidence = Math.min(1, progress / CONCLUSIVE_PROGRESS);
+        seconds += confidence * (doneSeconds * (1 / progress - 1) - seconds);
+        outputBytes = (double) stage.outputBytes() * stage.taskCount() / stage.completedTaskCount();
+      }
+      sum += seconds;
+      outputBytesByStageId.put(stage.stageId(), outputBytes);
     }
     return sum;
   }
@@ -208,6 +213,18 @@ public final class RemainingWork {
     Duration offset =
         Duration.between(run.submissionTime(), Objects.requireNonNull(statement.startTime()));
     return (offset.toMillis() + stage.startOffsetMillis() + stage.elapsedMillis()) / 1e3;
+  }
+
+  /** A running task whose time is included in the stage's counters counts as half done. */
+  private static double computeProgress(StageInfo stage) {
+    int runningCount =
+        Math.clamp(
+            (long) stage.timedAttemptCount()
+                - stage.completedTaskCount()
+                - stage.recomputedTaskCount(),
+            0,
+            stage.taskCount() - stage.completedTaskCount());
+    return (stage.completedTaskCount() + runningCount / 2.0) / stage.taskCount();
   }
 
   private static List<StageInfo> listOwnStages(StatementInfo statement) {

@@ -46,6 +46,23 @@ class RemainingWorkTest {
   }
 
   @Test
+  void doesNotChargeTheRunningTasksToTheFirstFinishedOne() {
+    // 9 of 10 slots have been busy with their first task for 100 s.
+    RunInfo run =
+        ApiJson.GSON.fromJson(
+            """
+            {submission_time: "1970-01-01T00:00:00Z", elapsed_time: 100, statements: [{
+              name: "q", state: "RUNNING", start_time: "1970-01-01T00:00:00Z", stages: [{
+                phase: "SCAN", planned_value_count: 1, task_count: 20, completed_task_count: 1,
+                timed_attempt_count: 10, elapsed_millis: 100000, slot_seconds: {cpu: 1000}}]}]}
+            """,
+            RunInfo.class);
+
+    assertThat(RemainingWork.estimateTime(run, null).orElseThrow().toSeconds())
+        .isBetween(100L, 300L);
+  }
+
+  @Test
   void hasNoEstimateBeforeTheFirstTaskEnds() {
     assertThat(RemainingWork.estimateTime(describeRun(List.of(new Statement(1e4, 1)), 1), null))
         .isEmpty();
