@@ -54,7 +54,7 @@ final class DefinitionPlanner {
   }
 
   private Fragment writeRows(Fragment rows, List<Column> keys) {
-    if (rows.isMaterialized()) {
+    if (rows.isMaterialized() && rows.branches().size() == 1) {
       return rows;
     } else if (!keys.isEmpty() || exchanges.fitsSingleTask(rows.getRoot())) {
       return exchanges.shuffle(rows, keys);

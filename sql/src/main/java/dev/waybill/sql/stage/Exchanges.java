@@ -4,6 +4,7 @@ import dev.waybill.function.PlanFailures;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.AggregateCall;
+import dev.waybill.plan.node.DefinitionRead;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.Scan;
@@ -76,11 +77,6 @@ final class Exchanges {
     aliases.forEach((alias, node) -> nodeIndexes.put(alias, nodeIndexes.get(node)));
     for (WrittenOrigin written : writtenOrigins) {
       Origin origin = written.origin();
-      // The branches of a union of definition reads have no logical nodes, and are cheap to repeat.
-      if (!nodeIndexes.containsKey(origin.node())
-          || !origin.unionInputs().stream().allMatch(nodeIndexes::containsKey)) {
-        continue;
-      }
       substitutions.add(
           new LogicalPlan.Substitution(
               written.read().stageId(),
@@ -90,6 +86,10 @@ final class Exchanges {
               origin.partialCalls()));
     }
     return new LogicalPlan(root, List.copyOf(substitutions));
+  }
+
+  boolean isDefinitionRead(PlanNode node) {
+    return aliases.get(node) instanceof DefinitionRead;
   }
 
   /** Records that {@code alias} is planned instead of {@code node} of the logical plan. */

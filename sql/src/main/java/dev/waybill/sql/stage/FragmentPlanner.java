@@ -137,6 +137,11 @@ final class FragmentPlanner {
       case Join join -> planJoin(join, preferredKeys);
       case Limit limit -> planLimit(limit);
       case Sort sort -> sortPlanner.planSort(sort, planNode(sort.input(), List.of()));
+      // The stages of a definition are partitioned alike, and have no logical nodes of their own.
+      case Union union when exchanges.isDefinitionRead(union) ->
+          Fragment.of(
+              union,
+              exchanges.readStage(union.findNodes(ShuffleRead.class).getFirst()).getDistribution());
       case Union union -> planUnion(union);
       case RecursiveUnion recursion -> planRecursion(recursion);
       case WorkingTable _ ->

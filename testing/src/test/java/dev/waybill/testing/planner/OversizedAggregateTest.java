@@ -45,6 +45,7 @@ class OversizedAggregateTest extends OversizedGroupFixture {
         "SELECT site % 2, (list(gauge ORDER BY amount, id) FILTER (id > 1400))[2], (list(id ORDER BY id))[0:4], count(*) FROM readings JOIN sites USING (site) GROUP BY ALL",
         "SELECT site, first(note ORDER BY tick, id), last(gauge ORDER BY tick, id), first(id ORDER BY amount DESC, id) FILTER (id > 1400) FROM readings GROUP BY site",
         "SELECT id, (SELECT e.id FROM readings e WHERE e.site = r.site AND e.tick < r.tick ORDER BY e.tick DESC, e.id LIMIT 1) FROM readings r",
+        "SELECT list(a.tick ORDER BY a.tick NULLS FIRST)[:5], avg(a.id) FROM readings a FULL JOIN readings b ON a.amount = b.id",
         "SELECT id, tick FROM readings ORDER BY tick DESC, id LIMIT 700 OFFSET 9",
         "SELECT count(*), sum(id) FROM (SELECT * FROM readings ORDER BY note, id LIMIT 700)",
         "SELECT id, (SELECT count(*) FROM readings e WHERE e.site = r.site AND e.tick < r.tick) FROM readings r",

@@ -1,0 +1,96 @@
+# No task grows with the data
+
+## Problem
+
+In a terabyte night on 400 workers, a global `ntile` ran for more than 1,344 s in one task, and a top-N by customer for 776 s. To find the
+rest, the 300 queries were planned with the row counts of 1 TB, 400 slots and the real sampler on 16 generated files per table. The largest
+task of each plan was then estimated with the true distinct counts. 28 queries had a task of more than 40 million rows:
+
+| Cause | Queries | Largest task, rows |
+|---|---|---|
+| Percentile of few groups | 6 | 948 million |
+| Top-N by customer, reduced only after the shuffle | 1 | 903 million |
+| The frequent key on the build side, while the planner marked the probe side as splittable | 7 | 731 million |
+| Semi and anti joins with the frequent key in the subquery | 3 | 314 million |
+| Global `ntile`, estimated at 400,000 rows instead of 200 million | 1 | 204 million |
+| An aggregate or window by customer in the stage of the join, or by device | 6 | 106 million |
+| Artifacts of the estimates | 4 | |
+
+The largest class was not the expected one. Skew splitting existed, but it chose the wrong input whenever `customers` was the larger table.
+
+## Design
+
+Every mechanism is a rewrite of the logical plan into existing operators. Replanning substitutes logical nodes, so a rewrite needs no new rule
+there, and `RandomPlanTest` checks it under recomputation. The operators gained only grouped range boundaries, an outer state for window
+aggregates, and string and layered searches in the inequality index.
+
+**Reading a subplan twice.** The earlier rule for global ranks copied its input three times, and relied on stage reuse. Two stacked windows
+would have made 18 copies, and the bucket search assigns each copy separately. `With` and `DefinitionRead` make the plan a graph instead. Windows,
+full joins, alternative keys, recursion and shared CTEs all use it.
+
+**Windows.** One `RangeIndex` over (partition keys, order keys) serves global, frequent and NULL partitions. Only a partition with two
+boundaries is divided, so the summaries have at most 4,096 rows however many partitions exist.
+
+| Option | Result |
+|---|---|
+| Add each segment's prefix to the *results* | Rejected: not exact for `sum(DOUBLE)`, `avg` or variances |
+| Merge the prefix *state* in the window operator | Chosen. It needed `Step.MERGE`, because a partial step may repeat a group |
+| Search all keys of the boundaries for each row | 8.9 CPU-s for the stage that divides 20 million rows by a string that is mostly NULL; the statement took 16.4 |
+| Look up the partition in a hash table, and search only its boundaries | Chosen: 9.8 for the statement |
+| Copy exactly k rows to the next segment | Rejected: -0.0 and 0.0 have no reversed order. Whole edges are copied instead |
+
+The seeded test found one wrong result. Two calls that run as separate windows paired their results differently among identical rows. The first
+window now numbers them.
+
+**Quantiles** use value counts, because most measures have few values: `mad` of 20 million integers takes 1.0 CPU-s and shuffles 3 MB. With a million
+distinct values the counts cost more than the rows. Carrying `min(value)` to preserve -0.0 took 27.4 CPU-s and 1,357 MB; a key for the encoding takes
+16.4 and 857 MB. Two passes with a histogram would shuffle less, but would have to store or recompute the input even where one pass suffices.
+
+**Joins.** A salt for keys that are frequent in both inputs was first applied to an ASOF join too. It repeated the intervals 128 times, spilled 3.7 GB
+and timed out. A join whose condition has an index is now never salted. The first band rule took the equality key for a band of width 0.
+
+**Recursion** is unrolled 12 times when it is planned. Unrolling during replanning would fit any depth, but needs a stage that waits for a loop.
+
+## Distinct counts
+
+Without these estimates the rules do not apply. Sampled at 1 TB:
+
+| Column | True | Before | Power law | With grid and clustering |
+|---|---|---|---|---|
+| Shipments' `customer_id` | about 200 million | 390,000 | 340 million | 340 million |
+| `weight_kg` | 298,000 | 126,000 | 15 million | 298,000 |
+| `event_time` | 31.5 million | 2.6 billion | 2.6 billion | 31.5 million |
+| `booking_month` | 13 | 1,460 | 1,460 | 13, from the file list |
+| Events' `shipment_id` | 4.2 billion | 39 million | 39 million | 1.1 billion |
+
+A sample of 16 files cannot tell how many files share a shipment, so the last row is the geometric mean of two bounds. Counts within 20% need sketches
+from whole scans, which do not exist.
+
+Propagating a frequent key through joins had a cost. `count(DISTINCT)` by facility and month no longer looked evenly spread, took the two-level plan,
+and rose from 496 to 850 CPU-s on 32 workers. It now shuffles once while its largest group fits a task.
+
+## Results
+
+Twenty statements over 20 million events, on 8 workers of 4 threads. Before, none was within 20 CPU-s, 1 GB of shuffles and spills, and 12% of the CPU time
+in one thread. The earlier figures are from a quiet host, and the later ones from one run on a loaded host, where DuckDB took up to 1.5 times as long.
+
+| Statement | Mechanism | CPU-s before, after | Busiest thread after |
+|---|---|---|---|
+| Running total; `lag`; two `ntile`s, all without a partition | Segments | 3.3, 5.9; -, 5.6; -, 12.2 | 4% |
+| Moving median by customer; NULL partition key | Segments | 11, 23.2; -, 9.8 | 4% |
+| Global percentiles; `mad` | Value counts | 14, 16.4; out of memory, 1.0 | 4%, 9% |
+| First elements of a list | Top-N | Out of memory, 2.6 | 5% |
+| Either of two keys | One join per key | 28, 5.0 | 4% |
+| `date_diff` band; band on a frequent key | Bins | 36, 1.6; 33, 7.7 | 6%, 3% |
+| Null-safe `OR` | Key | 47, 0.1 | |
+| Ranges of strings; open intervals | Inequality index | 62, 2.3; 18, 1.3 | 6%, 7% |
+| Full join with NULL keys | Left and anti join | -, 11.7 | 4% |
+| Correlated count | Running total | 113, 0.8 | |
+| `MERGE` | Paths after the join: 3.6 GB to 665 MB | 24, 11.6 | 4% |
+| CTE with 12 references | Computed once | 39, 8.3 | 5% |
+| Recursion | Unrolled | 18, 1.2 | 6% |
+| `LIMIT 6000000` | Divided `row_number` | 4.6, 5.8 | 4% |
+
+Dividing a window about doubles its CPU time, so a group below three shares of a slot stays whole. That leaves a device with 0.5% of the events, 41 million
+rows at 1 TB, in one task: 215 s, of which 58 s were computing. Dividing its two windows would add two shuffles of 100 GB. The better design divides only the
+frequent keys' rows, and lets the others take the ordinary plan.
