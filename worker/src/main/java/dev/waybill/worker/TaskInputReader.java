@@ -106,12 +106,9 @@ final class TaskInputReader implements AutoCloseable {
       int partitionIndex,
       BatchSink sink,
       Runnable cancellationCheck) {
-    try (ShuffleReader reader =
-        shuffle.openReader(
-            stage.getInput(Objects.requireNonNull(tables.get(stageId))),
-            new Projection(types, IntStream.range(0, types.size()).boxed().toList()),
-            PartitionRange.ofSingleSlice(partitionIndex, partitionIndex + 1),
-            cancellationCheck)) {
+    LocationTable table = Objects.requireNonNull(tables.get(stageId));
+var fetch = new RangeFetch(stage.getInput(table), Projection.ofAllColumns(types), partitionIndex, partitionIndex + 1, 1, (long) stage.estimateSourceBytesPerPartition(stageId, table));
+try (ShuffleReader reader = shuffle.openReader(fetch, cancellationCheck)) {
       reader.readSlice(0, sink);
       fetchedBytes += reader.getFetchedBytes();
     }
@@ -139,7 +136,7 @@ final class TaskInputReader implements AutoCloseable {
     if (read.mode() == ShuffleRead.Mode.BROADCAST) {
       int partitionCount = table.getPartitionCount();
       long sourceBytes =
-          (long) (stage.estimateSourceBytesPerPartition(read, table) * partitionCount);
+          (long) (stage.estimateSourceBytesPerPartition(read.stageId(), table) * partitionCount);
       var fetch =
           new RangeFetch(
               stage.getInput(table), projection, 0, partitionCount, partitionCount, sourceBytes);
@@ -153,12 +150,8 @@ final class TaskInputReader implements AutoCloseable {
     SharedFetches.Range shared = sharedRanges.get(read);
     int start = shared == null ? task.partitionStart() : shared.start();
     int end = shared == null ? task.partitionEnd() : shared.end();
-    long sourceBytes = (long) (stage.estimateSourceBytesPerPartition(read, table) * (end - start));
-    // The narrow task of a skewed partition must not make the sources merge.
-    int fetchWidth =
-        shared == null
-            ? Math.ceilDiv(table.getPartitionCount(), stage.getContext().taskCount())
-            : end - start;
+    long sourceBytes = (long) (stage.estimateSourceBytesPerPartition(read.stageId(), table) * (end - start));
+    int fetchWidth = stage.estimateFetchWidth(read, table, shared == null ? 0 : end - start);
     var fetch = new RangeFetch(input, projection, start, end, fetchWidth, sourceBytes);
     if (stage.getContext().subdivision().dividesPartitions()) {
       return openSubdividedReader(read, fetch, cancellationCheck);

@@ -151,14 +151,10 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
         && context.channel().isActive()) {
       ResolvedRequest request = queuedRequests.removeFirst();
       activeResponseCount++;
-      long maxBytes =
-          Math.max(
-              MIN_CHUNK_BYTES,
-              environment.responseBufferBytes()
-                  / environment.activeResponseCount().incrementAndGet());
+      
       boolean mayBlock = request.mayBlock();
       CompletableFuture.supplyAsync(
-              () -> request.responseFactory().apply(maxBytes),
+              () -> request.responseFactory().apply(claimResponseBytes()),
               mayBlock ? environment.diskExecutor() : Runnable::run)
           .whenCompleteAsync(
               (response, failure) -> {
@@ -174,7 +170,12 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     isStartingResponses = false;
   }
 
-  private Response createFileResponse(FileRequest request) {
+  /** Returns the size limit of a chunk. A request that waits for a disk thread holds no memory yet. */
+private long claimResponseBytes() {
+  return Math.max(MIN_CHUNK_BYTES, environment.responseBufferBytes() / environment.activeResponseCount().incrementAndGet());
+}
+
+private Response createFileResponse(FileRequest request) {
     try (FileChannel file = environment.files().openFile(request.contentId())) {
       return Response.ofFileRange(request, file);
     } catch (IOException e) {
