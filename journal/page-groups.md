@@ -97,6 +97,20 @@ inputs of stages on buckets alone had needed 1.9 million. Inputs of less than 4 
 The night on 32 workers took 620 s before page groups and subdivision, and 628 s with them and with changes of the planner. It does not use page groups.
 Subdivision halved one aggregate, from 270 to 141 CPU-seconds, and gained nothing measurable elsewhere.
 
+## The first terabyte night
+
+After 788 s, the workers' network threads had used 30,000 CPU-seconds for 3.1 TB, which is 2.4 times as much per byte as on 32 workers. Merges had taken 6,600,
+and tasks waited for the network during 23% of the slot time. I found these causes by reading the code, not in a profile, and changed them together:
+
+| Cause | Change |
+|---|---|
+| A reader of one slice divided its window by the sources, so a fill requested 64 KiB at a time | It requests up to 1 MiB from a few sources at a time |
+| A source divided its response buffer by all queued requests, so the slowest sent the smallest chunks | Only responses that exist count |
+| The task of a stolen bucket declared a fetch of one partition, for which every source merged the whole shuffle | All tasks of a stage on buckets declare one width |
+| A reader waited for its sources in a fixed order | It takes whichever has answered |
+| A slow host served its outputs at the priority of its own tasks | Task threads have a niceness of 5. On four workers and two cores, network waits fell from 1.26 to 0.70 s, and the time stayed 66 s |
+| The readers of a stage ran over 100 s apart, which I had assumed away. A piece of 3 KB then costs a disk read of 64 KiB | Runs with page groups are interleaved on the disk |
+
 ## The forced query
 
 20,000 × 20,000 with 100 million events on 20 workers of 384 MiB, both builds at the same time: the workers took 265, 110 and 105 CPU-seconds

@@ -15,15 +15,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.shuffle.output.OutputSet;
 import dev.waybill.shuffle.output.OutputWriter;
+import dev.waybill.shuffle.page.PageGroups;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.ReadPattern;
 import dev.waybill.shuffle.run.FileByteStore;
+import dev.waybill.shuffle.run.MemoryByteStore;
 import dev.waybill.shuffle.run.Run;
 import dev.waybill.shuffle.run.RunSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +35,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Shuffles that exceed the memory for outputs or for indexes. */
 @Timeout(120)
@@ -80,6 +85,61 @@ class ShuffleOnDiskTest {
     assertMapsAreRead(13, 14);
     assertMapsAreRead(9, 22);
     assertThat(resolveRuns().getRuns()).anyMatch(run -> run.includedTags() != null);
+  }
+
+  /** With 1 MiB, batches end for lack of memory. Most groups of the skewed input are empty. */
+  @ParameterizedTest
+  @CsvSource({"1, 40, false", "4, 41, false", "4, 40, true", "4, 1, false"})
+  void interleavesGroupsOfRunsInFiles(int memoryMebibytes, int groupCount, boolean isSkewed) {
+    startWorkers(
+        new ShuffleLimits(
+            memoryMebibytes * MIB,
+            8 * MIB,
+            MIB,
+            MIB / 2,
+            8 * MIB,
+            1,
+            0,
+            4 * memoryMebibytes * MIB,
+            ShuffleLimits.DEFAULT_FETCH_TIMEOUT),
+        Long.MAX_VALUE);
+    List<Integer> ends =
+        IntStream.rangeClosed(1, groupCount)
+            .mapToObj(index -> index * PARTITION_COUNT / groupCount)
+            .toList();
+    source
+        .service
+        .getStore()
+        .openShuffle(SHUFFLE_ID, TestWorker.TYPES, PARTITION_COUNT, new PageGroups(ends));
+    int rowCount = 500_000;
+    for (int mapIndex = 0; mapIndex < 2; mapIndex++) {
+      source.writeOutput(
+          mapIndex,
+          0,
+          PARTITION_COUNT,
+          createIds(mapIndex * rowCount / 2, (mapIndex + 1) * rowCount / 2),
+          id -> isSkewed ? 300 + hashId(id, 7) * 50 : hashId(id, PARTITION_COUNT));
+    }
+    var outputs =
+        OutputSet.of(source.getEntry().incarnation(), SHUFFLE_ID, new int[] {0, 1}, new int[2]);
+
+    assertThat(
+            source
+                .service
+                .getStore()
+                .resolveOutputs(outputs, ReadPattern.SEQUENTIAL, 0)
+                .join()
+                .runs()
+                .getRuns())
+        .filteredOn(run ->
+            !(run.store() instanceof FileByteStore || run.store() instanceof MemoryByteStore))
+        .hasSizeGreaterThan(5);
+    assertThat(source.service.computeTotals(outputs, (rows, _) -> Arrays.stream(rows).sum()).join())
+        .isEqualTo(rowCount);
+    for (TestWorker client : List.of(reader, source)) {
+      assertThat(client.readIds(createTable(2, PARTITION_COUNT, source.getEntry())))
+          .isEqualTo(createIds(0, rowCount));
+    }
   }
 
   @Test

@@ -66,8 +66,6 @@ final class RunningStage {
     return Objects.requireNonNull(outputs);
   }
 
-  
-
   /** Returns the mean bytes that one source of {@code table} holds of one partition. */
   double estimateSourceBytesPerPartition(PlanStageId inputId, LocationTable table) {
     return (double) context.inputBytes().getOrDefault(inputId, Long.MAX_VALUE)
@@ -76,22 +74,26 @@ final class RunningStage {
   }
 
   /**
- * Returns how many partitions the typical fetch of this stage has. One narrow fetch, of a skewed
- * partition or of another owner's bucket, must not make every source merge its runs.
- *
- * @param sharedWidth the width of the task's shared range, or 0
- */
-int estimateFetchWidth(ShuffleRead read, LocationTable table, int sharedWidth) {
-  int taskWidth = Math.ceilDiv(table.getPartitionCount(), context.taskCount());
-  if (!readsBuckets) {
-    return Math.max(taskWidth, sharedWidth);
+   * Returns how many partitions the typical fetch of this stage has. One narrow fetch, of a skewed
+   * partition or of another owner's bucket, must not make every source merge its runs.
+   *
+   * @param sharedWidth the width of the task's shared range, or 0
+   */
+  int estimateFetchWidth(ShuffleRead read, LocationTable table, int sharedWidth) {
+    int taskWidth = Math.ceilDiv(table.getPartitionCount(), context.taskCount());
+    if (!readsBuckets) {
+      return Math.max(taskWidth, sharedWidth);
+    }
+    int sourceCount = Math.max(1, table.getWorkers().size());
+    double rangeWidth =
+        SharedFetches.computeMaxWidth(
+            estimateSourceBytesPerPartition(read.stageId(), table), sourceCount);
+    return Math.max(
+        taskWidth,
+        (int) Math.min(rangeWidth, Math.ceilDiv(table.getPartitionCount(), sourceCount)));
   }
-  int sourceCount = Math.max(1, table.getWorkers().size());
-  double rangeWidth = SharedFetches.computeMaxWidth(estimateSourceBytesPerPartition(read.stageId(), table), sourceCount);
-  return Math.max(taskWidth, (int) Math.min(rangeWidth, Math.ceilDiv(table.getPartitionCount(), sourceCount)));
-}
 
-/** Returns the ranges that {@code task} shares with its neighbors, which the caller releases. */
+  /** Returns the ranges that {@code task} shares with its neighbors, which the caller releases. */
   Map<ShuffleRead, SharedFetches.Range> joinSharedFetches(
       TaskAssignment task, Map<PlanStageId, LocationTable> tables) {
     Map<ShuffleRead, SharedFetches.Range> ranges = new HashMap<>();

@@ -48,12 +48,13 @@ final class SharedFetches implements AutoCloseable {
    */
   synchronized @Nullable Range joinRange(
       TaskInput task, FetchRange expectedRange, double bytesPerPartition, int sourceCount) {
-    
+
     Range range =
         openRanges.stream()
             .filter(open -> open.containsTask(task))
             .findFirst()
-            .orElseGet(() -> openRange(task, expectedRange, computeMaxWidth(bytesPerPartition, sourceCount)));
+            .orElseGet(() ->
+                openRange(task, expectedRange, computeMaxWidth(bytesPerPartition, sourceCount)));
     if (range != null) {
       range.copy().retain();
       range
@@ -68,12 +69,17 @@ final class SharedFetches implements AutoCloseable {
   }
 
   /** Returns the number of partitions whose size on one source amortizes a request. */
-static double computeMaxWidth(double bytesPerPartition, int sourceCount) {
-  return Math.max(MIN_TARGET_RESPONSE_BYTES, Math.min(TARGET_RESPONSE_BYTES_PER_SOURCE * sourceCount, MAX_TARGET_COPY_BYTES / Math.max(1, sourceCount))) / bytesPerPartition;
-}
+  static double computeMaxWidth(double bytesPerPartition, int sourceCount) {
+    return Math.max(
+            MIN_TARGET_RESPONSE_BYTES,
+            Math.min(
+                TARGET_RESPONSE_BYTES_PER_SOURCE * sourceCount,
+                MAX_TARGET_COPY_BYTES / Math.max(1, sourceCount)))
+        / bytesPerPartition;
+  }
 
-@Override
-public synchronized void close() {
+  @Override
+  public synchronized void close() {
     openRanges.forEach(range -> range.copy().release());
     openRanges.clear();
   }

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the shuffle inputs of one attempt. Closing it releases its share of the staged inputs. */
@@ -107,8 +106,15 @@ final class TaskInputReader implements AutoCloseable {
       BatchSink sink,
       Runnable cancellationCheck) {
     LocationTable table = Objects.requireNonNull(tables.get(stageId));
-var fetch = new RangeFetch(stage.getInput(table), Projection.ofAllColumns(types), partitionIndex, partitionIndex + 1, 1, (long) stage.estimateSourceBytesPerPartition(stageId, table));
-try (ShuffleReader reader = shuffle.openReader(fetch, cancellationCheck)) {
+    var fetch =
+        new RangeFetch(
+            stage.getInput(table),
+            Projection.ofAllColumns(types),
+            partitionIndex,
+            partitionIndex + 1,
+            1,
+            (long) stage.estimateSourceBytesPerPartition(stageId, table));
+    try (ShuffleReader reader = shuffle.openReader(fetch, cancellationCheck)) {
       reader.readSlice(0, sink);
       fetchedBytes += reader.getFetchedBytes();
     }
@@ -150,7 +156,8 @@ try (ShuffleReader reader = shuffle.openReader(fetch, cancellationCheck)) {
     SharedFetches.Range shared = sharedRanges.get(read);
     int start = shared == null ? task.partitionStart() : shared.start();
     int end = shared == null ? task.partitionEnd() : shared.end();
-    long sourceBytes = (long) (stage.estimateSourceBytesPerPartition(read.stageId(), table) * (end - start));
+    long sourceBytes =
+        (long) (stage.estimateSourceBytesPerPartition(read.stageId(), table) * (end - start));
     int fetchWidth = stage.estimateFetchWidth(read, table, shared == null ? 0 : end - start);
     var fetch = new RangeFetch(input, projection, start, end, fetchWidth, sourceBytes);
     if (stage.getContext().subdivision().dividesPartitions()) {

@@ -8,6 +8,7 @@ import dev.waybill.shuffle.read.Futures;
 import dev.waybill.shuffle.run.ChunkPlan;
 import dev.waybill.shuffle.run.EncodedRun;
 import dev.waybill.shuffle.run.Run;
+import dev.waybill.shuffle.run.RunInterleaver;
 import dev.waybill.shuffle.run.RunSet;
 import dev.waybill.shuffle.run.RunStorage;
 import dev.waybill.shuffle.run.RunStorageFactory;
@@ -120,8 +121,12 @@ public final class ShuffleOutputs {
     }
   }
 
-  /** Returns the segment that has taken {@code run}, or null after adding it to {@code ownRuns}. */
-  @Nullable MergedSegment storeRun(int writerId, EncodedRun run, List<Run> ownRuns) {
+  /**
+   * Returns the segment that has taken {@code run}, or null after adding it to {@code ownRuns} or
+   * {@code files}.
+   */
+  @Nullable MergedSegment storeRun(
+      int writerId, EncodedRun run, List<Run> ownRuns, RunInterleaver files) {
     long precedingBytes = writtenBytes.getAndAdd(run.getPageBytes());
     boolean isMergeExpected =
         RunMerger.isMergeExpected(run, writerFactory.groups(), precedingBytes);
@@ -137,7 +142,7 @@ public final class ShuffleOutputs {
             ? tryAddToSegment(writerId, run)
             : null;
     if (segment == null) {
-      ownRuns.add(storage.appendRun(run));
+      files.addRun(run);
     }
     return segment;
   }

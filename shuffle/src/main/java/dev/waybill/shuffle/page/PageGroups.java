@@ -30,6 +30,10 @@ public final class PageGroups {
     return ends.length;
   }
 
+  public int getEnd(int groupIndex) {
+    return ends[groupIndex];
+  }
+
   /** Returns the exclusive end of the group of {@code partition}. */
   public int findEnd(int partition) {
     int index = Math.abs(Arrays.binarySearch(ends, partition) + 1);

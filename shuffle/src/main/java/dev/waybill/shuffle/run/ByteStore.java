@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** The memory or the file that holds runs. Thread-safe. */
-public sealed interface ByteStore permits MemoryByteStore, FileByteStore {
+public sealed interface ByteStore permits MemoryByteStore, FileByteStore, InterleavedByteStore {
   /** Fills the remainder of {@code target} with the bytes that start at {@code address}. */
   void readBytes(long address, ByteBuffer target) throws IOException;
 

@@ -53,11 +53,12 @@ final class ChunkPlanner {
       addSegment(
           new ChunkPlan.Segment(
               run.store(), address, segmentLength, run.salt(), run.includedTags()));
-      if (run.store() instanceof FileByteStore file) {
-        file.announceRead(
-            address,
-            address + segmentLength,
-            run.address() + index.getOffset(index.findEndPage(rangeEnd)));
+      if (!(run.store() instanceof MemoryByteStore)) {
+        run.store()
+            .announceRead(
+                address,
+                address + segmentLength,
+                run.address() + index.getOffset(index.findEndPage(rangeEnd)));
       }
       if (partitionStart > 0 || partitionEnd < partitionCount) {
         boundaryPageBytes +=

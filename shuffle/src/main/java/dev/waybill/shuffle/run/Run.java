@@ -46,6 +46,21 @@ public record Run(
         tags);
   }
 
+  Run withLocation(ByteStore newStore, long newAddress) {
+    return new Run(
+        newStore,
+        newAddress,
+        pageBytes,
+        indexOffset,
+        storedLength,
+        residentIndex,
+        partitionStart,
+        partitionEnd,
+        rowCount,
+        salt,
+        includedTags);
+  }
+
   /**
    * Passes the rows of the partitions {@code [start, end)} to {@code assembler}, whatever their
    * tags.

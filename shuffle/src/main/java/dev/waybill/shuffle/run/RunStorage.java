@@ -34,7 +34,7 @@ public final class RunStorage {
   /** A file grows to this share of the storage, which bounds the number of open files. */
   private static final int FILE_GROWTH_DIVISOR = 128;
 
-  private record Location(ByteStore store, long address) {}
+  record Location(ByteStore store, long address) {}
 
   private final RunStorageFactory resources;
   private final MemoryByteStore memory;
@@ -157,7 +157,29 @@ public final class RunStorage {
     indexMemory.forceResize(indexMemory.getBytes() - indexBytes);
   }
 
-  private Location appendToFile(byte[] data, int length) {
+  /**
+   * Charges the descriptor of a run that {@link RunInterleaver} stores, and {@code indexBytes} of
+   * its indexes.
+   */
+  synchronized void chargeInterleavedRun(long indexBytes) {
+    descriptorMemory.forceResize(descriptorMemory.getBytes() + DESCRIPTOR_BYTES);
+    indexMemory.forceResize(indexMemory.getBytes() + indexBytes + INDEX_OVERHEAD_BYTES);
+  }
+
+  /**
+   * The last quarter stays for page indexes, which every request would otherwise read from the
+   * disk.
+   */
+  boolean hasIndexMemory() {
+    return resources.indexPool().getReservedBytes() < resources.indexPool().getLimitBytes() * 3 / 4;
+  }
+
+  /** Returns an empty storage of the same stage, for runs that are about to be rewritten. */
+  RunStorage createBuffer() {
+    return resources.createBuffer(stageId);
+  }
+
+  Location appendToFile(byte[] data, int length) {
     DiskSpace space = resources.diskSpace();
     space.reserveBytes(stageId, length, cancellationCheck);
     FileByteStore file;

@@ -151,7 +151,7 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
         && context.channel().isActive()) {
       ResolvedRequest request = queuedRequests.removeFirst();
       activeResponseCount++;
-      
+
       boolean mayBlock = request.mayBlock();
       CompletableFuture.supplyAsync(
               () -> request.responseFactory().apply(claimResponseBytes()),
@@ -170,12 +170,16 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     isStartingResponses = false;
   }
 
-  /** Returns the size limit of a chunk. A request that waits for a disk thread holds no memory yet. */
-private long claimResponseBytes() {
-  return Math.max(MIN_CHUNK_BYTES, environment.responseBufferBytes() / environment.activeResponseCount().incrementAndGet());
-}
+  /**
+   * Returns the size limit of a chunk. A request that waits for a disk thread holds no memory yet.
+   */
+  private long claimResponseBytes() {
+    return Math.max(
+        MIN_CHUNK_BYTES,
+        environment.responseBufferBytes() / environment.activeResponseCount().incrementAndGet());
+  }
 
-private Response createFileResponse(FileRequest request) {
+  private Response createFileResponse(FileRequest request) {
     try (FileChannel file = environment.files().openFile(request.contentId())) {
       return Response.ofFileRange(request, file);
     } catch (IOException e) {
