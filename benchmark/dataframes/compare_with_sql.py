@@ -9,7 +9,7 @@ import statistics
 import sys
 import time
 from collections.abc import Callable
-from datetime import date, datetime
+from datetime import date
 from pathlib import Path
 
 from pyspark.sql import Column, DataFrame, SparkSession, Window
@@ -18,7 +18,7 @@ from pyspark.sql.functions import col
 
 
 def create_timestamp(year: int, month: int, day: int) -> Column:
-    return F.expr(f"TIMESTAMP '{datetime(year, month, day)}'")
+    return F.expr(f"TIMESTAMP '{date(year, month, day)}'")
 
 
 def count_hours(interval: Column) -> Column:

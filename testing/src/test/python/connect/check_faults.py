@@ -1,18 +1,22 @@
-"""Runs a job through a proxy that breaks its connections, while the leader and a worker are killed.
+"""Runs a job through a proxy that breaks its connections, and kills a leader and a worker during a read and a write.
 
-Usage: check_faults.py SECRET LEADER_PORT STANDBY_PORT LEADER_PID WORKER_PID SEED
+Usage: check_faults.py CLUSTER_STATUS_JSON SEED
 """
 
 import collections
 import contextlib
 import itertools
+import json
 import os
 import random
 import signal
 import socket
 import sys
 import threading
+import urllib.request
 from collections.abc import Callable
+from pathlib import Path
+from typing import Any
 
 from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
@@ -73,11 +77,39 @@ class FaultyProxy:
         self.find_fault = find_fault
 
 
-def check_read(spark: SparkSession, proxy: FaultyProxy, generator: random.Random) -> None:
-    cut_bytes = generator.randrange(MIN_CUT_BYTES, 2 * MIN_CUT_BYTES)
-    previous_count = proxy.fault_counts["read"]
-    proxy.find_fault = lambda byte_count, data: "read" if byte_count > cut_bytes else None
+class Cluster:
+    """The processes in the output of cluster status --json."""
 
+    def __init__(self, status: dict[str, Any]) -> None:
+        self.coordinators = list(status["coordinators"])
+        self.workers = list(status["workers"])
+        self.secret = Path(status["client_secret_file"]).read_text().strip()
+
+    def is_leader(self, coordinator: dict[str, Any]) -> bool:
+        request = urllib.request.Request(
+            coordinator["url"] + "/v1/cluster", headers={"Authorization": "Bearer " + self.secret}
+        )
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+            return bool(json.load(response)["status"]["is_leader"])
+
+    def kill_leader_and_worker(self) -> None:
+        leader = next(filter(self.is_leader, itertools.cycle(self.coordinators)))
+        self.coordinators.remove(leader)
+        for process in [leader, self.workers.pop()]:
+            os.kill(process["pid"], signal.SIGKILL)
+
+
+def check_read(spark: SparkSession, proxy: FaultyProxy, cut_bytes: int, on_first_cut: Callable[[], None]) -> None:
+    previous_count = proxy.fault_counts["read"]
+
+    def find_fault(byte_count: int, data: bytes) -> str | None:
+        if byte_count <= cut_bytes:
+            return None
+        if proxy.fault_counts["read"] == previous_count:
+            on_first_cut()
+        return "read"
+
+    proxy.find_fault = find_fault
     table = spark.range(ROW_COUNT).select("id", (F.col("id") * 3).alias("triple")).orderBy("id").toArrow()
 
     assert proxy.fault_counts["read"] >= previous_count + 2, proxy.fault_counts
@@ -86,30 +118,26 @@ def check_read(spark: SparkSession, proxy: FaultyProxy, generator: random.Random
 
 
 def main() -> None:
-    secret, *numbers = sys.argv[1:]
-    leader_port, standby_port, leader_pid, worker_pid, seed = map(int, numbers)
-    generator = random.Random(seed)
-    proxy = FaultyProxy([leader_port, standby_port])
-    spark = SparkSession.builder.remote(f"sc://localhost:{proxy.listener.getsockname()[1]}/;token={secret}").create()
+    cluster = Cluster(json.loads(sys.argv[1]))
+    generator = random.Random(int(sys.argv[2]))
+    proxy = FaultyProxy([coordinator["spark_connect_port"] for coordinator in cluster.coordinators])
+    url = f"sc://localhost:{proxy.listener.getsockname()[1]}/;token={cluster.secret}"
+    spark = SparkSession.builder.remote(url).create()
     spark.conf.set("spark.sql.session.timeZone", "Asia/Tokyo")
     spark.range(1).createTempView("counter")
-    check_read(spark, proxy, generator)
-
-    def kill_processes() -> None:
-        os.kill(leader_pid, signal.SIGKILL)
-        os.kill(worker_pid, signal.SIGKILL)
+    check_read(spark, proxy, generator.randrange(MIN_CUT_BYTES, 2 * MIN_CUT_BYTES), cluster.kill_leader_and_worker)
 
     for index in range(WRITE_COUNT):
         proxy.lose_next_acknowledgement()
         spark.table("counter").select((F.col("id") + 1).alias("id")).createOrReplaceTempView("counter")
         proxy.lose_next_acknowledgement()
-        killer = threading.Timer(generator.random() * 0.2, kill_processes)
+        killer = threading.Timer(generator.random() * 0.2, cluster.kill_leader_and_worker)
         if index == 1:
             killer.start()
         spark.table("counter").crossJoin(spark.range(300_000).toDF("line")).write.mode("append").saveAsTable("appended")
         if index == 1:
             killer.join()
-    check_read(spark, proxy, generator)
+    check_read(spark, proxy, generator.randrange(MIN_CUT_BYTES, 2 * MIN_CUT_BYTES), lambda: None)
     counts = spark.table("appended").groupBy("id").count().collect()
     proxy.lose_next_acknowledgement()
     spark.sql("DROP TABLE appended")
@@ -117,6 +145,7 @@ def main() -> None:
     assert sorted(map(tuple, counts)) == [(index + 1, 300_000) for index in range(WRITE_COUNT)], counts
     assert proxy.fault_counts["acknowledgement"] == 2 * WRITE_COUNT + 1, proxy.fault_counts
     assert spark.sql("SELECT hour(timestamp_seconds(0))").collect()[0][0] == 9
+    assert len(cluster.coordinators) == 1
     spark.stop()
 
 

@@ -37,7 +37,7 @@ def normalize_value(value: Any) -> Any:
 def run_program(spark: SparkSession, seed: int) -> dict[str, Any]:
     variables = {"spark": spark, "F": functions, "Window": Window, "date": datetime.date, "Decimal": decimal.Decimal}
     try:
-        exec(ProgramGenerator(seed).generate_program(), variables)
+        exec(ProgramGenerator(seed).generate_program(), variables)  # noqa: S102
         result: Any = variables["result"]
         table, schema = result._to_table()
         columns = [column.to_pylist() for column in table.columns]

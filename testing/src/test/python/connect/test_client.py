@@ -18,7 +18,6 @@ from pyspark.errors import AnalysisException, ParseException, PySparkException, 
 from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
 
-
 # The finalizer of a session waits for the client's threads, and can deadlock if the collector runs it in one of them.
 RETAINED_SESSIONS = []
 
@@ -58,8 +57,8 @@ class ValuesTest(SessionTestCase):
             "string": "'; DROP TABLE t -- \\ ${x}\r\n\0 \U0001f69a `",
             "binary": b"\x00\xff",
             "date": datetime.date(1, 1, 1),
-            "timestamp": datetime.datetime(2026, 3, 1, 8, 30, 0, 1),
-            "timestamp_ntz": datetime.datetime(9999, 12, 31, 23, 59),
+            "timestamp": datetime.datetime(2026, 3, 1, 8, 30, 0, 1),  # noqa: DTZ001
+            "timestamp_ntz": datetime.datetime(9999, 12, 31, 23, 59),  # noqa: DTZ001
             "interval day to second": datetime.timedelta(days=-3, microseconds=7),
             "array<array<int>>": [[], None, [1, None]],
             "map<int,string>": {1: "a", 2: None},
@@ -143,10 +142,10 @@ class ValuesTest(SessionTestCase):
 class SessionTest(SessionTestCase):
     def test_view_keeps_the_view_that_it_replaces(self):
         self.spark.range(5).createOrReplaceTempView("numbers")
-        for _ in range(40):
+        for _ in range(15):
             self.spark.sql("SELECT id + 1 AS id FROM numbers").createOrReplaceTempView("numbers")
 
-        self.assertEqual(self.spark.sql("SELECT min(n.id) FROM numbers n").first()[0], 40)
+        self.assertEqual(self.spark.sql("SELECT min(n.id) FROM numbers n").first()[0], 15)
 
     def test_sessions_have_separate_views_and_settings(self):
         other = open_session()

@@ -107,6 +107,9 @@ final class CallTranslator {
           createConstantCall(
               Translation.getCurrentDatabase(expressions.translation().getOptions()),
               "current_schema");
+      // The client always sends a frequency.
+      case "percentile/3" ->
+          translateSpecialForm(operands.subList(0, operands.getLast().sql().equals("1") ? 2 : 3));
       case "isnull/1" -> formatNullTest(" IS NULL", operands.getFirst());
       case "isnotnull/1" -> formatNullTest(" IS NOT NULL", operands.getFirst());
       default -> translateSpecialForm(operands);

@@ -63,7 +63,11 @@ record SetOperationTranslator(Translation translation) {
             .collect(Collectors.joining(operator, "(", ")"));
     List<Attribute> attributes =
         IntStream.range(0, first.attributes().size())
-            .mapToObj(index -> createOutput(branches, index))
+            .mapToObj(index ->
+                createOutput(
+                    branches,
+                    index,
+                    last.getSetOpType() == SetOperation.SetOpType.SET_OP_TYPE_UNION))
             .toList();
     QueryBlock block =
         translation.createSourceBlock(
@@ -80,12 +84,16 @@ record SetOperationTranslator(Translation translation) {
         && operation.getIsAll();
   }
 
-  /** An attribute that the first input has twice can have different values in the others. */
-  private Attribute createOutput(List<Frame> branches, int index) {
+  /**
+   * In a union, an attribute that the first input has twice can have different values in the
+   * others.
+   */
+  private Attribute createOutput(List<Frame> branches, int index, boolean isUnion) {
     List<Attribute> sources = branches.getFirst().attributes();
     Attribute source = sources.get(index);
     boolean isRepeated =
-        sources.subList(0, index).stream().anyMatch(earlier -> earlier.id() == source.id());
+        isUnion
+            && sources.subList(0, index).stream().anyMatch(earlier -> earlier.id() == source.id());
     return (isRepeated ? translation.createAlias(source, source.name()) : source)
         .withColumn(translation.createColumn(source.name()))
         .withNullability(

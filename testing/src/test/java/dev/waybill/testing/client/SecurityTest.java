@@ -12,6 +12,7 @@ import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.Polling;
 import dev.waybill.testing.TestData;
 import dev.waybill.testing.TestTools;
+import dev.waybill.testing.connect.PySpark;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -26,6 +27,7 @@ import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.UUID;
@@ -119,6 +121,22 @@ class SecurityTest {
     }
     assertThatThrownBy(() -> DriverManager.getConnection(url, "analyst", readSecret("worker")))
         .hasStackTraceContaining("UNAUTHENTICATED");
+  }
+
+  @Test
+  void servesSparkConnectOverTls() {
+    String output =
+        PySpark.runPython(
+            Map.of(
+                "SPARK_REMOTE",
+                    "sc://127.0.0.1:%d/;use_ssl=true;token=%s"
+                        .formatted(FLIGHT_PORT, readSecret("client")),
+                "GRPC_DEFAULT_SSL_ROOTS_FILE_PATH",
+                    directory.resolve("certificate.pem").toString()),
+            "-c",
+            "from pyspark.sql import SparkSession; print(SparkSession.builder.getOrCreate().range(7).count())");
+
+    assertThat(output).isEqualTo("7\n");
   }
 
   @ParameterizedTest

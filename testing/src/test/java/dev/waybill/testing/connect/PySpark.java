@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** Runs Python with the PySpark client. */
-final class PySpark {
+public final class PySpark {
   private PySpark() {}
 
   /** PySpark sends a token without TLS only to the host name localhost. */
@@ -16,7 +16,7 @@ final class PySpark {
   }
 
   /** Runs in the directory of the scripts, asserts success and returns the output. */
-  static String runPython(Map<String, String> environment, Object... arguments) {
+  public static String runPython(Map<String, String> environment, Object... arguments) {
     Path python = TestTools.requireProgram("pyspark").resolveSibling("python");
     var builder =
         new ProcessBuilder(

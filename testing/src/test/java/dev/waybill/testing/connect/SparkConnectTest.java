@@ -11,8 +11,11 @@ import dev.waybill.testing.TestTools;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -25,6 +28,7 @@ class SparkConnectTest {
 
   @BeforeAll
   static void startCluster() {
+    var _ = TestTools.requireProgram("pyspark");
     cluster = new ProcessCluster(directory, TestData.NIGHTLY.getDataDirectory(), 1);
     String token =
         CommandProcess.run("users", "add", "--cluster", directory, "analyst")
@@ -45,12 +49,22 @@ class SparkConnectTest {
 
   @AfterAll
   static void stopCluster() {
-    cluster.close();
+    if (cluster != null) {
+      cluster.close();
+    }
   }
 
   @Test
   void servesTheStockClient() {
-    var _ = PySpark.runPython(urls, "-m", "unittest", "test_client");
+    List<CompletableFuture<String>> suites =
+        Stream.of("ValuesTest", "SessionTest", "CacheTest", "WriterTest")
+            .map(name ->
+                CompletableFuture.supplyAsync(
+                    () -> PySpark.runPython(urls, "-m", "unittest", "test_client." + name),
+                    Thread::startVirtualThread))
+            .toList();
+
+    suites.forEach(CompletableFuture::join);
   }
 
   @Test
