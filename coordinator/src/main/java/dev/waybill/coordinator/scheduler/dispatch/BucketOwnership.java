@@ -26,6 +26,7 @@ final class BucketOwnership {
     int stolenBucketIndex = -1;
 
     boolean isAvailable = true;
+    boolean isStalled;
     boolean hasSpaceForReplica = true;
 
     /** See {@link WorkerSpeeds#getCapacity}. */
@@ -77,6 +78,7 @@ final class BucketOwnership {
     for (Owner owner : owners.values()) {
       WorkerState worker = placement.findHolder(owner.cacheId);
       owner.isAvailable = placement.isEligible(owner.cacheId);
+      owner.isStalled = placement.isStalled(owner.cacheId);
       owner.hasSpaceForReplica = placement.hasSpaceForCopies(owner.cacheId);
       owner.capacity = worker == null ? 1 : placement.speeds.getCapacity(worker);
     }

@@ -94,7 +94,7 @@ final class BucketStealing {
     double taskNanos = backlog.estimateTaskNanos(bucketIndexes.getLast());
     double copyNanos = backlog.estimateCopyNanos(bucketIndexes.getLast());
     double backlogNanos = bucketIndexes.size() * taskNanos / owner.capacity;
-    if (!owner.isAvailable
+    if (owner.isStalled
         || (taskNanos > copyNanos && backlogNanos > MIN_BACKLOG_NANOS + copyNanos)) {
       victims.add(new Victim(owner, bucketIndexes, backlogNanos));
     }

@@ -31,6 +31,9 @@ public final class ShortQueryDispatcher {
   private static final long LONG_ATTEMPT_MILLIS = 500;
   private static final long MIN_TASK_MILLIS_PER_SLOT = 1000;
 
+  /** The speed of a fast scan, for a stage without a finished task. */
+  private static final long ASSUMED_NANOS_PER_BYTE = 5;
+
   private final SchedulerContext context;
   private final WorkerRegistry workers;
   private final WorkerPool pool;
@@ -95,14 +98,20 @@ public final class ShortQueryDispatcher {
   }
 
   /**
-   * Returns the remaining time of the measured stages. One launch of each long query would keep the
+   * Returns the remaining time of the runnable stages. One launch of each long query would keep the
    * queues too full for {@link TaskDispatcher} to prefer the oldest.
    */
   private static long estimatePendingTaskNanos(QueryExecution query) {
     return query.getRunnableStages().stream()
         .mapToLong(stage ->
             stage.tasks.getPendingTasks().countTasks()
-                * stage.counters.getMeanTaskNanos().orElse(0))
+                * stage
+                    .counters
+                    .getMeanTaskNanos()
+                    .orElse(
+                        ASSUMED_NANOS_PER_BYTE
+                            * stage.layout.getInputBytes()
+                            / Math.max(1, stage.layout.getTaskCount())))
         .sum();
   }
 

@@ -88,8 +88,10 @@ public final class TaskDispatcher {
       if (!stage.tasks.isDeferred(taskIndex)) {
         iterator.remove();
       } else if (!retry.isExclusive()
-          && retry.failedAttempt().worker().getMembership() == WorkerState.Membership.REMOVED) {
-        // A pending task is launched, and fetches, together with its neighbors.
+          && (retry.failedAttempt().worker().getMembership() == WorkerState.Membership.REMOVED
+              || (worker == null && stage.plan.readsBuckets()))) {
+        // A pending task is launched, and fetches, together with its neighbors. It can also be
+        // stolen from an excluded owner.
         iterator.remove();
         stage.tasks.resumeTask(taskIndex);
       } else if (worker != null && stage.isRunnable()) {

@@ -28,8 +28,13 @@ public final class BucketPlacement {
   /** A worker that restarts within this time returns with its cache. */
   private static final long RESTART_TIMEOUT_MILLIS = 2500;
 
-  /** Exceeds the exclusion of a worker after a failed task. */
-  private static final long EXCLUDED_OWNER_TIMEOUT_MILLIS = 5000;
+  /** Copies would burden an overloaded owner further. Until then, idle workers steal its tasks. */
+  private static final long EXCLUDED_OWNER_TIMEOUT_MILLIS = 60_000;
+
+  /**
+   * From then on, tasks are stolen from an excluded owner even if they take less time than a copy.
+   */
+  private static final long BRIEF_EXCLUSION_MILLIS = 5000;
 
   /** The buckets that a worker owns may fill this share of its cache. */
   private static final double MAX_FILLED_SHARE = 0.8;
@@ -89,6 +94,13 @@ public final class BucketPlacement {
 
   public boolean isEligible(long cacheId) {
     return pool.findCacheOwner(cacheId) != null;
+  }
+
+  /** Returns whether the worker with {@code cacheId} has received no tasks for a while. */
+  public boolean isStalled(long cacheId) {
+    return context.getTickMillis()
+            - lastEligibleMillis.getOrDefault(cacheId, context.getTickMillis())
+        >= BRIEF_EXCLUSION_MILLIS;
   }
 
   public boolean hasSpaceForCopies(long cacheId) {

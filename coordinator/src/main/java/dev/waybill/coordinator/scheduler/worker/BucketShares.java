@@ -1,28 +1,34 @@
 package dev.waybill.coordinator.scheduler.worker;
 
 import dev.waybill.coordinator.planning.TaskLayout;
-import dev.waybill.coordinator.state.BucketHolders;
 import dev.waybill.plan.bucket.BucketRange;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 
 /**
- * Divides buckets among caches in proportion to their weights, in ranges of adjacent indexes. It
- * moves only the buckets without an owner, unless some cache is far from its share.
+ * Divides buckets among caches in proportion to their weights, in few ranges of adjacent indexes.
+ * Each range costs a request to every worker in each shuffle, so buckets move only without an owner
+ * or far from a share, and never in small parts (journal/uneven-hosts.md).
  */
 final class BucketShares {
-  /** A cache may deviate from its share by this fraction before buckets of live owners move. */
-  private static final double MAX_DEVIATION = 0.25;
+  /** A cache with the mean share may exceed it by this fraction, and a smaller one by less. */
+  private static final double MAX_EXCESS = 0.4;
+
+  /** A cache takes buckets from others if it has less than this fraction of its share. */
+  private static final double MIN_SHARE_RATIO = 0.6;
+
+  private static final int MAX_PARTS_PER_SHARE = 8;
 
   private final long[] ownerIds;
   private final Map<Long, Integer> bucketCounts = new HashMap<>();
   private final Map<Long, Double> shares = new LinkedHashMap<>();
+  private final double meanShare;
+  private final int minPartLength;
 
   private BucketShares(long[] ownerIds, Map<Long, Double> weights) {
     this.ownerIds = ownerIds;
@@ -34,6 +40,8 @@ final class BucketShares {
             + weights.keySet().stream().mapToInt(this::getBucketCount).sum();
     double totalWeight = weights.values().stream().mapToDouble(Double::doubleValue).sum();
     weights.forEach((cacheId, weight) -> shares.put(cacheId, bucketCount * weight / totalWeight));
+    meanShare = (double) bucketCount / weights.size();
+    minPartLength = Math.max(1, (int) meanShare / MAX_PARTS_PER_SHARE);
   }
 
   /**
@@ -68,64 +76,71 @@ final class BucketShares {
   }
 
   private void assignBuckets() {
-    boolean isUneven = shares.keySet().stream().anyMatch(this::isFarFromShare);
-    if (!isUneven && getBucketCount(TaskLayout.NO_CACHE_ID) == 0) {
+    if (getBucketCount(TaskLayout.NO_CACHE_ID) == ownerIds.length) {
+      divideAllBuckets();
       return;
     }
-    Map<Long, Integer> surpluses = computeSurpluses();
-    if (isUneven) {
-      releaseSurpluses(surpluses);
+    while (getBucketCount(TaskLayout.NO_CACHE_ID) > 0) {
+      long receiverId =
+          Collections.min(shares.keySet(), Comparator.comparingDouble(this::getSurplus));
+      moveBuckets(TaskLayout.NO_CACHE_ID, receiverId, -getSurplus(receiverId));
     }
-    int bucketIndex = 0;
-    for (long cacheId : sortCacheIds(Comparator.comparing(surpluses::get))) {
-      for (int deficit = -surpluses.getOrDefault(cacheId, 0);
-          deficit > 0 && bucketIndex < ownerIds.length;
-          bucketIndex++) {
-        if (ownerIds[bucketIndex] == TaskLayout.NO_CACHE_ID) {
-          ownerIds[bucketIndex] = cacheId;
-          deficit--;
-        }
+    for (long cacheId : shares.keySet()) {
+      double share = getShare(cacheId);
+      if (getBucketCount(cacheId) < MIN_SHARE_RATIO * Math.floor(share)) {
+        balanceCache(cacheId, /* receivesBuckets= */ true);
+      } else if (getBucketCount(cacheId)
+          > (1 + MAX_EXCESS * Math.min(1, share / meanShare)) * Math.ceil(share)) {
+        balanceCache(cacheId, /* receivesBuckets= */ false);
       }
     }
   }
 
-  /** Rounds up the shares of the caches that already have that many buckets first. */
-  private Map<Long, Integer> computeSurpluses() {
-    Map<Long, Integer> surpluses = new HashMap<>();
-    shares.forEach((id, share) -> surpluses.put(id, getBucketCount(id) - share.intValue()));
-    int remainder =
-        getBucketCount(TaskLayout.NO_CACHE_ID)
-            + surpluses.values().stream().mapToInt(Integer::intValue).sum();
-    sortCacheIds(
-            Comparator.comparing((Long id) -> getBucketCount(id) <= getShare(id))
-                .thenComparingDouble(id -> -(getShare(id) % 1)))
-        .stream()
-        .limit(remainder)
-        .forEach(cacheId -> surpluses.merge(cacheId, -1, Integer::sum));
-    return surpluses;
-  }
-
-  /** Releases the shortest ranges first, which reunites those that an earlier loss divided. */
-  private void releaseSurpluses(Map<Long, Integer> surpluses) {
-    List<BucketRange> ranges = new ArrayList<>();
-    BucketHolders.of(ownerIds).listRanges().forEach(placed -> ranges.add(placed.range()));
-    ranges.sort(Comparator.comparingInt(BucketRange::getBucketCount));
-    for (BucketRange range : ranges) {
-      long ownerId = ownerIds[range.start()];
-      int count = Math.clamp(surpluses.getOrDefault(ownerId, 0), 0, range.getBucketCount());
-      Arrays.fill(ownerIds, range.end() - count, range.end(), TaskLayout.NO_CACHE_ID);
-      surpluses.merge(ownerId, -count, Integer::sum);
+  private void divideAllBuckets() {
+    double shareSum = 0;
+    int start = 0;
+    for (Map.Entry<Long, Double> share : shares.entrySet()) {
+      shareSum += share.getValue();
+      int end = (int) Math.round(shareSum);
+      Arrays.fill(ownerIds, start, end, share.getKey());
+      start = end;
     }
   }
 
-  private boolean isFarFromShare(long cacheId) {
-    int count = getBucketCount(cacheId);
-    return count > (1 + MAX_DEVIATION) * Math.ceil(getShare(cacheId))
-        || count < (1 - MAX_DEVIATION) * Math.floor(getShare(cacheId));
+  /**
+   * Exchanges buckets with the caches at the other extreme, while that brings both closer together.
+   */
+  private void balanceCache(long cacheId, boolean receivesBuckets) {
+    Comparator<Long> order = Comparator.comparingDouble(this::getSurplus);
+    while ((receivesBuckets ? -getSurplus(cacheId) : getSurplus(cacheId)) > minPartLength / 2.0) {
+      long donorId = receivesBuckets ? Collections.max(shares.keySet(), order) : cacheId;
+      long receiverId = receivesBuckets ? cacheId : Collections.min(shares.keySet(), order);
+      if (getSurplus(donorId) - getSurplus(receiverId) <= minPartLength) {
+        return;
+      }
+      moveBuckets(donorId, receiverId, Math.min(getSurplus(donorId), -getSurplus(receiverId)));
+    }
   }
 
-  private List<Long> sortCacheIds(Comparator<Long> order) {
-    return shares.keySet().stream().sorted(order).toList();
+  /** Moves the end of the donor's shortest range, which reunites what an earlier move divided. */
+  private void moveBuckets(long donorId, long receiverId, double preferredCount) {
+    BucketRange shortest = new BucketRange(0, Integer.MAX_VALUE);
+    for (int start = 0, end = 0; start < ownerIds.length; start = end) {
+      while (end < ownerIds.length && ownerIds[end] == ownerIds[start]) {
+        end++;
+      }
+      if (ownerIds[start] == donorId && end - start < shortest.getBucketCount()) {
+        shortest = new BucketRange(start, end);
+      }
+    }
+    int count = Math.min(shortest.getBucketCount(), Math.max(minPartLength, (int) preferredCount));
+    Arrays.fill(ownerIds, shortest.end() - count, shortest.end(), receiverId);
+    bucketCounts.merge(donorId, -count, Integer::sum);
+    bucketCounts.merge(receiverId, count, Integer::sum);
+  }
+
+  private double getSurplus(long cacheId) {
+    return getBucketCount(cacheId) - getShare(cacheId);
   }
 
   private double getShare(long cacheId) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waybill.coordinator.state.BucketHolders;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -32,11 +34,38 @@ class BucketSharesTest {
     long[] ownerIds = Arrays.stream(original).map(id -> id == 1 ? 0 : id).toArray();
 
     BucketShares.assignBuckets(ownerIds, createWeights(2, 400));
-    assertEvenShares(ownerIds, 399);
+    assertThat(countRanges(ownerIds)).isLessThanOrEqualTo(407);
     assertThat(countMoves(original, ownerIds)).isEqualTo(40);
     BucketShares.assignBuckets(ownerIds, createWeights(2, 401));
 
-    assertThat(ownerIds).isEqualTo(Arrays.stream(original).map(id -> id == 1 ? 401 : id).toArray());
+    // The neighbor has joined its part to its own range, and gives away the other end.
+    assertThat(countMoves(original, ownerIds)).isEqualTo(45);
+    assertThat(countRanges(ownerIds)).isLessThanOrEqualTo(401);
+  }
+
+  @Test
+  void keepsFewRangesWhileSpeedsAndWorkersChange() {
+    var random = new SplittableRandom(1);
+    Map<Long, Double> weights = createWeights(1, 400);
+    long[] ownerIds = new long[8192];
+    for (long newId = 401; newId <= 700; newId++) {
+      List<Long> cacheIds = List.copyOf(weights.keySet());
+      weights.put(cacheIds.get(random.nextInt(cacheIds.size())), random.nextDouble(0.4, 1.5));
+      if (newId % 10 == 0) {
+        long lostId = cacheIds.get(random.nextInt(cacheIds.size()));
+        weights.remove(lostId);
+        Arrays.setAll(ownerIds, index -> ownerIds[index] == lostId ? 0 : ownerIds[index]);
+        BucketShares.assignBuckets(ownerIds, weights);
+        weights.put(newId, 1.0);
+      }
+      BucketShares.assignBuckets(ownerIds, weights);
+    }
+    long[] settledIds = ownerIds.clone();
+
+    BucketShares.assignBuckets(ownerIds, weights);
+
+    assertThat(ownerIds).isEqualTo(settledIds).doesNotContain(0);
+    assertThat(countRanges(ownerIds)).isLessThan(900);
   }
 
   @Test
