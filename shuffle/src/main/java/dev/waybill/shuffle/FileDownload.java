@@ -21,11 +21,14 @@ public final class FileDownload {
 
   private static final int MAX_PENDING_REQUEST_COUNT = 8;
 
+  /** A busy server may return only the first bytes of a range. */
+  private record Request(long offset, long endOffset, Future<FetchResponse> response) {}
+
   private final ShuffleClient client;
   private final ArrayPool pool;
   private final WorkerEntry worker;
   private final UUID contentId;
-  private final Deque<Future<FetchResponse>> responses = new ArrayDeque<>();
+  private final Deque<Request> requests = new ArrayDeque<>();
   private long requestedBytes;
 
   FileDownload(ShuffleClient client, ArrayPool pool, WorkerEntry worker, UUID contentId) {
@@ -42,16 +45,21 @@ public final class FileDownload {
    */
   @SuppressWarnings("ByteBufferBackingArray") // The body wraps a whole pooled array.
   public boolean tryReadBytes(Consumer<ByteBuffer> sink, Runnable cancellationCheck) {
-    while (!responses.isEmpty()) {
+    while (!requests.isEmpty()) {
       cancellationCheck.run();
+      Request request = requests.removeFirst();
       ByteBuffer body;
       try {
-        body = Futures.awaitResult(responses.removeFirst(), cancellationCheck).getBody();
+        body = Futures.awaitResult(request.response(), cancellationCheck).getBody();
       } catch (FetchRefusedException | UncheckedIOException _) {
         return false;
       }
       long fileSize = body.getLong();
-      while (requestedBytes < fileSize && responses.size() < MAX_PENDING_REQUEST_COUNT) {
+      long nextOffset = request.offset() + body.remaining();
+      if (nextOffset < Math.min(fileSize, request.endOffset())) {
+        requests.addFirst(requestRange(nextOffset, request.endOffset()));
+      }
+      while (requestedBytes < fileSize && requests.size() < MAX_PENDING_REQUEST_COUNT) {
         sendRequest();
       }
       sink.accept(body);
@@ -61,7 +69,14 @@ public final class FileDownload {
   }
 
   private void sendRequest() {
-    responses.addLast(client.fetchFileRange(worker, contentId, requestedBytes, REQUEST_BYTES));
+    requests.addLast(requestRange(requestedBytes, requestedBytes + REQUEST_BYTES));
     requestedBytes += REQUEST_BYTES;
+  }
+
+  private Request requestRange(long offset, long endOffset) {
+    return new Request(
+        offset,
+        endOffset,
+        client.fetchFileRange(worker, contentId, offset, (int) (endOffset - offset)));
   }
 }

@@ -94,7 +94,9 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     byte[] body = ByteBufUtil.getBytes(frame);
     FileRequest fileRequest = FileRequest.tryDecodeBody(body);
     if (fileRequest != null) {
-      enqueueRequest(context, new ResolvedRequest(true, _ -> createFileResponse(fileRequest)));
+      enqueueRequest(
+          context,
+          new ResolvedRequest(true, maxBytes -> createFileResponse(fileRequest, maxBytes)));
     } else {
       resolveRequest(context, FetchRequest.decodeBody(body));
     }
@@ -179,9 +181,9 @@ final class FetchRequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
         environment.responseBufferBytes() / environment.activeResponseCount().incrementAndGet());
   }
 
-  private Response createFileResponse(FileRequest request) {
+  private Response createFileResponse(FileRequest request, long maxBytes) {
     try (FileChannel file = environment.files().openFile(request.contentId())) {
-      return Response.ofFileRange(request, file);
+      return Response.ofFileRange(request, file, maxBytes);
     } catch (IOException e) {
       return Response.ofStatus(request.requestId(), FetchStatus.OUTPUT_LOST, e.toString());
     }

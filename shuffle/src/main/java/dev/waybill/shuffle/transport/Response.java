@@ -58,14 +58,18 @@ record Response(List<ByteBuf> buffers, Runnable releaseAction) {
         builder.finishBuffers(), zeroCopyBytes > 0 ? chunk.duplicate()::close : () -> {});
   }
 
-  /** Returns the size of {@code file}, followed by the requested bytes. */
-  static Response ofFileRange(FileRequest request, FileChannel file) throws IOException {
+  /**
+   * Returns the size of {@code file}, followed by at most {@code maxBytes} of the requested bytes.
+   */
+  static Response ofFileRange(FileRequest request, FileChannel file, long maxBytes)
+      throws IOException {
     if (request.offset() < 0
         || Integer.compareUnsigned(request.maxBytes(), MAX_FILE_RANGE_BYTES) > 0) {
       throw new IOException("Invalid range in " + request);
     }
     long fileSize = file.size();
-    int length = Math.clamp(fileSize - request.offset(), 0, request.maxBytes());
+    int length =
+        Math.clamp(fileSize - request.offset(), 0, (int) Math.min(request.maxBytes(), maxBytes));
     var builder =
         new Builder(
             new ResponseHeader(request.requestId(), FetchStatus.OK, Long.BYTES + length), 0);

@@ -128,7 +128,8 @@ public final class TaskOutcomeHandler {
   public void handleWaits(WorkerState reader, Heartbeat heartbeat) {
     for (int sourceId : heartbeat.getUnreachableSourceIdsList()) {
       WorkerState source = workers.findWorker(sourceId);
-      if (source != null) {
+      // A source that is reconnecting to the leader has its own, shorter timeout.
+      if (source != null && source.findAttachedChannel() != null) {
         connectivity.recordFetchFailure(reader, source);
       }
     }
