@@ -45,6 +45,9 @@ Other seeds, one run each. The comparison extrapolates the count of finished sta
 
 The error of the remaining time itself was within 25% in 70 of 93 samples (20 by count), and between −51% and +40% in the others.
 
+A later pair at scale 2 had end errors of 71% and 4%. The first night took 34 s, and began just after the host's load had reached 145 on 32 cores.
+Its estimate was 148% too high at half-time, and within 25% only in the last fifth.
+
 ## A spike at 1 TB
 
 On 400 workers, one estimate was 7,020 s between two of 850 and 1,030 s. A stage had finished 32 of 16,384 tasks, and its time also included

@@ -37,6 +37,9 @@ Samples of one host's two workers in the 79 GB night, as shares of their CPU tim
 | CPU time by kind of thread, from `/proc` | 0.16% | |
 | Encoding the times | 0.05% | |
 
+After that change, a night of 46 s on 8 workers (2.4 GB) spent 227 of the workers' 82,208 samples and 181 of the coordinator's 8,293 in this code,
+including an estimate of the remaining time every second: 0.45% together.
+
 Wrong guess: that two reads of the thread's CPU clock are negligible beside a read of a file. The clock is a system call, and most reads are
 small frames from the page cache.
 
@@ -50,6 +53,7 @@ With 400 simulated workers and 200 running queries, the coordinator's heap after
 | A slow worker costs its own extra time | A worker that was paused for 80% of the time got 26% of the slot time, and `network` 23%: the others waited for its outputs | Heartbeats name the slowest source |
 | Use the sources that the quarantine watches | They count only above 90% of a heartbeat, so 400 ms pauses left `network` at 23% | The slowest source's excess over the median one: 44% and 4% |
 | Charge that whole excess | On 400 workers, 16 slow ones got 18,300 of the 19,100 network seconds, although most such waits overlap with other tasks | Each source gets its share of `network` |
+| A full disk gets all discarded work if any task waited for space | At 1 TB it got 9% for waits of under 0.01 s | At most as much as the waits |
 | Read a thread's name once | A new thread has its creator's name until it runs. In the 79 GB night, 500 of 9,480 task seconds counted as `other` | The name is read twice |
 
 A worker's speed is the mean logarithm of its tasks' CPU time per input byte, so that one skewed task does not make it slow.

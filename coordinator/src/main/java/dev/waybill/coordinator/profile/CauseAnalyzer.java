@@ -38,6 +38,9 @@ final class CauseAnalyzer {
   /** Below this share of the slot time, no cause is more important than the computing itself. */
   private static final double MIN_MAIN_SHARE = 0.1;
 
+  /** A task is no example of a cause whose cost is mostly not that of long tasks. */
+  private static final double MIN_EXAMPLE_SHARE = 0.25;
+
   private static final SlotState[] BUSY_STATES = {CPU, CPU_WAIT};
   private static final SlotState[] AWAITING_STATES = {STAGE_TAIL, PLACEMENT, BUCKET_FILL};
 
@@ -100,7 +103,7 @@ final class CauseAnalyzer {
         lostWorkers.stream()
             .min(Comparator.comparingLong(RunMeasurements.Worker::getLossMillis))
             .orElseThrow();
-    double seconds = takeAll(MISSING_WORKER, RECOVERY) + takeDiscardedWork();
+    double seconds = takeAll(MISSING_WORKER, RECOVERY) + takeDiscardedWork(discardedSeconds);
     for (RunMeasurements.Worker worker : lostWorkers) {
       seconds += speeds.isSlow(worker) ? takeSlowWorkerCost(worker, speeds) : 0;
     }
@@ -161,12 +164,13 @@ final class CauseAnalyzer {
         CauseKind.DISK,
         takeAll(SlotState.DISK),
         "Tasks wait for local disks");
-    double fullDiskSeconds = takeAll(SlotState.DISK_SPACE);
+    // An attempt fails for lack of space only after it has waited for it.
+    double waitingSeconds = takeAll(SlotState.DISK_SPACE);
     addTaskCause(
         stages,
         TaskCause.DISK_SPACE,
         CauseKind.FULL_DISK,
-        fullDiskSeconds + (fullDiskSeconds > 0 ? takeAll(RECOVERY) + takeDiscardedWork() : 0),
+        waitingSeconds + takeSeconds(waitingSeconds, RECOVERY) + takeDiscardedWork(waitingSeconds),
         "Tasks and queries wait for disk space");
   }
 
@@ -185,8 +189,8 @@ final class CauseAnalyzer {
         takeSeconds(
             matches.stream().mapToDouble(stage -> getTasks(stage).idleSlotSeconds()).sum(),
             AWAITING_STATES);
-    if (matches.isEmpty()) {
-      addCause(kind, directSeconds, "%s", summary);
+    if (matches.isEmpty() || idleSeconds < MIN_EXAMPLE_SHARE * directSeconds) {
+      addCause(kind, directSeconds + idleSeconds, "%s", summary);
       return;
     }
     RunProfile.Stage worst = matches.getFirst();
@@ -207,7 +211,7 @@ final class CauseAnalyzer {
   private void addGeneralCauses(double otherRunSeconds) {
     addCause(
         CauseKind.DISCARDED_WORK,
-        takeAll(RECOVERY) + takeDiscardedWork(),
+        takeAll(RECOVERY) + takeDiscardedWork(discardedSeconds),
         "Work was repeated, or its query had no result");
     addCause(
         CauseKind.OTHER_RUNS,
@@ -237,9 +241,9 @@ final class CauseAnalyzer {
     addCause(CauseKind.FAILOVER, takeAll(SlotState.FAILOVER), "The leader changed");
   }
 
-  private double takeDiscardedWork() {
-    double seconds = takeSeconds(discardedSeconds, BUSY_STATES);
-    discardedSeconds = 0;
+  private double takeDiscardedWork(double maxSeconds) {
+    double seconds = takeSeconds(Math.min(maxSeconds, discardedSeconds), BUSY_STATES);
+    discardedSeconds -= seconds;
     return seconds;
   }
 
