@@ -95,7 +95,8 @@ inputs of stages on buckets alone had needed 1.9 million. Inputs of less than 4 
 ## On the cluster
 
 The night on 32 workers took 620 s before page groups and subdivision, and 628 s with them and with changes of the planner. It does not use page groups.
-Subdivision halved one aggregate, from 270 to 141 CPU-seconds, and gained nothing measurable elsewhere.
+Subdivision halved one aggregate, from 270 to 141 CPU-seconds, and gained nothing measurable elsewhere. Another subdivided aggregate rose from
+229 to 391, but its plan changed too: on one worker, the new plan takes 13.3 s with subdivision and 14.6 without.
 
 ## The first terabyte night
 
