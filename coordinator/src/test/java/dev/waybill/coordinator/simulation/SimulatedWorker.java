@@ -405,7 +405,10 @@ final class SimulatedWorker implements WorkerBackend {
       outputs.put(task.getId(), value);
       cluster.stagesByShuffleId.put(task.getId().stageId(), stage);
     }
-    SyntheticQuery.Volume volume = SyntheticQuery.getVolume(stage);
+    SyntheticQuery.Volume volume =
+        stage.output() instanceof StageOutput.Buckets
+            ? cluster.waveVolume
+            : SyntheticQuery.getVolume(stage);
     int partitionCount = stage.output().partitionCount();
     return new TaskOutcome.Succeeded(
         partitionCount,
