@@ -154,7 +154,8 @@ public final class CostModel {
 
   /** Returns whether one task should not enumerate the pairs of two groups of these sizes. */
   public boolean isOversizedProduct(double leftRowCount, double rightRowCount) {
-    return Math.min(leftRowCount, rightRowCount) > UNCONDITIONAL_OVERSIZE_FACTOR
+    return Math.min(leftRowCount, rightRowCount)
+            > UNCONDITIONAL_OVERSIZE_FACTOR + Math.sqrt(maxGroupRowCount)
         && leftRowCount * rightRowCount > UNCONDITIONAL_OVERSIZE_FACTOR * maxGroupRowCount;
   }
 

@@ -200,6 +200,9 @@ public final class ExpressionEstimator {
     Set<Column> columns = Expressions.findColumns(call);
     ColumnEstimate estimate =
         createUnknown(call.type(), input.rowCount()).limitDomainSize(input.getGroupCount(columns));
+    if (call.function() == CoreFunction.HASH) {
+      return estimate.withRange(0, Long.MAX_VALUE);
+    }
     if (call.arguments().size() < 2 || !(call.arguments().getLast() instanceof Literal literal)) {
       return estimate;
     }

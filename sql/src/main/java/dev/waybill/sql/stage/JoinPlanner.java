@@ -104,10 +104,10 @@ final class JoinPlanner {
 
   private Fragment planShuffleJoin(
       Join join, Fragment probe, Fragment build, List<Integer> shuffleKeyIndexes) {
-    List<Integer> keyIndexes = probe.getDistribution().findKeyIndexes(Joins.getLeftKeys(join));
+    List<Integer> keyIndexes = findUsableKeyIndexes(join, probe, Joins.getLeftKeys(join));
     boolean shufflesProbe = keyIndexes.isEmpty();
     if (shufflesProbe) {
-      keyIndexes = build.getDistribution().findKeyIndexes(Joins.getRightKeys(join));
+      keyIndexes = findUsableKeyIndexes(join, build, Joins.getRightKeys(join));
     }
     List<Join.Key> keys =
         Lists.map(keyIndexes.isEmpty() ? shuffleKeyIndexes : keyIndexes, join.keys()::get);
@@ -126,6 +126,22 @@ final class JoinPlanner {
     }
     return Fragment.of(
         PlanNodes.replaceInputs(join, List.of(left.getRoot(), right.getRoot())), distribution);
+  }
+
+  /**
+   * Returns the indexes of the {@code keys} by which {@code input} is partitioned, or none if the
+   * other keys would divide a value that is oversized in both inputs.
+   */
+  private List<Integer> findUsableKeyIndexes(Join join, Fragment input, List<Column> keys) {
+    List<Integer> indexes = input.getDistribution().findKeyIndexes(keys);
+    List<Join.Key> subset = Lists.map(indexes, join.keys()::get);
+    return subset.size() < keys.size()
+            && costModel.hasOversizedGroup(
+                estimator.estimateNode(join.left()), Lists.map(subset, Join.Key::left))
+            && costModel.hasOversizedGroup(
+                estimator.estimateNode(join.right()), Lists.map(subset, Join.Key::right))
+        ? List.of()
+        : indexes;
   }
 
   /**
