@@ -48,3 +48,14 @@ The heuristics stay as they were, as refusals. `header` and `footer_rows` each s
 Avro shares the row reader of the text formats, because neither has statistics or columnar storage. Resolving a table reads
 the block headers of each new file, which gives exact row counts and row positions. ORC is refused by name: its Java reader
 requires Hadoop's classes.
+
+## Speed
+
+100 million rows of four columns, three threads each, one run on a machine that other work overloaded. CPU seconds are the
+more reliable figure.
+
+| Operation | Spark 4.1.2 | Waybill |
+|---|---|---|
+| Read Avro | 72 | 27 |
+| Write CSV | 94 | 37 |
+| Write JSON through `to_json` | 77 | 131 |

@@ -24,5 +24,5 @@ def install_overrides() -> None:
             target["type"] = profile.credentials.target_type
         return target
 
-    setattr(AdapterContainer, "get_adapter_type_names", get_type_names_with_spark)
-    setattr(Profile, "to_target_dict", create_target_with_type)
+    AdapterContainer.get_adapter_type_names = get_type_names_with_spark  # type: ignore[method-assign, assignment]
+    Profile.to_target_dict = create_target_with_type  # type: ignore[method-assign, assignment]

@@ -154,7 +154,10 @@ final class TieBreaker {
   }
 
   /** Orders a scan pipeline by (file, row), which the stage planner obtains without sorting. */
-  private static PlanNode appendRowPosition(PlanNode pipeline, Column position) {
+  private static PlanNode appendRowPosition(PlanNode pipeline, Column unusedColumn) {
+    Scan source = pipeline.findNodes(Scan.class).getFirst();
+    int index = source.columnNames().indexOf(Scan.ROW_POSITION_COLUMN);
+    Column position = index < 0 ? unusedColumn : source.outputs().get(index);
     List<Column> positions = List.of(position);
     PlanNode extended =
         PlanNodes.rewriteBottomUp(

@@ -26,6 +26,39 @@ import org.junit.jupiter.params.provider.ValueSource;
  * writes.
  */
 class DirectoryWriteTest extends SparkScriptFixture {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'ignoreNullFields' 'true'",
+        "'ignoreNullFields' 'false'",
+        "'dateFormat' 'd.M.yyyy'",
+        "'timestampFormat' 'HH\"mm'"
+      })
+  void writesTheLinesOfToJson(String option) {
+    String script =
+        """
+        SET TIME ZONE 'America/Los_Angeles';
+        CREATE TEMPORARY VIEW v AS SELECT nullif(id, 0) AS `a"ä`, get(array(NULL, true, false), int(id)) b,
+          if(id > 0, concat(chr(id - 1), chr(id + 120), '\\\\/😀'), NULL) s, get(array(NULL, '', 'null', '{"a":1}'), int(id)) j,
+          get(array(NULL, 0, 0.000001, -12.5), int(id)) m, get(array(NULL, double('NaN'), double('-inf'), -0D, 1e7, 1e-4, 0.1), int(id)) x,
+          float(x) f, date_from_unix_date(int(nullif(id, 0) * 99999 - 999999)) d, timestamp_micros(nullif(id, 0) * 987654321098765 - 9000000000000000) t,
+          CAST(t AS TIMESTAMP_NTZ) n, if(id > 0, named_struct('d', d, 'x', x, 'l', array(b)), NULL) r, NULL u FROM range(50);
+        INSERT OVERWRITE DIRECTORY '${root}/t' USING json OPTIONS (%s) SELECT * FROM v;
+        CREATE TEMPORARY VIEW expected AS SELECT to_json(struct(*), map(%s)) AS value FROM v;
+        SELECT *, 'actual' FROM (SELECT * FROM text.`${root}/t` EXCEPT ALL SELECT * FROM expected)
+        UNION ALL SELECT *, 'expected' FROM (SELECT * FROM expected EXCEPT ALL SELECT * FROM text.`${root}/t`)\
+        """;
+
+    assertThat(runScripts(script.formatted(option, option.replace("' '", "', '")))).isEqualTo("[]");
+  }
+
+  @Test
+  void writesSmallDecimalsAndBytesAsJson() {
+    runScripts("INSERT OVERWRITE DIRECTORY '${root}/t' USING json SELECT 0.00000001 m, X'00' b");
+
+    assertThat(readFiles("t")).containsExactly("{\"m\":1E-8,\"b\":\"AA==\"}\n");
+  }
+
   @Test
   void formatsValuesLikeSpark() {
     runScripts(

@@ -126,6 +126,21 @@ class InlinedFunctionTest extends SparkScriptFixture {
 
   /** The literal is Spark's sketch of the strings a and b. */
   @Test
+  void ordersRowsThatHaveRandomValues() {
+    runScripts(
+        "INSERT OVERWRITE DIRECTORY '${root}/t' USING parquet SELECT id FROM range(100) ORDER BY id");
+    String source =
+        "(SELECT *, monotonically_increasing_id() i, rand() r FROM parquet.`${root}/t`)";
+
+    assertThat(runScripts("SELECT id, i = id, r < 1 FROM %s LIMIT 2".formatted(source)))
+        .isEqualTo("[[0, true, true], [1, true, true]]");
+    assertThat(runScripts("SELECT id FROM %s WHERE r < 1 LIMIT 2".formatted(source)))
+        .isEqualTo("[[0], [1]]");
+    assertThat(runScripts("SELECT first(i), last(id), size(collect_list(r)) FROM " + source))
+        .isEqualTo("[[0, 99, 100]]");
+  }
+
+  @Test
   void combinesSketchesInAnyOrder() {
     String query =
         """

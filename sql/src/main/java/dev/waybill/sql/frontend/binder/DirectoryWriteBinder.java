@@ -14,8 +14,6 @@ import dev.waybill.common.type.TypeKind;
 import dev.waybill.function.ConstantFolder;
 import dev.waybill.function.SpecialForms;
 import dev.waybill.function.dialect.Dialect;
-import dev.waybill.plan.expression.Call;
-import dev.waybill.plan.expression.CoreFunction;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.node.Limit;
@@ -200,16 +198,12 @@ final class DirectoryWriteBinder {
     } else if (options.hasFormat("parquet")) {
       return columns;
     } else if (options.hasFormat("json")) {
-      Expression record =
-          new Call(
-              CoreFunction.ROW,
-              Lists.map(columns, NamedColumn::getValue),
-              new StructType(Lists.map(columns, DirectoryWriteBinder::toField)));
+      var type = new StructType(Lists.map(columns, DirectoryWriteBinder::toField));
       return List.of(
           NamedColumn.of(
               "value",
-              spark.resolveCall(
-                  "to_json", record, options.bindJsonOptions(spark, "ignoreNullFields"))));
+              new JsonLineBinder(spark, options)
+                  .bindLine(Lists.map(columns, NamedColumn::getValue), type)));
     } else if (options.hasFormat("text")
         && (columns.size() > 1
             || columns.getFirst().getValue().type().kind() != TypeKind.VARCHAR)) {

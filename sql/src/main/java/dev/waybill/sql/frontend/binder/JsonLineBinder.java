@@ -1,0 +1,95 @@
+package dev.waybill.sql.frontend.binder;
+
+import static dev.waybill.function.FunctionRegistry.resolveCall;
+
+import dev.waybill.common.type.StructType;
+import dev.waybill.common.type.Type;
+import dev.waybill.function.SpecialForms;
+import dev.waybill.function.dialect.Dialect;
+import dev.waybill.plan.expression.Call;
+import dev.waybill.plan.expression.CoreFunction;
+import dev.waybill.plan.expression.Expression;
+import dev.waybill.plan.expression.Literal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Formats rows as Spark's {@code to_json} does. That function boxes each value, so this class
+ * concatenates the texts of whole columns instead, if it supports all of their types.
+ */
+record JsonLineBinder(Dialect spark, FileOptions options) {
+  /** A decimal with a larger scale can have an exponent in JSON. */
+  private static final int MAX_PLAIN_SCALE = 6;
+
+  private static final Map<Type, String> PATTERNS =
+      Map.of(
+          Type.TIMESTAMPTZ,
+          "yyyy-MM-dd'T'HH:mm:ss.SSSXXXXX",
+          Type.TIMESTAMP,
+          "yyyy-MM-dd'T'HH:mm:ss.SSS");
+
+  /** {@code type} has the names of {@code values}. */
+  Expression bindLine(List<Expression> values, StructType type) {
+    boolean omitsNulls = options.getFlag("ignorenullfields", true);
+    List<Expression> members = new ArrayList<>();
+    for (int index = 0; index < values.size(); index++) {
+      Optional<Expression> text = formatValue(values.get(index));
+      if (text.isEmpty()) {
+        return formatNestedValue(new Call(CoreFunction.ROW, values, type));
+      }
+      members.add(
+          resolveCall(
+              "||",
+              resolveCall(
+                  "concat",
+                  createText(","),
+                  quoteText(createText(type.fields().get(index).name())),
+                  createText(":")),
+              omitsNulls
+                  ? text.get()
+                  : SpecialForms.createCoalesce(List.of(text.get(), createText("null")))));
+    }
+    // This is faster than concat_ws, which decodes its arguments.
+    Expression body =
+        resolveCall("substr", resolveCall("concat", members), Literal.of(Type.BIGINT, 2L));
+    return resolveCall("concat", createText("{"), body, createText("}"));
+  }
+
+  private Optional<Expression> formatValue(Expression value) {
+    Type type = value.type();
+    Optional<String> pattern =
+        options.findPattern(type).or(() -> Optional.ofNullable(PATTERNS.get(type)));
+    if (type.isNested()) {
+      return Optional.of(formatNestedValue(value));
+    } else if (pattern.isPresent()) {
+      return Optional.of(
+          quoteText(spark.resolveCall("date_format", value, createText(pattern.get()))));
+    }
+    Expression text = spark.createCast(value, Type.VARCHAR);
+    if (type.equals(Type.VARCHAR) || type.equals(Type.DATE)) {
+      return Optional.of(quoteText(text));
+    } else if (type.isFloatingPoint()) {
+      return Optional.of(
+          SpecialForms.createCase(List.of(resolveCall("isfinite", value), text, quoteText(text))));
+    }
+    return Optional.of(text)
+        .filter(_ ->
+            type.isInteger()
+                || type.equals(Type.BOOLEAN)
+                || (type.isDecimal() && type.scale() <= MAX_PLAIN_SCALE));
+  }
+
+  private Expression formatNestedValue(Expression value) {
+    return spark.resolveCall("to_json", value, options.bindJsonOptions(spark, "ignoreNullFields"));
+  }
+
+  private static Expression quoteText(Expression text) {
+    return SpecialForms.createCast(resolveCall("to_json", text), Type.VARCHAR);
+  }
+
+  private static Literal createText(String text) {
+    return Literal.of(Type.VARCHAR, text);
+  }
+}
