@@ -35,6 +35,12 @@ walk through the stages of a pass in the same order, so each stage would write a
 
 The layouts were estimated at 1.35 lakes and had 1.0, so that last run would also have fitted in one pass.
 
+On 400 workers with 987 GB and 3.9 TB of disk, the first 788 s of one night finished 242 queries. At most 3.56 TB were reserved, queries began to wait 38 times,
+no slot was idle for disk space, no file was moved to the store, and 0.92 lakes were downloaded.
+
+With 0.43 lakes of disk, the real small night is far beyond its limit: 268 queries finished in 330 s, one exceeded a worker's disk alone and failed, and 2.7 GB were moved.
+Serving those files from the store made workers count as slow, which moved and recomputed their data. Downloading a moved file again once space is free would avoid that; it is not built.
+
 | Simulated: 50 queries, 6 workers, 0.5 to 1.25 lakes of disk, 8 seeds | Fullest disk | Slots busy |
 |---|---|---|
 | Passes, but every stage and task is launched | 0.83 to 1.43 | 0.89 to 0.97 |

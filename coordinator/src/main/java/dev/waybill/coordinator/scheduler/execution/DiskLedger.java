@@ -84,8 +84,8 @@ public final class DiskLedger {
   private long measuredShuffleBytes;
   private long smallAllowanceBytes;
 
-  /** The layouts of a plan that starts as soon as the running queries have left space for them. */
-  private long awaitedLayoutBytes;
+  /** The last tick at which a plan waited for the running queries to leave space for its layouts. */
+  private long layoutWaitMillis = -1;
 
   DiskLedger(
       SchedulerContext context,
@@ -134,7 +134,7 @@ public final class DiskLedger {
         return false;
       }
       if (!largeQueries.isEmpty() && layoutBytes + addedBytes + heldBytes > getUsableBytes()) {
-        awaitedLayoutBytes = Math.max(awaitedLayoutBytes, addedBytes);
+        layoutWaitMillis = context.getTickMillis();
         return false;
       }
     }
@@ -155,8 +155,7 @@ public final class DiskLedger {
 
   /** Decides what may be launched. {@code queries} are in the order of their priority. */
   public void refreshReservations(List<QueryExecution> queries) {
-    boolean isNewTick = refreshMillis != context.getTickMillis();
-    if (!isRefreshDue && !isNewTick) {
+    if (!isRefreshDue && refreshMillis == context.getTickMillis()) {
       return;
     }
     refreshMillis = context.getTickMillis();
@@ -187,9 +186,7 @@ public final class DiskLedger {
     Set<QueryExecution> selected = selectQueries(demands);
     measuredShuffleBytes = reservedBytes - layouts.sumReservedBytes();
     grantStages(demands, selected);
-    if (isNewTick) {
-      awaitedLayoutBytes = 0;
-    }
+    
     reserveBucketSpace(chargedStages);
     launcher.disks.removeEndedWorkers();
     disks.forEach(this::applyStatus);
@@ -207,7 +204,7 @@ public final class DiskLedger {
     for (DiskDemand demand : demands) {
       boolean isSmall = demand.getTotalBytes() <= smallBytes;
       boolean mayProceed =
-          (waiting.isEmpty() && awaitedLayoutBytes == 0)
+          (waiting.isEmpty() && layoutWaitMillis != context.getTickMillis())
               || isSmall
               || largeQueries.contains(demand.query());
       long newHeadroomBytes = Math.max(headroomBytes, demand.nextStageBytes());
