@@ -35,8 +35,11 @@ walk through the stages of a pass in the same order, so each stage would write a
 
 The layouts were estimated at 1.35 lakes and had 1.0, so that last run would also have fitted in one pass.
 
-On 400 workers with 987 GB and 3.9 TB of disk, the first 788 s of one night finished 242 queries. At most 3.56 TB were reserved, queries began to wait 38 times,
-no slot was idle for disk space, no file was moved to the store, and 0.92 lakes were downloaded.
+With 2.2 lakes of disk and a `cache-size` of 1.7 lakes, where the release shared no fact table and paused 5 queries, a later build shares all three, waits 63 times, repeats nothing and takes 51 s.
+
+One night of 987 GB on 400 workers with 3.9 TB of disk was canceled after 1,655 s with 276 queries done; workers that were wrongly judged slow, and queries that did not use
+their buckets, delayed it. Queries began to wait for space 43 times, slots were idle for it for 0.01 s, no query restarted, and no file was moved to the store.
+Six tasks failed with `DISK_FULL` while storing buckets. Five of them came before any cache had evicted an entry; they probably skipped an entry that a canceled attempt was still writing, and now wait for it.
 
 With 0.43 lakes of disk, the real small night is far beyond its limit: 268 queries finished in 330 s, one exceeded a worker's disk alone and failed, and 2.7 GB were moved.
 Serving those files from the store made workers count as slow, which moved and recomputed their data. Downloading a moved file again once space is free would avoid that; it is not built.
@@ -49,6 +52,9 @@ Serving those files from the store made workers count as slow, which moved and r
 
 A disk above 1 stands for files that a real worker moves to the store. That remained when a query did not fit beside one large layout.
 With a layout limited to two thirds of the disks, and assumed to have at least 2 bytes per value, the fullest disk of 24 seeds is 0.98, with 0.92 to 0.97 of the slots busy.
+
+All 300 queries at 1 TB on 400 simulated workers with 1.8 lakes of disk keep 0.91 of the slots busy, with 600 waits. The fullest disk reaches 1.01, so that optional
+run fails its test; the cause was not examined. All 300 at 40 TB were planned, but only their first minute was simulated.
 
 ## What the simulation found
 

@@ -18,9 +18,12 @@ The release downloaded 7.9 lakes in a night of 79 GB on 32 workers. About half w
 | The same | Real: 79 GB, 32 workers, two runs | 1.58 and 1.45 |
 | Files are placed on caches in ranges of 256, 32 or 16 MiB | Simulated: 1 TB, 400 workers, no eviction, all columns | 1.78, 1.39, 1.38 |
 | The cache is bypassed only while processors are idle | Not measured by itself | |
+| All of them | Real: 987 GB, 400 workers, canceled with 276 of 300 queries done | 0.92 after 788 s; 1.79 after 1,655 s |
 
 A wave reads about 240 files. Placed whole, they reach 180 of 400 workers, and the idle others take their tasks and download data that the owner has.
 Ranges of 32 MiB triple the splits. Decoding a file's path for each range then took a sixth of the scheduler's time at 40 TB, so a stage's tasks are now computed from the sizes alone.
+
+That night evicted 0.05 TB in its first half. In its second, private shuffles of up to 450 GB displaced 1.5 TB of chunks, and lost outputs and buckets were computed again.
 
 On 32 workers, storing downloads took 0.9% of the workers' profile, transcoding 1.2%, and decoding Parquet 6.7%.
 
@@ -28,5 +31,5 @@ On 32 workers, storing downloads took 0.9% of the workers' profile, transcoding 
 
 | Option | Reason |
 |---|---|
-| Reserve space for column chunks in the ledger | With 3.6 lakes of disk, the downloads had ended before the disks filled |
+| Reserve space for column chunks in the ledger | On 32 workers, the downloads had ended before the disks filled. On 400 it is the next thing to try, if chunks are still evicted once the large queries read buckets |
 | Read a stolen task's chunks from their owner | It sends the same bytes as a download, and loads the worker that is already behind |

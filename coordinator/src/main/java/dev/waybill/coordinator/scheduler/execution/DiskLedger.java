@@ -84,7 +84,9 @@ public final class DiskLedger {
   private long measuredShuffleBytes;
   private long smallAllowanceBytes;
 
-  /** The last tick at which a plan waited for the running queries to leave space for its layouts. */
+  /**
+   * The last tick at which a plan waited for the running queries to leave space for its layouts.
+   */
   private long layoutWaitMillis = -1;
 
   DiskLedger(
@@ -186,7 +188,7 @@ public final class DiskLedger {
     Set<QueryExecution> selected = selectQueries(demands);
     measuredShuffleBytes = reservedBytes - layouts.sumReservedBytes();
     grantStages(demands, selected);
-    
+
     reserveBucketSpace(chargedStages);
     launcher.disks.removeEndedWorkers();
     disks.forEach(this::applyStatus);
