@@ -52,7 +52,8 @@ Its estimate was 148% too high at half-time, and within 25% only in the last fif
 
 On 400 workers, one estimate was 7,020 s between two of 850 and 1,030 s. A stage had finished 32 of 16,384 tasks, and its time also included
 288 running ones, which were fetching an input for all later tasks of their workers. Counting a running task as half done gave 2,116 s, and
-trusting a stage's own tasks fully only from 10% of them gave 1,159 s. The figures above changed by one sample.
+trusting a stage's own tasks fully only from 10% of them gave 1,159 s. The figures above changed by one sample. That night lost workers and was canceled
+at 1,655 s with 24 queries unfinished, so it gives no error. From half of that time on, the predicted end stayed between 1,500 and 2,080 s.
 
 ## Open
 

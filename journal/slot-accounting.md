@@ -54,6 +54,7 @@ With 400 simulated workers and 200 running queries, the coordinator's heap after
 | Use the sources that the quarantine watches | They count only above 90% of a heartbeat, so 400 ms pauses left `network` at 23% | The slowest source's excess over the median one: 44% and 4% |
 | Charge that whole excess | On 400 workers, 16 slow ones got 18,300 of the 19,100 network seconds, although most such waits overlap with other tasks | Each source gets its share of `network` |
 | A full disk gets all discarded work if any task waited for space | At 1 TB it got 9% for waits of under 0.01 s | At most as much as the waits |
+| Lost workers get all discarded work | A canceled 1 TB night blamed them for 32%, including the canceled queries | Abandoned queries are excluded |
 | Read a thread's name once | A new thread has its creator's name until it runs. In the 79 GB night, 500 of 9,480 task seconds counted as `other` | The name is read twice |
 
 A worker's speed is the mean logarithm of its tasks' CPU time per input byte, so that one skewed task does not make it slow.
@@ -74,6 +75,7 @@ response late, so its makespan was shorter than the run.
 
 ## Open
 
+- Once a worker is lost, it is blamed for all repeated work, also that from before its loss.
 - A task on slow cores counts as `skew`, because both need more CPU time than the median task.
 - Time that the coordinator waits for a slow store while it plans counts as `planning`.
 - `cpu_wait` does not tell collections from other processes. `worker_cpu_seconds` has the collector's total.

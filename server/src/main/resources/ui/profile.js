@@ -107,7 +107,7 @@ const createSlotChart = (profile) => {
       createStateLegend(profile.slot_seconds),
       `The states of ${formatCount(profile.slot_count)} task threads; pale ones have no running task. `,
       `Tasks took ${formatSeconds(useful)} of useful and ${formatSeconds(discarded)} of discarded slot time`,
-      other_runs > 0 ? `, and those of other runs ${formatSeconds(other_runs)}.` : ".",
+      other_runs > MIN_LISTED_SHARE * useful ? `, and those of other runs ${formatSeconds(other_runs)}.` : ".",
     ),
   );
 };
@@ -115,7 +115,7 @@ const createSlotChart = (profile) => {
 /** @type {(worker: Worker) => string} */
 const describeWorker = ({ worker_id, address, is_slow, slowdown, loss_seconds }) =>
   `Worker ${worker_id} (${address})` +
-  (is_slow ? `, ${slowdown.toFixed(1)}× slower` : "") +
+  (is_slow && loss_seconds === null ? `, ${slowdown.toFixed(1)}× slower` : "") +
   (loss_seconds === null ? "" : `, lost at ${formatSeconds(loss_seconds)}`);
 
 /** @type {(profile: Profile, workers: Worker[], y: number, rowHeight: number) => Element} One path per shade. */

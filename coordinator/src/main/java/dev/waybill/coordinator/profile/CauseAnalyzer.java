@@ -41,7 +41,6 @@ final class CauseAnalyzer {
   /** A task is no example of a cause whose cost is mostly not that of long tasks. */
   private static final double MIN_EXAMPLE_SHARE = 0.25;
 
-  private static final SlotState[] BUSY_STATES = {CPU, CPU_WAIT};
   private static final SlotState[] AWAITING_STATES = {STAGE_TAIL, PLACEMENT, BUCKET_FILL};
 
   private final Map<SlotState, Double> remainingSeconds;
@@ -62,16 +61,17 @@ final class CauseAnalyzer {
     this.discardedSeconds = discardedSeconds;
   }
 
-  /** Returns the causes by descending cost. */
+  /** Returns the causes by descending cost. {@code discardedSeconds} include the abandoned ones. */
   static List<Cause> findCauses(
       Map<SlotState, Double> slotSeconds,
       double discardedSeconds,
+      double abandonedSeconds,
       double otherRunSeconds,
       List<RunMeasurements.Worker> workers,
       List<RunProfile.Stage> stages) {
     var analyzer = new CauseAnalyzer(slotSeconds, discardedSeconds, sumReaderSeconds(workers));
     var speeds = new WorkerSpeeds(workers);
-    analyzer.addLostWorkers(workers, speeds);
+    analyzer.addLostWorkers(workers, speeds, Math.max(0, discardedSeconds - abandonedSeconds));
     analyzer.addSlowWorkers(workers, speeds);
     analyzer.addStageCauses(stages, workers);
     analyzer.addGeneralCauses(otherRunSeconds);
@@ -93,7 +93,8 @@ final class CauseAnalyzer {
         .orElse(null);
   }
 
-  private void addLostWorkers(List<RunMeasurements.Worker> workers, WorkerSpeeds speeds) {
+  private void addLostWorkers(
+      List<RunMeasurements.Worker> workers, WorkerSpeeds speeds, double repeatedSeconds) {
     List<RunMeasurements.Worker> lostWorkers =
         workers.stream().filter(worker -> worker.getLossMillis() > 0).toList();
     if (lostWorkers.isEmpty()) {
@@ -103,7 +104,7 @@ final class CauseAnalyzer {
         lostWorkers.stream()
             .min(Comparator.comparingLong(RunMeasurements.Worker::getLossMillis))
             .orElseThrow();
-    double seconds = takeAll(MISSING_WORKER, RECOVERY) + takeDiscardedWork(discardedSeconds);
+    double seconds = takeAll(MISSING_WORKER, RECOVERY) + takeDiscardedWork(repeatedSeconds);
     for (RunMeasurements.Worker worker : lostWorkers) {
       seconds += speeds.isSlow(worker) ? takeSlowWorkerCost(worker, speeds) : 0;
     }
@@ -215,7 +216,7 @@ final class CauseAnalyzer {
         "Work was repeated, or its query had no result");
     addCause(
         CauseKind.OTHER_RUNS,
-        takeSeconds(otherRunSeconds, BUSY_STATES),
+        takeBusySeconds(otherRunSeconds),
         "Other runs and queries use the slots");
     addCause(CauseKind.COMPUTING, takeAll(CPU), "The tasks compute");
     addCause(
@@ -242,9 +243,18 @@ final class CauseAnalyzer {
   }
 
   private double takeDiscardedWork(double maxSeconds) {
-    double seconds = takeSeconds(Math.min(maxSeconds, discardedSeconds), BUSY_STATES);
+    double seconds = takeBusySeconds(Math.min(maxSeconds, discardedSeconds));
     discardedSeconds -= seconds;
     return seconds;
+  }
+
+  /** Takes up to {@code maxSeconds} from computing and from waiting for a core, in proportion. */
+  private double takeBusySeconds(double maxSeconds) {
+    double cpuSeconds = remainingSeconds.getOrDefault(CPU, 0.0);
+    double busySeconds = cpuSeconds + remainingSeconds.getOrDefault(CPU_WAIT, 0.0);
+    double takenSeconds =
+        busySeconds == 0 ? 0 : takeSeconds(maxSeconds * cpuSeconds / busySeconds, CPU);
+    return takenSeconds + takeSeconds(maxSeconds - takenSeconds, CPU_WAIT);
   }
 
   private double takeAll(SlotState... states) {

@@ -91,7 +91,12 @@ public final class RunProfiles {
             .toArray();
     List<RunProfile.Cause> causes =
         CauseAnalyzer.findCauses(
-            slotSeconds, discardedTotal, otherRunSeconds, measurements.getWorkersList(), stages);
+            slotSeconds,
+            discardedTotal,
+            discardedSeconds.getOrDefault(getKey(DiscardCause.ABANDONED_QUERIES), 0.0),
+            otherRunSeconds,
+            measurements.getWorkersList(),
+            stages);
     return new RunProfile(
         run.submissionId(),
         run.state(),
