@@ -230,10 +230,10 @@ class AccumulatorTest {
     for (FunctionDescription description : AggregateFunctions.listDescriptions()) {
       int argumentCount = description.acceptsArgumentCount(2) ? 2 : 1;
       List<AggregateFunction> overloads =
-          types.stream()
-              .flatMap(type ->
-                  findOverload(
-                      description.names().getLast(), Collections.nCopies(argumentCount, type)))
+          Stream.concat(
+                  types.stream().map(type -> Collections.nCopies(argumentCount, type)),
+                  Stream.of(List.of(Type.VARBINARY, Type.BOOLEAN)))
+              .flatMap(arguments -> findOverload(description.names().getLast(), arguments))
               .toList();
 
       assertThat(overloads)
