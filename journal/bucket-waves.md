@@ -62,6 +62,25 @@ The limits 40 and 64 give equal groups at that scale. **Computed** for 400 worke
 of 8, and 40 TB has 32,768 of 128 instead of 32. A reader's plan no longer describes the files of its groups, which took 9 bytes per
 file of a lake table. At 40 TB a group is 34 billion rows, so a wave needs 11,000 ranges and its maps write small blocks. That is not solved.
 
+## What only 1 TB showed
+
+- **About 25 large queries did not use their buckets,** and shuffled about 900 GB. The cost of a stage on buckets still had a
+  request per bucket and worker for each shuffled input. With synthetic statistics, correcting that raised the queries on buckets from
+  151 to 173, and those of the loaded night from 150 to 168.
+- **1% of the events have a NULL key,** which is four shares of 400 workers, so their layout omits them. A join above an aggregate
+  rejects those rows, but its filter was only added where the estimate had many NULLs, and an aggregate leaves one. One query
+  shuffled 451 GB for that. Anti joins and outer joins from the events still cannot use that layout. NULL keys that are spread over all
+  buckets would serve them.
+- **One worker restarted five times, and about 4,000 buckets were built again.** One failed copy had counted as a loss, also if the
+  receiver's disk was full. Copies are now repeated for 20 s, a full disk is its own error, and a large layout waits up to 15 s for a
+  restart. These changes are tested only in simulation.
+
+## The next night
+
+At scale 8 the next night took 219 task CPU-seconds against 299, and 30 s against 39, in one run each. It downloaded 0.1 lakes, and its
+fill took 4 CPU-seconds instead of 49. The rest is the queries' own work on cached data, so half of a first night needs results that
+are reused per file group, or faster operators.
+
 ## Wrong guesses
 
 A load task orders its whole range in memory, and half of its time is in random gathers. The figures are the median of

@@ -27,10 +27,23 @@ parts of the change below. On 400 workers, with 10 scans and 700,000 tasks, the 
 - Stealing used to count every pending task at each tick, 25 million bits a second at 1 TB. It now looks at one bucket per owner,
   and only while a worker is idle. The whole scheduler takes about 26 µs per task on 400 simulated workers.
 
+## Short ranges cost more than uneven shares
+
+The first terabyte night moved buckets at every change of a speed, and after every exclusion of 5 s, of which it had dozens of
+false ones. Each move gave single buckets to whichever workers were one below their share, because that was exactly even. After
+400 s a wave had 2,595 ranges instead of 400. Every range sends a request to every worker, and fills waited 43% of their time for
+the network. The simulation has no cost per request, so it had rewarded the exact shares.
+
+Buckets now move only between the workers at the extremes, in parts of an eighth of a share, and an excluded owner keeps them
+for a minute. After 300 random changes of speed and 30 replacements, 400 workers have 828 ranges. The simulated night on 40
+workers then takes 1.01 with one host at 1/4, and 1.03 with half at 1/2. If the layouts fill the disks, a fast worker may take only
+5% more, and one host of 8 at 1/4 costs 1.13. The effect on real hosts has not been measured by itself.
+
 ## Every query was short
 
 The simulation showed waves that did not advance for 120 s while scans ran. The first guess, the preference for small stages, was
 wrong. With one slot and tasks of a second, every worker counts as stalled, so each query that had used less time than the oldest
 attempt's age received an additional launch. Those launches made the queues 30 deep, which raised that age, and so kept all
 queries short. Nothing was launched by priority any more. The age is now per worker and divided by its load, which alone changed
-nothing. Counting a query's pending tasks ended the starvation after each query's first round of tasks.
+nothing. Counting a query's pending tasks ended the starvation after each query's first round of tasks. At 1 TB that
+round alone delayed the first task on buckets until 200 s, so an unmeasured stage now counts by its input bytes.

@@ -127,12 +127,14 @@ class BucketFillTest {
   }
 
   @Test
-  void repeatsCopiesThatFailBriefly() {
+  void repeatsCopiesThatFailFor15Seconds() {
     fillBuckets();
     addWorkers(WORKER_COUNT);
+    long endMillis = cluster.events.getNowMillis() + 15_000;
     cluster.taskInterceptor =
         task ->
-            task.getId().attempt() < 2 && !task.assignment().input().bucketPeers().isEmpty()
+            cluster.events.getNowMillis() < endMillis
+                    && !task.assignment().input().bucketPeers().isEmpty()
                 ? new TaskOutcome.Failed(
                     new MissingBucketException(
                         "simulated",
@@ -143,6 +145,20 @@ class BucketFillTest {
 
     assertThat(cluster.getMetric(Metric.TASKS_FAILED)).isPositive();
     assertThat(countScannedFiles()).isZero();
+  }
+
+  @Test
+  void awaitsTheRestartOfAWorkerWithLargeLayouts() {
+    SimulatedClient reader = submitReader();
+    cluster.runUntil(() -> countScannedFiles() >= FILE_COUNT / 2);
+    SimulatedWorker worker = cluster.getWorker("worker-0");
+
+    worker.process.crash();
+    cluster.events.runFor(8000);
+    cluster.restartWorker(worker).cachedBuckets.putAll(worker.cachedBuckets);
+
+    cluster.awaitSuccess(reader);
+    assertThat(cluster.getMetric(Metric.BUCKETS_RECOMPUTED)).isZero();
   }
 
   @Test

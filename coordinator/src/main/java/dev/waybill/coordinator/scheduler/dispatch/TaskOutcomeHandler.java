@@ -35,8 +35,6 @@ import org.slf4j.LoggerFactory;
 public final class TaskOutcomeHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskOutcomeHandler.class);
 
-  private static final long MISS_RETRY_DELAY_MILLIS = 300;
-
   private final SchedulerContext context;
   private final WorkerRegistry workers;
   private final TaskLauncher launcher;
@@ -102,7 +100,7 @@ public final class TaskOutcomeHandler {
       fills.handleMiss(
           attempt,
           Set.copyOf(report.getFailure().getMissingGroupKeysList()),
-          () -> dispatcher.scheduleRetry(attempt, MISS_RETRY_DELAY_MILLIS, false));
+          delayMillis -> dispatcher.scheduleRetry(attempt, delayMillis, false));
     } else if (report.hasFailure()) {
       handleError(
           attempt,

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -58,8 +59,12 @@ public final class BucketFills {
 
   /**
    * A holder from which this many attempts of one task could not copy counts as lacking the entry.
+   * With the delays between them, they outlast an overload of 20 s.
    */
-  private static final int CONCLUSIVE_ATTEMPT_COUNT = 4;
+  private static final int CONCLUSIVE_ATTEMPT_COUNT = 8;
+
+  private static final long FIRST_MISS_DELAY_MILLIS = 300;
+  private static final long MAX_MISS_DELAY_MILLIS = 6000;
 
   /** The entries stay on their holders while copies fail, for example on full disks. */
   private static final long COPY_RETRY_DELAY_MILLIS = 10_000;
@@ -131,9 +136,9 @@ public final class BucketFills {
    * holders count as having lost those groups if the attempt ran on them, or if copies keep
    * failing.
    *
-   * @param retry runs the task again soon, on the owner of its bucket
+   * @param retry runs the task again after the given milliseconds
    */
-  public void handleMiss(Attempt attempt, Set<String> groupKeys, Runnable retry) {
+  public void handleMiss(Attempt attempt, Set<String> groupKeys, LongConsumer retry) {
     isPlanningDue = true;
     StageExecution stage = attempt.stage();
     int taskIndex = attempt.getTaskIndex();
@@ -168,7 +173,9 @@ public final class BucketFills {
     }
     blockTasks(stage);
     if (stage.tasks.getPendingTasks().containsTask(taskIndex)) {
-      retry.run();
+      int doublingCount =
+          Math.min(CONCLUSIVE_ATTEMPT_COUNT, stage.tasks.getAttemptCount(taskIndex) - 1);
+      retry.accept(Math.min(MAX_MISS_DELAY_MILLIS, FIRST_MISS_DELAY_MILLIS << doublingCount));
     }
   }
 

@@ -28,6 +28,11 @@ public final class BucketPlacement {
   /** A worker that restarts within this time returns with its cache. */
   private static final long RESTART_TIMEOUT_MILLIS = 2500;
 
+  private static final long MAX_RESTART_TIMEOUT_MILLIS = 15_000;
+
+  /** The wait for a restart grows with the layouts, to about half of the time of their scan. */
+  private static final long LAYOUT_BYTES_PER_SLOT_MILLISECOND = 200_000;
+
   /** Copies would burden an overloaded owner further. Until then, idle workers steal its tasks. */
   private static final long EXCLUDED_OWNER_TIMEOUT_MILLIS = 60_000;
 
@@ -64,6 +69,8 @@ public final class BucketPlacement {
 
   /** No cache counts as lost before this time, because workers are still attaching. */
   private long attachmentDeadlineMillis = RESTART_TIMEOUT_MILLIS;
+
+  private long restartTimeoutMillis = RESTART_TIMEOUT_MILLIS;
 
   public BucketPlacement(SchedulerContext context, WorkerRegistry workers, WorkerPool pool) {
     this.context = context;
@@ -153,7 +160,7 @@ public final class BucketPlacement {
       attachmentDeadlineMillis = nowMillis + RESTART_TIMEOUT_MILLIS;
     }
     Sets.difference(previousWorkers.keySet(), workersByCacheId.keySet())
-        .forEach(cacheId -> lossDeadlinesMillis.put(cacheId, nowMillis + RESTART_TIMEOUT_MILLIS));
+        .forEach(cacheId -> lossDeadlinesMillis.put(cacheId, nowMillis + restartTimeoutMillis));
     lossDeadlinesMillis.values().removeIf(deadlineMillis -> deadlineMillis <= nowMillis);
     lastEligibleMillis.keySet().retainAll(workersByCacheId.keySet());
     workersByCacheId.keySet().stream()
@@ -170,6 +177,13 @@ public final class BucketPlacement {
     if (!bucketCounts.isEmpty()) {
       speeds.reviseSpeeds(context.getTickMillis());
       readDisks(layoutBytes);
+      restartTimeoutMillis =
+          Math.clamp(
+              layoutBytes
+                  / workers.getClusterShape().slotCount()
+                  / LAYOUT_BYTES_PER_SLOT_MILLISECOND,
+              RESTART_TIMEOUT_MILLIS,
+              MAX_RESTART_TIMEOUT_MILLIS);
     }
     ownersByBucketCount.keySet().retainAll(bucketCounts);
     ownersByBucketCount.replaceAll((_, owners) -> assignOwners(owners));
