@@ -8,6 +8,7 @@ import io
 import os
 import pathlib
 import re
+import sys
 import tempfile
 import time
 import unittest
@@ -130,6 +131,20 @@ class ValuesTest(SessionTestCase):
             sorted(first.select("key").collect() + second.select("key").collect()), [(key,) for key in range(50)]
         )
 
+    def test_edits_the_structs_of_nested_arrays(self):
+        frame = self.spark.createDataFrame(
+            [([([(1, 2)],)],)], "legs array<struct<stops: array<struct<a: int, b: int>>>>"
+        )
+
+        def edit_leg(leg):
+            return leg.withField(
+                "stops", F.transform(leg.stops, lambda stop: stop.dropFields("a").withField("c", stop.a))
+            )
+
+        legs = frame.select(F.transform("legs", edit_leg)).first()[0]
+
+        self.assertEqual([leg.asDict(recursive=True) for leg in legs], [{"stops": [{"b": 2, "c": 1}]}])
+
     def test_runs_long_sums_and_unions(self):
         total = F.expr(" + ".join(["id"] * 150))
         branches = [self.spark.range(index, index + 1) for index in range(150)]
@@ -176,6 +191,10 @@ class SessionTest(SessionTestCase):
             [("id", False), ("day", True)],
         )
         self.assertEqual([database.name for database in catalog.listDatabases("list*|default")], ["default", "listed"])
+        self.assertEqual(
+            collect_rows(self.spark.sql("SHOW TABLES")), [("", "recent", True), ("listed", "scans", False)]
+        )
+        self.assertEqual([row.col_name for row in self.spark.sql("DESCRIBE recent").collect()], ["id"])
         self.assertEqual([catalog.dropTempView("recent"), catalog.dropTempView("recent")], [True, False])
 
     def test_interruption_cancels_the_query(self):
@@ -309,3 +328,10 @@ class WriterTest(SessionTestCase):
             )
             self.assertEqual(collect_rows(self.spark.table("files")), [("1", "a;b"), ("2", None)])
             self.assertRaises(AnalysisException, lambda: self.create_rows((1, "a")).write.csv(directory + "/rows"))
+
+
+if __name__ == "__main__":
+    is_successful = unittest.main(exit=False).result.wasSuccessful()
+    sys.stderr.flush()
+    # The interpreter can hang while it finalizes several sessions.
+    os._exit(0 if is_successful else 1)

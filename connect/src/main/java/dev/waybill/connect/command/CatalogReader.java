@@ -1,5 +1,6 @@
 package dev.waybill.connect.command;
 
+import com.google.common.base.Joiner;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.DialectOptions;
@@ -100,6 +101,20 @@ record CatalogReader(StatementRunner runner) {
         Stream.concat(tables, views)
             .filter(row -> createMatcher(pattern).test(String.valueOf(row.getFirst())))
             .toList());
+  }
+
+  /** Returns the columns of Spark's SHOW TABLES. */
+  LocalTable showTables(String database, String pattern) {
+    return new LocalTable(
+        List.of(
+            new Field("namespace", Type.VARCHAR),
+            new Field("tableName", Type.VARCHAR),
+            new Field("isTemporary", Type.BOOLEAN)),
+        Lists.map(
+            listTables(database, pattern).rows(),
+            row ->
+                createRow(
+                    Joiner.on('.').join((List<?>) row.get(2)), row.getFirst(), row.getLast())));
   }
 
   LocalTable getTable(String name) {

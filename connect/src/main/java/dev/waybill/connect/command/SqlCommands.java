@@ -1,6 +1,8 @@
 package dev.waybill.connect.command;
 
 import com.google.common.collect.Maps;
+import dev.waybill.common.type.Field;
+import dev.waybill.common.type.Type;
 import dev.waybill.connect.relation.StatementTranslator;
 import dev.waybill.connect.relation.Translation;
 import dev.waybill.connect.relation.ViewResolver;
@@ -19,6 +21,7 @@ import dev.waybill.sql.frontend.parser.SqlParser.CreateContext;
 import dev.waybill.sql.frontend.parser.SqlParser.DropContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FormatOptionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ShowTablesContext;
 import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TablePropertyContext;
 import dev.waybill.sql.frontend.parser.Syntax;
@@ -77,6 +80,18 @@ record SqlCommands(StatementRunner runner, BufferAllocator allocator) {
         && new TemporaryViews(runner).dropView(drop.name().getText())) {
       return NO_RESULT.toRelation(allocator);
     }
+    if (statement instanceof ShowTablesContext show && show.TABLES() != null) {
+      var catalog = new CatalogReader(runner);
+      return catalog
+          .showTables(
+              show.name() == null ? catalog.getCurrentDatabase() : show.name().getText(),
+              show.string() == null ? "" : Syntax.getStringValue(show.string()))
+          .toRelation(allocator);
+    } else if (sql.matches(
+        "(?is)\\s*CREATE\\s+(OR\\s+REPLACE\\s+)?TEMP(ORARY)?\\s+FUNCTION\\b.*")) {
+      throw Refusals.createUnsupported(
+          "In spark.sql, a temporary function instead of a stored one");
+    }
     var translation = Translation.forAction(runner);
     translation.addReferences(input.getWithRelations());
     QueryInfo query =
@@ -88,13 +103,24 @@ record SqlCommands(StatementRunner runner, BufferAllocator allocator) {
     new CachedTables(runner).invalidateTargets(query);
     boolean returnsRows =
         statement.getStart().getText().matches("(?i)SHOW|DESC|DESCRIBE|EXPLAIN|CALL");
-    return (returnsRows
-            ? new LocalTable(
-                query.requireResult().fields(),
-                Lists.map(
-                    runner.readRows(query), row -> row.stream().map(Constant::value).toList()))
-            : NO_RESULT)
-        .toRelation(allocator);
+    return (returnsRows ? readTable(query) : NO_RESULT).toRelation(allocator);
+  }
+
+  /** Jobs select the columns of DESCRIBE by Spark's names. */
+  private LocalTable readTable(QueryInfo query) {
+    List<Field> fields = query.requireResult().fields();
+    List<List<Constant>> rows = runner.readRows(query);
+    if (Lists.map(fields, Field::name).equals(List.of("column_name", "column_type"))) {
+      fields =
+          Lists.map(
+              List.of("col_name", "data_type", "comment"), name -> new Field(name, Type.VARCHAR));
+      rows =
+          Lists.map(
+              rows,
+              row -> List.of(row.getFirst(), row.getLast(), new Constant(Type.VARCHAR, null)));
+    }
+    return new LocalTable(
+        fields, Lists.map(rows, row -> row.stream().map(Constant::value).toList()));
   }
 
   private boolean applyCacheStatement(String sql) {

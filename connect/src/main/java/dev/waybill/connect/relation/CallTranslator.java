@@ -65,9 +65,7 @@ final class CallTranslator {
             && arguments.size() == 1
             && isPlainStar(arguments.getFirst());
     List<Term> operands =
-        countsRows
-            ? List.of(Term.compose("1", "1", List.of()))
-            : expressions.translateTerms(arguments);
+        countsRows ? List.of(Term.compose("1", "1", List.of())) : translateArguments();
     return switch (name + "/" + operands.size()) {
       case "or/2" -> formatInfix("OR", Term.Precedence.OR, operands);
       case "and/2" -> formatInfix("AND", Term.Precedence.AND, operands);
@@ -114,6 +112,17 @@ final class CallTranslator {
       case "isnotnull/1" -> formatNullTest(" IS NOT NULL", operands.getFirst());
       default -> translateSpecialForm(operands);
     };
+  }
+
+  private List<Term> translateArguments() {
+    if (!name.matches("transform|filter|exists|forall")
+        || arguments.size() != 2
+        || !arguments.getLast().hasLambdaFunction()) {
+      return expressions.translateTerms(arguments);
+    }
+    Term array = expressions.translateTerm(arguments.getFirst());
+    return List.of(
+        array, expressions.translateLambda(arguments.getLast().getLambdaFunction(), array));
   }
 
   private Term translateSpecialForm(List<Term> operands) {

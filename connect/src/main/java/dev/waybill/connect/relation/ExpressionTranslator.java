@@ -23,6 +23,7 @@ import java.util.regex.Pattern;
 import org.apache.spark.connect.proto.CallFunction;
 import org.apache.spark.connect.proto.Expression;
 import org.apache.spark.connect.proto.SubqueryExpression;
+import org.jspecify.annotations.Nullable;
 
 /** Translates the expressions of one operator. */
 record ExpressionTranslator(Translation translation, Scope scope) {
@@ -97,7 +98,7 @@ record ExpressionTranslator(Translation translation, Scope scope) {
       case WINDOW -> new WindowTranslator(this).translateWindow(expression.getWindow());
       case UNRESOLVED_EXTRACT_VALUE -> translateExtraction(expression.getUnresolvedExtractValue());
       case UPDATE_FIELDS -> new StructEditor(this).translateUpdate(expression.getUpdateFields());
-      case LAMBDA_FUNCTION -> translateLambda(expression.getLambdaFunction());
+      case LAMBDA_FUNCTION -> translateLambda(expression.getLambdaFunction(), null);
       case NAMED_ARGUMENT_EXPRESSION -> {
         Term value = translateTerm(expression.getNamedArgumentExpression().getValue());
         yield Term.compose(
@@ -273,7 +274,8 @@ record ExpressionTranslator(Translation translation, Scope scope) {
         List.of(container, key));
   }
 
-  private Term translateLambda(Expression.LambdaFunction lambda) {
+  /** {@code array} is present if the first parameter is its element. */
+  Term translateLambda(Expression.LambdaFunction lambda, @Nullable Term array) {
     Map<String, Term> variables = new LinkedHashMap<>();
     for (Expression.UnresolvedNamedLambdaVariable argument : lambda.getArgumentsList()) {
       String name = argument.getNameParts(0);
@@ -282,6 +284,9 @@ record ExpressionTranslator(Translation translation, Scope scope) {
           Term.compose(translation.createColumn("x").sql(), "namedlambdavariable()", List.of()));
     }
     List<Term> parameters = List.copyOf(variables.values());
+    if (array != null) {
+      translation.addElementVariable(parameters.getFirst().sql(), array);
+    }
     Term body = withScope(scope.withVariables(variables)).translateTerm(lambda.getFunction());
     return Term.compose(
         "(" + Term.joinSql(parameters) + ") -> " + body.sql(),

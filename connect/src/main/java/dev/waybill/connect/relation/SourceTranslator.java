@@ -122,6 +122,12 @@ record SourceTranslator(Translation translation) {
     if (paths.isEmpty()) {
       throw Refusals.createUnsupported("Reading the source %s without a path".formatted(format));
     }
+    if (format.equalsIgnoreCase("iceberg")
+        && paths.size() == 1
+        && options.isEmpty()
+        && !paths.getFirst().contains("/")) {
+      return readTable(paths.getFirst());
+    }
     // The client sends this default with each call of text().
     options.remove("wholetext", "false");
     options.put("format", format);

@@ -12,9 +12,12 @@ import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.rewrite.Lists;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.spark.connect.proto.DataType;
@@ -39,6 +42,7 @@ public final class Translation {
   private final Map<String, List<Field>> fieldsBySource = new HashMap<>();
   private final Map<Column, Type> knownTypes = new HashMap<>();
   private final Map<Long, Relation> referencedPlans = new HashMap<>();
+  private final SequencedMap<String, Term> arraysByVariable = new LinkedHashMap<>();
   private final ViewResolver views;
   private final CacheTranslator caches;
   private final boolean isAction;
@@ -222,6 +226,10 @@ public final class Translation {
         source, _ -> runner.describeQuery("SELECT * FROM " + source));
   }
 
+  void addElementVariable(String variable, Term array) {
+    arraysByVariable.put(variable, array);
+  }
+
   void recordType(Column column, Type type) {
     knownTypes.put(column, type);
   }
@@ -254,7 +262,19 @@ public final class Translation {
     if (knownType != null) {
       return List.of(new Field(term.name(), knownType));
     }
-    return describeItems(crossJoinInputs(scope), term.sql(), term.columns());
+    String sql = term.sql();
+    Set<Column> columns = new HashSet<>(term.columns());
+    // An element of its array has the type of a lambda's parameter. The innermost lambda comes
+    // first.
+    for (Map.Entry<String, Term> variable : arraysByVariable.reversed().entrySet()) {
+      if (sql.contains(variable.getKey())
+          && scope.variables().values().stream()
+              .anyMatch(visible -> visible.sql().equals(variable.getKey()))) {
+        sql = sql.replace(variable.getKey(), "get(" + variable.getValue().sql() + ", 0)");
+        columns.addAll(variable.getValue().columns());
+      }
+    }
+    return describeItems(crossJoinInputs(scope), sql, columns);
   }
 
   List<Field> describeItems(QueryBlock block, String selectList, Set<Column> columns) {

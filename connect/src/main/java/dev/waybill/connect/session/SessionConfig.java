@@ -47,6 +47,7 @@ public final class SessionConfig {
           Map.entry("spark.sql.execution.pythonUDTF.arrow.enabled", "false"),
           Map.entry("spark.sql.legacy.timeParserPolicy", "CORRECTED"),
           Map.entry("spark.sql.mapKeyDedupPolicy", "EXCEPTION"),
+          Map.entry("spark.sql.parquet.mergeSchema", "true"),
           Map.entry("spark.sql.pyspark.inferNestedDictAsStruct.enabled", "false"),
           Map.entry("spark.sql.pyspark.jvmStacktrace.enabled", "false"),
           Map.entry("spark.sql.pyspark.legacy.inferArrayTypeFromFirstElement.enabled", "false"),
@@ -74,6 +75,11 @@ public final class SessionConfig {
   private static final Pattern CREDENTIAL_KEY =
       Pattern.compile("(?i)(spark|fs)\\..*(secret|password|token|credential|access[.-]?key).*");
 
+  /** Dates are read and written in the proleptic Gregorian calendar. */
+  private static final Pattern REBASE_KEY =
+      Pattern.compile(
+          "spark\\.sql\\.(legacy\\.)?parquet\\.(datetime|int96)RebaseModeIn(Read|Write)");
+
   private SessionConfig() {}
 
   /** Throws for a property that is invalid, or that would change Spark's results but not these. */
@@ -82,7 +88,9 @@ public final class SessionConfig {
     config.forEach((key, value) -> {
       if (key.startsWith(SETTING_PREFIX)) {
         settings.put(key.substring(SETTING_PREFIX.length()), value);
-      } else if (!STORED_KEY.matcher(key).matches() && !value.equalsIgnoreCase(DEFAULTS.get(key))) {
+      } else if (!STORED_KEY.matcher(key).matches()
+          && !value.equalsIgnoreCase(
+              REBASE_KEY.matcher(key).matches() ? "CORRECTED" : DEFAULTS.get(key))) {
         settings.putAll(
             SessionStatements.parseSettings(
                     "SET %s = '%s'".formatted(key, value),

@@ -60,7 +60,7 @@ class SparkConnectTest {
         Stream.of("ValuesTest", "SessionTest", "CacheTest", "WriterTest")
             .map(name ->
                 CompletableFuture.supplyAsync(
-                    () -> PySpark.runPython(urls, "-m", "unittest", "test_client." + name),
+                    () -> PySpark.runPython(urls, "test_client.py", name),
                     Thread::startVirtualThread))
             .toList();
 

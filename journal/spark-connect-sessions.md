@@ -1,0 +1,47 @@
+# Sessions, reattachment and caches of Spark Connect
+
+**Problem.** Spark's server keeps a session and the unacknowledged responses of each operation in memory. Here a coordinator can
+die at any time. A lost session is worse than an error: without its time zone or its temporary view, the next query returns other rows.
+
+## No state in the coordinator
+
+| State | Where it is | Rejected |
+|---|---|---|
+| Properties, views, caches | One record in the store, read by every request; views are immutable objects beside it | A cache in memory, which is stale behind a load balancer that returns to an earlier coordinator. The log, which would hold uploaded rows |
+| Whether a write has run | The log. Its request id derives from the session and the operation id | |
+| Whether a view was replaced | The last 100 operation ids in the record. Repeating `v = v + 1` would apply it twice | |
+| The position in a result | The response id itself: the query id, the column names and the row offset | A buffer of responses. An operation record, which costs a write per action |
+
+A client that reattaches without any response is told that the operation is unknown, and repeats it. A write looks for its statement
+before it translates its plan, because a committed `DROP` or overwrite can invalidate that plan. The price is one read of the store per
+request, and that an interruption must reach the coordinator that waits for the statement.
+
+The fault test cuts connections inside results and before every acknowledgement, moves each connection to the next of three coordinators,
+and kills a leader and a worker during a read and during a write. It passed 20 of 20 runs. 100 concurrent sessions that each fetched
+12,000 rows raised the coordinator's peak RSS from 359 to 473 MiB.
+
+One wrong guess: the response to `Interrupt` had no server session id. If it was a client's first response, the client stored the empty
+id and closed itself at the next one.
+
+## One port
+
+Spark Connect is a second gRPC service on the Flight port. A port of its own would default to 15002, which breaks every installation with
+two coordinators on a host, needs a new firewall rule and a new format of `cluster.json`, and starts a second server. The service and
+its 382 generated source files are loaded by the first call.
+
+## Caches and local data
+
+`cache` creates a temporary table whose name contains an id of the principal, so it needs no grant, has statistics, uses the workers' caches,
+survives failures and expires like other temporary tables. The first key was a digest of the generated SQL. That text changes when an inner
+cache is dropped, so the usual loop of `new.cache(); new.count(); old.unpersist()` computed everything again. The key is now the plan's
+bytes, the views that it expanded and the settings. A sorted DataFrame saves an ordinal. Whether the table can replace its input is decided
+when the SQL is written, because a later filter may still read a column that the cached projection dropped.
+
+`VALUES` ends near 100,000 values, at the limit on tokens. Local data above 16 KiB becomes one Parquet file of the session instead.
+
+## Not built
+
+- Concurrent actions share no shuffle, unless they read a cache. They could be submitted as one run after a short delay.
+- Python functions. A child process of the worker's user can read the worker's secret files, so an environment without secrets is not
+  enough: it needs another user or a namespace. For I2, the cheapest design is to evaluate the function only in the last stage of a
+  statement that writes a session table, because each of its files comes from one attempt.

@@ -1,0 +1,69 @@
+# Translating DataFrames
+
+**Problem.** No PySpark job could run. An action must be an ordinary logged statement, and a relation must get its meaning from the
+Spark binder, which reads parse trees and has no syntax tree of its own.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Log the Protobuf plan, and bind it in the planner | Not built. It needs a second front end for every clause, a new log record, and a second path for rights and read names |
+| Generate SQL with the user's column names | Not built. A DataFrame can have a name twice, keeps qualifiers through operators, and resolves `df["a"]` by the plan that it came from. SQL's scopes express none of that |
+| Generate SQL with unique names such as `` `origin#3` ``, and resolve names in the translator | Chosen |
+
+The translator owns names, and nothing else. It asks the binder for a type only where a result's shape depends on one: the columns of
+a source, a struct's fields, a generator's columns, `fillna`, `describe` and `unionByName`. The text of `expr` is parsed, and its column
+references are replaced. Errors lose the `#3` suffixes on their way to the client.
+
+## Long chains
+
+Each operator is a common table expression. A computed column sinks to the earliest projection that has its inputs, so a chain is only
+as deep as its dependencies, and a rename generates no SQL. Inlining dependent columns as lateral aliases was rejected: it is
+exponential for `when(x > 5, x - 7).otherwise(x * 2)`, and an inlined literal has another decimal precision than its column. Instead,
+common table expressions no longer count toward the 100 nested queries, and a projection counts as a quarter of a plan level.
+
+500 `withColumn` calls over 1,000 rows and 11 columns; one run each on a loaded host, including the client's time:
+
+| Chain | Waybill | Spark 4.1.2 |
+|---|---|---|
+| Independent new columns | 1.9 s | 29.7 s |
+| One column, replaced 500 times | 2.1 s | 25.3 s |
+| Each new column reads its predecessor | 5.9 s | Stopped after about 80 s |
+| The same over 201 columns | Refused: 200,000 plan columns | Not run |
+
+The binder gives each column that a projection passes on a new id, so the last two are quadratic. Keeping the id would remove that limit.
+
+## Against Spark's server
+
+Of 5,000 generated programs, 20 are such chains, and Spark's analyzer refuses a fifth. The first 250 had 13 differences, all caused by names.
+The generator then corrected these wrong guesses:
+
+- A column of another DataFrame does not fall back to its name. After `withColumn("a", ...)`, the old `df["a"]` is an error in a
+  projection, and the old value in a filter. The fallback would have computed with the new value.
+- The keys of `rollup` and `cube` are new attributes; those of `groupBy` and `pivot` are not.
+- `withColumn` with a generator, over a name that occurs twice, generates twice.
+- A cast to a nested type does not appear in a column's name.
+- The binder dropped a `PIVOT` key that was also the sort key of the input, if an aggregate depended on the order.
+
+Now 3,957 programs are equal, 1,020 are refused by both, Spark fails on 8, and 15 differ, none in a row or a type:
+
+| Count | Difference |
+|---|---|
+| 6 | In the generated name of a window, Spark rewrites `3.00 > v` to `3 > v` |
+| 7 | Spark refuses a reference that Waybill resolves, mostly because the DataFrame also occurs inside a SQL view |
+| 2 | Waybill refuses a column name with `${` in a view, and a name that `SELECT *` returned twice with one value |
+
+PySpark's doctests have 1,556 examples with an expected output or an error. 1,295 pass. 8 need the JVM or streaming, and 208 a feature that
+is refused by name, mostly sketches, `VARIANT`, XML, CSV functions and Python functions. That is 96.6% of those without a refusal, and
+83.7% if only the first 8 are excluded. One has another error, 19 have their rows in another order, and 25 print something else: random
+values, plans, estimates, nullability, the last digits of a statistic, and the empty metrics of a refused `observe`.
+
+## Speed
+
+The twenty queries of `benchmark/dataframes`, over 10 million events on 3 threads, with reuse off, alternating, as medians of five:
+20.26 CPU-seconds as DataFrames and 20.16 as SQL, with equal rows. Single queries range from 0.87× to 1.05×. The wall times, 15.5 and
+17.2 s, favor the DataFrames, because `spark.sql` is analyzed once more and ran first.
+
+`toPandas` of those events with 6 columns, on 3 threads each, took 3.6, 3.9, 3.1 and 3.3 s, and on Spark 10.9, 6.8, 5.1 and 5.3 s. Warm,
+that is 1.6×. The client itself uses 2.2 CPU-seconds, so 2× requires the query and the stream to finish in about 0.4 s; today the result
+is saved completely before one thread streams it.
