@@ -194,10 +194,14 @@ public final class LocalCluster {
   public void stopProcesses() {
     List<ManagedProcess> processes = listProcesses();
     processes.forEach(process -> process.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+    // findProcess misses a child that lacks its process id file or has begun to exit.
+    startedProcesses.values().forEach(child -> child.toHandle().destroyForcibly());
     waitUntil(
         "stopped",
         STOP_TIMEOUT,
-        () -> processes.stream().allMatch(process -> process.findProcess().isEmpty()));
+        () ->
+            startedProcesses.values().stream().noneMatch(Process::isAlive)
+                && processes.stream().allMatch(process -> process.findProcess().isEmpty()));
     IntStream.range(0, config.workerPorts().size())
         .mapToObj(this::getWorkerDataDirectory)
         .forEach(LocalFiles::deleteRecursively);

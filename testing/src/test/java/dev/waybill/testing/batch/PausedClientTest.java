@@ -48,7 +48,8 @@ class PausedClientTest {
       ProcessCluster.sendSignal("CONT", pausedClient.getHandle().pid());
       assertThat(pausedClient.waitForExit().exitStatus()).isOne();
       assertThat(output.listObjects("")).containsAll(objects);
-      assertThat(clusterProcesses).noneMatch(process -> ProcessCluster.isRunning(process.pid()));
+      // A handle compares start times, so another process or thread that reuses its id is ignored.
+      assertThat(clusterProcesses).isNotEmpty().noneMatch(ProcessHandle::isAlive);
     }
   }
 
