@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Queries on cached buckets . Durations are simulated. */
+/** Queries on cached buckets. Durations are simulated. */
 class BucketRepairTest {
   private static final int WORKER_COUNT = 4;
   private static final int BUCKET_COUNT = 32;

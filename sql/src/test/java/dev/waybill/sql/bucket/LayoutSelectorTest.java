@@ -3,6 +3,7 @@ package dev.waybill.sql.bucket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.stage.QueryPlan;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,6 +51,23 @@ class LayoutSelectorTest {
     assertThat(selection.listOffers())
         .hasSize(isShared ? 1 : 0)
         .allMatch(offer -> offer.layout().bucketCount() >= 2 * shape.slotCount());
+  }
+
+  @Test
+  void sharesALayoutOnlyBetweenSettingsThatReadEqualValues() {
+    ClusterShape shape = createShape(16);
+    List<BucketDemand> demands = createDemands(shape, createQuery(16, 0, 0));
+    BucketLayout layout =
+        LayoutSelector.selectLayouts(
+                LayoutSelection.EMPTY, demands, List.of(), QuerySettings.DEFAULTS, shape)
+            .listOffers()
+            .getFirst()
+            .layout();
+    var timeoutSettings = new QuerySettings(Map.of("query.timeout", "1h"));
+    var truncationSettings = new QuerySettings(Map.of("scan.truncate_nanoseconds", "true"));
+
+    assertThat(LayoutSelector.isUsable(layout, timeoutSettings)).isTrue();
+    assertThat(LayoutSelector.isUsable(layout, truncationSettings)).isFalse();
   }
 
   @ParameterizedTest
