@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each segment the aggregate state of the other segments that its frames contain. */
 final class SegmentStates {
@@ -29,14 +30,17 @@ final class SegmentStates {
 
   /**
    * Appends to {@code input} the states that {@code calls}, which all have {@code reach}, merge.
+   *
+   * @param newFilter if present, the filter of the returned calls
    */
   static Result appendStates(
-      WindowSegments segments, PlanNode input, List<WindowCall> calls, WindowReach reach) {
+      WindowSegments segments,
+      PlanNode input,
+      List<WindowCall> calls,
+      WindowReach reach,
+      @Nullable Column newFilter) {
     boolean readsPreceding = reach.preceding().kind() == WindowReach.Kind.STATE;
     boolean readsFollowing = reach.following().kind() == WindowReach.Kind.STATE;
-    if (!readsPreceding && !readsFollowing) {
-      return new Result(input, calls);
-    }
     ColumnAllocator allocator = segments.context().allocator();
     Column segment = segments.segment();
     Column partitionId = allocator.createColumn(Type.BIGINT);
@@ -74,7 +78,7 @@ final class SegmentStates {
               call.arguments(),
               call.isDistinct(),
               call.ignoresNulls(),
-              call.filter(),
+              newFilter == null ? call.filter() : newFilter,
               call.frame(),
               call.output(),
               merges.get(mergingCalls.size()).outputs()));

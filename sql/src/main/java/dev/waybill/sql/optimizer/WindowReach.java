@@ -84,16 +84,10 @@ record WindowReach(Side preceding, Side following) {
       default -> {
         Side preceding = analyzeFrame(call, window, -1);
         Side following = analyzeFrame(call, window, 1);
-        // The frame of a copied row is incomplete, and its sum could overflow although no true one
-        // does.
-        boolean canOverflow =
-            (call.function() == AggregateHandle.SUM || call.function() == AggregateHandle.AVG)
-                && PlanFailures.canAggregateFail(
-                    (AggregateHandle) call.function(),
-                    Lists.map(call.arguments(), Expression::type));
+
         yield preceding == null
                 || following == null
-                || (canOverflow && (preceding.needsCopies() || following.needsCopies()))
+                || (canOverflow(call) && (preceding.needsCopies() || following.needsCopies()))
             ? null
             : new WindowReach(preceding, following);
       }
@@ -123,6 +117,25 @@ record WindowReach(Side preceding, Side following) {
     };
   }
 
+  /** The frame of a copied row is incomplete, so its sum can overflow although no true one does. */
+  static boolean canOverflow(WindowCall call) {
+    return (call.function() == AggregateHandle.SUM || call.function() == AggregateHandle.AVG)
+        && PlanFailures.canAggregateFail(
+            (AggregateHandle) call.function(), Lists.map(call.arguments(), Expression::type));
+  }
+
+  boolean needsCopies() {
+    return preceding.needsCopies() || following.needsCopies();
+  }
+
+  boolean needsState() {
+    return preceding.kind() == Kind.STATE || following.kind() == Kind.STATE;
+  }
+
+  boolean needsOnlyState() {
+    return needsState() && !needsCopies();
+  }
+
   /** Returns whether this ranks rows, and so tolerates no copied ones. */
   boolean isRanking() {
     return preceding.kind() == Kind.ROW_COUNT;
@@ -133,7 +146,7 @@ record WindowReach(Side preceding, Side following) {
     return new WindowReach(preceding.withRowCount(0), following.withRowCount(0));
   }
 
-  /** Returns the reach that includes this and {@code other}, which differ only in row counts. */
+  /** Returns this reach with at least the row counts of {@code other}. */
   WindowReach extendTo(WindowReach other) {
     return new WindowReach(
         preceding.withRowCount(Math.max(preceding.rowCount(), other.preceding.rowCount())),

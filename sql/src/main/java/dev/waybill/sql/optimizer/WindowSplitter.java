@@ -26,6 +26,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Divides the oversized partitions of windows into segments of adjacent rows, which tasks evaluate
@@ -168,13 +169,12 @@ final class WindowSplitter {
     Map<WindowReach, List<WindowCall>> callsByReach = new LinkedHashMap<>();
     reaches.forEach((call, reach) ->
         callsByReach.computeIfAbsent(reach.removeRowCounts(), _ -> new ArrayList<>()).add(call));
+    List<List<WindowCall>> groups = new ArrayList<>(callsByReach.values());
+    mergeGroups(groups, reaches);
     PlanNode rows = segments.rows();
     // The first window numbers identical rows, so that the others pair their results in one order.
     List<WindowCall> numbering =
-        Lists.filter(
-                        callsByReach.values(),
-                        calls -> calls.stream().anyMatch(PlanNodes::dependsOnPeerOrder))
-                    .size()
+        Lists.filter(groups, calls -> calls.stream().anyMatch(PlanNodes::dependsOnPeerOrder)).size()
                 > 1
             ? List.of(
                 Windows.createCall(
@@ -184,16 +184,42 @@ final class WindowSplitter {
                     WindowFrame.DEFAULT,
                     segments.context().allocator()))
             : List.of();
-    for (List<WindowCall> calls : callsByReach.values()) {
-      WindowReach reach =
-          calls.stream().map(reaches::get).reduce(WindowReach::extendTo).orElseThrow();
+    for (List<WindowCall> calls : groups) {
       rows =
-          reach.isRanking()
+          Objects.requireNonNull(reaches.get(calls.getFirst())).isRanking()
               ? SegmentRanks.appendRanks(segments, rows, Lists.union(numbering, calls))
-              : evaluateFrames(segments, rows, numbering, calls, reach);
+              : evaluateFrames(segments, rows, numbering, calls, reaches);
       numbering = List.of();
     }
     return rows;
+  }
+
+  /** Saves a sort: aggregates that need only state can skip the rows that are copied for others. */
+  private static void mergeGroups(
+      List<List<WindowCall>> groups, Map<WindowCall, WindowReach> reaches) {
+    List<WindowCall> skippingCalls =
+        groups.stream()
+            .filter(calls ->
+                calls.stream()
+                    .allMatch(call ->
+                        Objects.requireNonNull(reaches.get(call)).needsOnlyState()
+                            && call.filter() == null
+                            && !WindowReach.canOverflow(call)))
+            .findFirst()
+            .orElse(List.of());
+    for (List<WindowCall> calls : groups) {
+      WindowReach reach = combineReaches(calls, reaches);
+      if (!skippingCalls.isEmpty() && reach.needsCopies() && !reach.needsState()) {
+        calls.addAll(skippingCalls);
+        groups.remove(skippingCalls);
+        return;
+      }
+    }
+  }
+
+  private static WindowReach combineReaches(
+      List<WindowCall> calls, Map<WindowCall, WindowReach> reaches) {
+    return calls.stream().map(reaches::get).reduce(WindowReach::extendTo).orElseThrow();
   }
 
   private static PlanNode evaluateFrames(
@@ -201,18 +227,31 @@ final class WindowSplitter {
       PlanNode input,
       List<WindowCall> numbering,
       List<WindowCall> calls,
-      WindowReach reach) {
-    boolean hasCopies = reach.preceding().needsCopies() || reach.following().needsCopies();
+      Map<WindowCall, WindowReach> reaches) {
+    WindowReach reach = combineReaches(calls, reaches);
     Column isOwn = segments.createColumn(Type.BOOLEAN);
-    SegmentStates.Result states =
-        SegmentStates.appendStates(
-            segments,
-            hasCopies ? SegmentOverlap.addCopies(segments, input, reach, isOwn) : input,
-            calls,
-            reach);
-    Window window = segments.evaluateCalls(states.rows(), Lists.union(numbering, states.calls()));
+    PlanNode rows =
+        reach.needsCopies() ? SegmentOverlap.addCopies(segments, input, reach, isOwn) : input;
+    List<WindowCall> mergingCalls =
+        Lists.filter(calls, call -> Objects.requireNonNull(reaches.get(call)).needsState());
+    List<WindowCall> localCalls =
+        new ArrayList<>(
+            Lists.union(numbering, Lists.filter(calls, call -> !mergingCalls.contains(call))));
+    if (!mergingCalls.isEmpty()) {
+      boolean skipsCopies = mergingCalls.size() < calls.size();
+      SegmentStates.Result states =
+          SegmentStates.appendStates(
+              segments,
+              rows,
+              mergingCalls,
+              combineReaches(mergingCalls, reaches),
+              skipsCopies ? isOwn : null);
+      rows = states.rows();
+      localCalls.addAll(states.calls());
+    }
+    Window window = segments.evaluateCalls(rows, List.copyOf(localCalls));
     return PlanNodes.selectColumns(
-        hasCopies ? new Filter(window, isOwn) : window,
-        Lists.union(input.outputs(), Lists.map(window.calls(), WindowCall::output)));
+        reach.needsCopies() ? new Filter(window, isOwn) : window,
+        Lists.union(input.outputs(), Lists.map(localCalls, WindowCall::output)));
   }
 }

@@ -26,6 +26,8 @@ class OversizedWindowTest extends OversizedGroupFixture {
             "max(amount) OVER (tied RANGE BETWEEN 5 PRECEDING AND 3 FOLLOWING EXCLUDE GROUP), count(note) OVER (tied RANGE 40 PRECEDING), sum(amount) OVER tied",
             "avg(id) OVER (%s ORDER BY seen_at RANGE BETWEEN INTERVAL 1 MINUTE PRECEDING AND INTERVAL 5 SECOND PRECEDING)",
             "median(gauge) OVER (%s), count(DISTINCT tick) OVER (%<s), sum(id) OVER (%<s)",
+            "sum(gauge) OVER total, count(*) OVER total, last_value(note IGNORE NULLS) OVER total",
+            "min(id) OVER (total ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING), lead(id, 3) OVER total, lag(id) OVER total",
             "ntile(5) OVER total, ntile(3) OVER (%s ORDER BY amount, id)")
         .flatMap(calls ->
             Stream.of("", "PARTITION BY site")
