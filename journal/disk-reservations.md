@@ -60,6 +60,7 @@ run fails its test; the cause was not examined. All 300 at 40 TB were planned, b
 
 - An idle layout counted as free space, but was evicted only when the disks were really full: one reached 1.34. Measured reservations now evict it too.
 - A full worker is idle, so it attracted stolen tasks, including those that write buckets: 1.07 with only 67% of the cluster reserved.
+- A later pass started while members of an earlier one waited for memory. It evicted their layout, which they filled again: 1% of the task time of a whole night on 64 workers. Passes now start strictly in order.
 - A copy of buckets between owners continued after its layout was evicted. A wave now reserves its layout.
 
 ## Coordinator metadata

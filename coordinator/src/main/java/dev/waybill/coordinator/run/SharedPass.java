@@ -174,15 +174,19 @@ final class SharedPass {
    * with dependents or the largest.
    */
   Optional<ActiveStatement> reserveMember(Budget budget, Predicate<ActiveStatement> isEligible) {
-    Optional<Member> selected =
+    List<Member> waiting =
         members.values().stream()
             .filter(member ->
                 member.statement().phase == ActiveStatement.Phase.READY
-                    && isEligible.test(member.statement())
-                    && budget.allowsMember(member))
+                    && isEligible.test(member.statement()))
+            .toList();
+    // A later pass would evict the layouts of a member that only waits for memory.
+    int passIndex = waiting.stream().mapToInt(Member::passIndex).min().orElse(0);
+    Optional<Member> selected =
+        waiting.stream()
+            .filter(member -> member.passIndex() == passIndex && budget.allowsMember(member))
             .max(
-                Comparator.comparingInt((Member member) -> -member.passIndex())
-                    .thenComparing(member -> !member.statement().dependents.isEmpty())
+                Comparator.comparing((Member member) -> !member.statement().dependents.isEmpty())
                     .thenComparingDouble(Member::saving));
     selected.ifPresent(member -> budget.chargeMember(member, /* holdsLayouts= */ true));
     return selected.map(Member::statement);
