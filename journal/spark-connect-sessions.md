@@ -23,6 +23,10 @@ and kills a leader and a worker during a read and during a write. It passed 20 o
 One wrong guess: the response to `Interrupt` had no server session id. If it was a client's first response, the client stored the empty
 id and closed itself at the next one.
 
+In one of 20 runs of the client tests, a Python process with several sessions printed its success and then did not exit. 438 further
+processes did not reproduce that, so the cause is unknown; the tests now exit without finalizing. An earlier run hung inside the client
+while the coordinator was idle, and the tests now keep their sessions from being collected.
+
 ## One port
 
 Spark Connect is a second gRPC service on the Flight port. A port of its own would default to 15002, which breaks every installation with
