@@ -51,3 +51,9 @@ readers that had waited. Two mistakes caused that:
   workers and is compared with a rate sustained for 10 s, and a source must stay eight times below that for 10 s.
 - **Withholding is cheap only if the replacement is.** A quarantined owner's buckets were copied from it, which saturated its disk further.
   An overloaded host that missed one probe was readmitted by the next round, 3 s later, so nothing is withheld in the first 4 s.
+
+The second terabyte night still had 11 false `UNREACHABLE` quarantines in its first 270 s, and 909 tasks failed after 20 s without a byte. The host that
+most of them waited for had dropped 14,876 connection requests because an accept queue was full. **The probes caused the silence that they
+tested for.** The kernel accepts a connection only while that queue has room, 400 readers each probed a busy source every second, and a busy
+event loop accepted 16 connections per turn. A real connection then waited behind 4,096 probes. The loop now empties the queue in each turn, and a
+reader does not probe again for 8 s after a success.

@@ -23,6 +23,9 @@ final class ProgressMonitor {
   private static final long PROBE_DELAY_MILLIS = 750;
   private static final long UNREACHABLE_TIMEOUT_MILLIS = 2000;
 
+  /** All readers of a busy source probe it, so frequent probes would fill its accept queue. */
+  private static final long PROBE_INTERVAL_MILLIS = 8000;
+
   private final EventLoop eventLoop;
   private final long timeoutMillis;
   private final long intervalMillis;
@@ -33,7 +36,10 @@ final class ProgressMonitor {
   private boolean isCheckScheduled;
   private long millisWithoutData;
   private boolean isProbePending;
+
+  /** Negative while a successful probe is recent. */
   private long millisWithoutContact;
+
   private volatile boolean isUnreachable;
 
   ProgressMonitor(
@@ -95,12 +101,13 @@ final class ProgressMonitor {
   private void recordProbe(boolean isReachable) {
     isProbePending = false;
     if (isReachable) {
+      millisWithoutContact = -PROBE_INTERVAL_MILLIS;
       recordContact();
     }
   }
 
   private void recordContact() {
-    millisWithoutContact = 0;
+    millisWithoutContact = Math.min(0, millisWithoutContact);
     isUnreachable = false;
   }
 }
