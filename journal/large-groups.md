@@ -74,22 +74,30 @@ and rose from 496 to 850 CPU-s on 32 workers. It now shuffles once while its lar
 Twenty statements over 20 million events, on 8 workers of 4 threads. Before, none was within 20 CPU-s, 1 GB of shuffles and spills, and 12% of the CPU time
 in one thread. The earlier figures are from a quiet host, and the later ones from one run on a loaded host, where DuckDB took up to 1.5 times as long.
 
-| Statement | Mechanism | CPU-s before, after | Busiest thread after |
+| Statement | Mechanism | CPU-s before | After |
 |---|---|---|---|
-| Running total; `lag`; two `ntile`s, all without a partition | Segments | 3.3, 5.9; -, 5.6; -, 12.2 | 4% |
-| Moving median by customer; NULL partition key | Segments | 11, 23.2; -, 9.8 | 4% |
-| Global percentiles; `mad` | Value counts | 14, 16.4; out of memory, 1.0 | 4%, 9% |
-| First elements of a list | Top-N | Out of memory, 2.6 | 5% |
-| Either of two keys | One join per key | 28, 5.0 | 4% |
-| `date_diff` band; band on a frequent key | Bins | 36, 1.6; 33, 7.7 | 6%, 3% |
-| Null-safe `OR` | Key | 47, 0.1 | |
-| Ranges of strings; open intervals | Inequality index | 62, 2.3; 18, 1.3 | 6%, 7% |
-| Full join with NULL keys | Left and anti join | -, 11.7 | 4% |
-| Correlated count | Running total | 113, 0.8 | |
-| `MERGE` | Paths after the join: 3.6 GB to 665 MB | 24, 11.6 | 4% |
-| CTE with 12 references | Computed once | 39, 8.3 | 5% |
-| Recursion | Unrolled | 18, 1.2 | 6% |
-| `LIMIT 6000000` | Divided `row_number` | 4.6, 5.8 | 4% |
+| Running total; `lag`; two `ntile`s, all without a partition | Segments | 3.3 (first) | 4.7; 4.5; 10.5 |
+| Moving median by customer; NULL partition key | Segments | 11 (first) | 19.9; 7.2 |
+| Global percentiles; `mad` | Value counts | 14; out of memory | 13.0; 0.7 |
+| First elements of a list | Top-N | Out of memory | 2.0 |
+| Either of two keys | One join per key | 28 | 3.0 |
+| `date_diff` band; band on a frequent key | Bins | 36; 33 | 1.3; 6.5 |
+| Null-safe `OR` | Key | 47 | 0.1 |
+| Ranges of strings; open intervals | Inequality index | 62; 18 | 1.7; 1.3 |
+| Full join with NULL keys | Left and anti join | | 9.2 |
+| Correlated count | Running total | 113 | 0.6 |
+| `MERGE` | Paths after the join: 3.6 GB to 666 MB | 24 | 9.6 |
+| CTE with 12 references | Computed once | 39 | 5.4 |
+| Recursion | Unrolled | 18 | 0.8 |
+| `LIMIT 6000000` | Divided `row_number` | 4.6 | 5.5 |
+
+All are now within the limits. The moving median has no margin: it took 23 to 25 CPU-s in two runs under a heavier load. Evaluating its running sum in the
+same sort gave 19.4 in one run, which is within the noise.
+
+Fourteen further statements found what the twenty had not: `first(x ORDER BY t)`, `NOT EXISTS` with an inequality and a correlated `LIMIT 1` still met in one
+task or enumerated pairs. Planning at 40 TB found a salt that an existing partitioning made useless. Random queries with the rules forced found that a
+definition of several stages was planned again after every stage. Still slow are a running `sum(DOUBLE)`, whose state columns pass through the sort
+(24.6 CPU-s), and 450 million pairs from inputs of 1 MB, which the scheduler gives to one task.
 
 Dividing a window about doubles its CPU time, so a group below three shares of a slot stays whole. That leaves a device with 0.5% of the events, 41 million
 rows at 1 TB, in one task: 215 s, of which 58 s were computing. Dividing its two windows would add two shuffles of 100 GB. The better design divides only the

@@ -39,6 +39,13 @@ class RandomModificationTest {
           Map.of(),
           Map.of(QuerySettings.SINGLE_TASK_ROWS.key(), "0"),
           Map.of(
+              QuerySettings.SINGLE_TASK_ROWS.key(),
+              "0",
+              QuerySettings.JOIN_BROADCAST.key(),
+              "false",
+              QuerySettings.MAX_GROUP_ROWS.key(),
+              "0"),
+          Map.of(
               QuerySettings.SHUFFLE_PARTITIONS.key(),
               "3",
               QuerySettings.SHUFFLE_COALESCE.key(),
