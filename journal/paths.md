@@ -59,3 +59,4 @@ more reliable figure.
 | Read Avro | 72 | 27 |
 | Write CSV | 94 | 37 |
 | Write JSON through `to_json` | 77 | 131 |
+| Write JSON by column (`JsonLineBinder`), in a second run | 73 | 50 |
