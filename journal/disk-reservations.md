@@ -41,7 +41,8 @@ One night of 987 GB on 400 workers with 3.9 TB of disk was canceled after 1,655 
 their buckets, delayed it. Queries began to wait for space 43 times, slots were idle for it for 0.01 s, no query restarted, and no file was moved to the store.
 Six tasks failed with `DISK_FULL` while storing buckets. Five of them came before any cache had evicted an entry; they probably skipped an entry that a canceled attempt was still writing, and now wait for it.
 
-With 0.43 lakes of disk, the real small night is far beyond its limit: 268 queries finished in 330 s, one exceeded a worker's disk alone and failed, and 2.7 GB were moved.
+With 0.85 lakes of disk, the real small night finishes with equal digests in 228 s: two attempts fail, and 1.07 GB are moved to the store and read from there.
+With 0.43 lakes, it is far beyond its limit: 268 queries finished in 330 s, one exceeded a worker's disk alone and failed, and 2.7 GB were moved.
 Serving those files from the store made workers count as slow, which moved and recomputed their data. Downloading a moved file again once space is free would avoid that; it is not built.
 
 | Simulated: 50 queries, 6 workers, 0.5 to 1.25 lakes of disk, 8 seeds | Fullest disk | Slots busy |
@@ -53,7 +54,8 @@ Serving those files from the store made workers count as slow, which moved and r
 A disk above 1 stands for files that a real worker moves to the store. That remained when a query did not fit beside one large layout.
 With a layout limited to two thirds of the disks, and assumed to have at least 2 bytes per value, the fullest disk of 24 seeds is 0.98, with 0.92 to 0.97 of the slots busy.
 
-All 300 queries at 1 TB on 400 simulated workers with 1.8 lakes of disk keep 0.91 of the slots busy, with 600 waits. The fullest disk reaches 1.01, so that optional
+All 300 queries at 1 TB on 400 simulated workers with 1.8 lakes of disk keep 0.93 of the slots busy, with 392 waits and no discarded work. They download 2.26 lakes, probably because scans leave
+full workers. The fullest disk reaches 1.008, so that optional
 run fails its test; the cause was not examined. All 300 at 40 TB were planned, but only their first minute was simulated.
 
 ## What the simulation found
