@@ -94,6 +94,10 @@ in one thread. The earlier figures are from a quiet host, and the later ones fro
 All are now within the limits. The moving median has no margin: it took 23 to 25 CPU-s in two runs under a heavier load. Evaluating its running sum in the
 same sort gave 19.4 in one run, which is within the noise.
 
+With four times the rows (another seed, one run, results not compared), CPU time grew at most 5.2 times for 16 of the statements. It grew 5.6 times for the two
+`ntile`s, 6.4 for the band on a frequent key, 7.1 for the NULL partition key and 15 for the shared CTE, which spilled 4.5 GB. All four spill in a window or join:
+the partition count stops at 1,024 on 32 slots, and slices are sized by the shuffled bytes, not by the wider rows after a join.
+
 Fourteen further statements found what the twenty had not: `first(x ORDER BY t)`, `NOT EXISTS` with an inequality and a correlated `LIMIT 1` still met in one
 task or enumerated pairs. Planning at 40 TB found a salt that an existing partitioning made useless. Random queries with the rules forced found that a
 definition of several stages was planned again after every stage. Still slow are a running `sum(DOUBLE)`, whose state columns pass through the sort
