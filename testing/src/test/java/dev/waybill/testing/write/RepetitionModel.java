@@ -65,6 +65,7 @@ final class RepetitionModel {
 
   private int sequence;
   private boolean hasForcedWrite;
+  private boolean hasRerun;
 
   /** The caller edits {@code statements} in place. */
   RepetitionModel(List<ModelStatement> statements, boolean isPartitioned) {
@@ -127,6 +128,7 @@ final class RepetitionModel {
   void startSubmission(Set<Integer> newNamedIndexes, boolean lacksFeed) {
     hasMissingFeed = lacksFeed;
     namedIndexes = newNamedIndexes;
+    hasRerun |= !newNamedIndexes.isEmpty();
   }
 
   /**
@@ -207,6 +209,12 @@ final class RepetitionModel {
                 && creation.statementIndex < index
                 && commits.get(creation.statementIndex).sequence > commit.sequence)
         .as("statement %d was reused, but the creation of its table has executed again", index)
+        .isFalse();
+    assertThat(
+            !hasRerun
+                && creation.statementIndex != NO_CREATOR
+                && commits.get(creation.statementIndex).sequence != creation.sequence)
+        .as("statement %d was reused, but its table was created again without --rerun", index)
         .isFalse();
     boolean hasChangedRows =
         commit.statement.kind() != Kind.RENAME
