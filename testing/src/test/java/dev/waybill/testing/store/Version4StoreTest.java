@@ -14,6 +14,7 @@ import dev.waybill.coordinator.record.LogRecord;
 import dev.waybill.coordinator.record.StateSnapshot;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.testing.EmbeddedCluster;
+import dev.waybill.testing.TestFiles;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,7 +42,7 @@ class Version4StoreTest {
 
   @BeforeEach
   void copyFixture() throws IOException {
-    dev.waybill.testing.TestFiles.copyDirectory(
+    TestFiles.copyDirectory(
         Path.of("src/test/resources/stores/version-4-unfinished"), directory.resolve("store"));
   }
 
@@ -128,7 +129,7 @@ class Version4StoreTest {
     }
   }
 
-  private static void collectFieldNames(Object value, Set<String> fieldNames) {
+  static void collectFieldNames(Object value, Set<String> fieldNames) {
     if (value instanceof List<?> elements) {
       elements.forEach(element -> collectFieldNames(element, fieldNames));
     } else if (value instanceof Message message) {
