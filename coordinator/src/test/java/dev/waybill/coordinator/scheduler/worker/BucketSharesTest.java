@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.coordinator.state.BucketHolders;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ class BucketSharesTest {
     long[] ownerIds = Arrays.stream(original).map(id -> id == 1 ? 0 : id).toArray();
 
     BucketShares.assignBuckets(ownerIds, createWeights(2, 400));
+    assertThat(countBucketsByOwner(ownerIds)).hasSize(399).allMatch(count -> count <= 45);
     assertThat(countRanges(ownerIds)).isLessThanOrEqualTo(407);
     assertThat(countMoves(original, ownerIds)).isEqualTo(40);
     BucketShares.assignBuckets(ownerIds, createWeights(2, 401));
@@ -41,6 +43,7 @@ class BucketSharesTest {
     // The neighbor has joined its part to its own range, and gives away the other end.
     assertThat(countMoves(original, ownerIds)).isEqualTo(45);
     assertThat(countRanges(ownerIds)).isLessThanOrEqualTo(401);
+    assertEvenShares(ownerIds, 400);
   }
 
   @Test
@@ -106,12 +109,15 @@ class BucketSharesTest {
 
   private static void assertEvenShares(long[] ownerIds, int cacheCount) {
     assertThat(ownerIds).doesNotContain(0);
-    assertThat(
-            Arrays.stream(ownerIds)
-                .boxed()
-                .collect(Collectors.groupingBy(id -> id, Collectors.counting()))
-                .values())
+    assertThat(countBucketsByOwner(ownerIds))
         .allMatch(count -> Math.abs(count - (double) ownerIds.length / cacheCount) < 1);
+  }
+
+  private static Collection<Long> countBucketsByOwner(long[] ownerIds) {
+    return Arrays.stream(ownerIds)
+        .boxed()
+        .collect(Collectors.groupingBy(id -> id, Collectors.counting()))
+        .values();
   }
 
   private static long countRanges(long[] ownerIds) {
