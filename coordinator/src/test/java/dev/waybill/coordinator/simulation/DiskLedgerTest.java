@@ -16,11 +16,8 @@ class DiskLedgerTest {
   private static final int WORKER_COUNT = 6;
   private static final int STEP = 6;
 
-  /**
-   * A query that does not fit beside the buckets runs regardless, and a real worker moves the
-   * excess to the store. Without reservations, these runs fill 1.1 to 1.4 disks.
-   */
-  private static final double MAX_DISK_SHARE = 1.1;
+  /** Without reservations, these runs fill 1.1 to 1.4 disks. */
+  private static final double MAX_DISK_SHARE = 1;
 
   private static final SyntheticLake LAKE = new SyntheticLake(24);
 
@@ -42,7 +39,7 @@ class DiskLedgerTest {
 
       night.assertNoDiscardedWork();
       assertThat(night.records.maxDiskShare).as("seed %d", seed).isLessThan(MAX_DISK_SHARE);
-      assertThat(night.computeUtilization()).as("seed %d", seed).isGreaterThan(0.7);
+      assertThat(night.computeUtilization()).as("seed %d", seed).isGreaterThan(0.85);
       waitCount += night.cluster.getMetric(Metric.DISK_WAITS);
       evictionCount += night.cluster.getMetric(Metric.LAYOUTS_EVICTED);
     }
@@ -63,7 +60,7 @@ class DiskLedgerTest {
       assertThat(night.records.maxDiskShare).as("seed %d", seed).isLessThan(MAX_DISK_SHARE + 0.1);
       assertThat(night.records.repeatedMillis)
           .as("seed %d", seed)
-          .isLessThan(night.records.taskMillis / 5);
+          .isLessThan(night.records.taskMillis / 20);
     }
   }
 
