@@ -27,7 +27,12 @@ import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.table.TableVersion;
 import dev.waybill.storage.writer.DataFileWriter;
 import dev.waybill.storage.writer.WrittenFile;
-import java.math.BigInteger;
+import java.math.BigDecimal;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.Locale;
+import com.google.common.base.Splitter;
+import dev.waybill.common.type.Type;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -296,28 +301,52 @@ final class DirectoryCommit {
     int index =
         Iterables.indexOf(
             change.partitionFields(), field -> field.name().equals(value.columnName()));
+    Type type = change.partitionFields().get(index).type();
+    Optional<String> expected =
+        Optional.ofNullable((String) value.value().getValue())
+            .map(text -> normalizeValue(text, type));
     List<Optional<String>> partition = parsePartition(key);
-    return index < partition.size()
-        && partition.get(index).equals(Optional.ofNullable((String) value.value().getValue()));
+    return index < partition.size() && partition.get(index).equals(expected);
   }
 
   /**
-   * Returns the values of the leading partition fields that {@code key} has. {@code 01} is the
-   * integer 1.
+   * Returns the normalized values of the leading partition fields that {@code key} has. Like a
+   * reader, it finds no partition below a directory that is hidden or lacks {@code key=value}.
    */
   private List<Optional<String>> parsePartition(String key) {
+    String partitionPath =
+        Splitter.on('/')
+            .splitToStream(key.substring(0, key.lastIndexOf('/') + 1))
+            .map(segment -> segment + "/")
+            .takeWhile(segment -> segment.contains("=") && !TableFiles.isHidden(segment))
+            .collect(Collectors.joining());
     Map<String, Optional<String>> texts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    texts.putAll(HivePartitions.parsePath(key, null));
+    texts.putAll(HivePartitions.parsePath(partitionPath, null));
     return change.partitionFields().stream()
         .takeWhile(field -> texts.containsKey(field.name()))
         .map(field ->
             texts
                 .getOrDefault(field.name(), Optional.empty())
-                .map(text ->
-                    field.type().isInteger() && text.matches("[+-]?\\d+")
-                        ? new BigInteger(text).toString()
-                        : text))
+                .map(text -> normalizeValue(text, field.type())))
         .toList();
+  }
+
+  /** Returns one text for the spellings of a value, such as {@code 01} and {@code 1}. */
+  private static String normalizeValue(String text, Type type) {
+    if (type.isInteger() || type.isDecimal()) {
+      return text.matches("[+-]?\\d+(\\.\\d+)?")
+          ? new BigDecimal(text).stripTrailingZeros().toPlainString()
+          : text;
+    } else if (type.equals(Type.BOOLEAN)) {
+      return text.toLowerCase(Locale.ROOT);
+    } else if (List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(type)) {
+      // Only the session's time zone could relate a text with an offset to one without.
+      TemporalAccessor time = HivePartitions.parseTemporalValue(text);
+      return time == null || time.query(TemporalQueries.offset()) != null
+          ? text
+          : String.valueOf(HivePartitions.parseValue(Optional.of(text), Type.TIMESTAMP));
+    }
+    return text;
   }
 
   /** A link to a directory would extend the write to files that were never authorized. */

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -114,6 +115,48 @@ class DirectoryWriteTest extends SparkScriptFixture {
             IntStream.range(0, 50000)
                 .mapToObj(id -> (49999 - id) + "\n")
                 .collect(Collectors.joining()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PARTITION (k = 1) VALUES (2)", "VALUES (2, 1)"})
+  void keepsCopiesOfAnOverwrittenPartition(String clause) {
+    List<String> copies = List.of("t/backup/k=1", "t/_backup/k=1", "t/.snapshot=a/k=1");
+    copies.forEach(directory -> writeFile(directory + "/old", "1"));
+    writeFile("t/k=1/old", "1");
+
+    assertThat(
+            runScripts(
+                """
+                CREATE TABLE t (v INT) PARTITIONED BY (k INT) STORED AS TEXTFILE LOCATION '${root}/t';
+                INSERT OVERWRITE t %s;
+                SELECT * FROM t
+                """
+                    .formatted(clause)))
+        .isEqualTo("[[2, 1]]");
+    copies.forEach(directory -> assertThat(readFiles(directory)).containsExactly("1"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DATE, 2026-1-1, 2026-01-01, 2026-1-2",
+    "'DECIMAL(5, 2)', 1.5, 1.50, 15",
+    "BOOLEAN, TRUE, true, FALSE",
+    "TIMESTAMP, 2026-01-01, 2026-01-01 00:00:00, 2026-01-02"
+  })
+  void overwritesOtherSpellingsOfAPartitionValue(
+      String type, String spelling, String value, String otherValue) {
+    writeFile("t/k=%s/old".formatted(spelling), "1");
+    writeFile("t/k=%s/old".formatted(otherValue), "3");
+
+    assertThat(
+            runScripts(
+                """
+                CREATE TABLE t (v INT, k %s) USING csv PARTITIONED BY (k) LOCATION '${root}/t';
+                INSERT OVERWRITE t PARTITION (k = '%s') VALUES (2);
+                SELECT v FROM t ORDER BY v
+                """
+                    .formatted(type, value)))
+        .isEqualTo("[[2], [3]]");
   }
 
   @Test
