@@ -14,6 +14,7 @@ import dev.waybill.plan.node.Scan;
 import dev.waybill.sql.cost.ClusterShape;
 import dev.waybill.sql.frontend.AnalyzedStatement;
 import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
 import dev.waybill.storage.table.TableVersion;
@@ -82,7 +83,8 @@ public final class InputContentIds {
     }
     switch (statement) {
       case AnalyzedStatement.CreateTable create -> contentIds.remove(create.name());
-      case AnalyzedStatement.Write write -> contentIds.remove(write.name());
+      case AnalyzedStatement.Write write ->
+          contentIds.keySet().removeIf(name -> isTarget(name, write.name()));
       default -> {}
     }
     boolean readsCatalog =
@@ -108,6 +110,14 @@ public final class InputContentIds {
         entry.hasViewText()
             ? computeDigest(entry.getViewText())
             : computeTableId(entry, submission));
+  }
+
+  /** The name of a path that is read also has the options of its format. */
+  private static boolean isTarget(String inputName, String targetName) {
+    return targetName.equals(
+        PathTable.isPathName(inputName)
+            ? PathTable.decodeName(inputName).getLocationName()
+            : inputName);
   }
 
   private static InputIdentity describeInput(

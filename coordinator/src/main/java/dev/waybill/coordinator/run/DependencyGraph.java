@@ -8,6 +8,7 @@ import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.sql.frontend.SqlFrontend;
+import dev.waybill.storage.table.PathTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -106,6 +107,7 @@ final class DependencyGraph {
     nodes.forEach(this::addCommentDependencies);
     addReadDependencies();
     nodes.forEach(this::addDropDependencies);
+    orderOverlappingWriters();
 
     writersByTable.values().forEach(DependencyGraph::markRecreatedTable);
   }
@@ -339,6 +341,32 @@ final class DependencyGraph {
           .filter(isEarlierDrop.negate())
           .reduce((_, earlierDrop) -> earlierDrop)
           .ifPresent(drop -> drop.addDependency(reader));
+    }
+  }
+
+  /**
+   * The writers of a directory and its subdirectories keep their given order, unless another
+   * dependency reverses it. A concurrent overwrite could delete the other's files.
+   */
+  private void orderOverlappingWriters() {
+    List<Node> writers =
+        nodes.stream()
+            .filter(node -> PathTable.isPathName(node.statement.getWrite().getName()))
+            .toList();
+    for (int index = 1; index < writers.size(); index++) {
+      Node writer = writers.get(index);
+      String location = writer.statement.getWrite().getName();
+      Supplier<Set<Node>> laterNodes = Suppliers.memoize(() -> findDependents(writer));
+      Set<String> orderedLocations = new HashSet<>(Set.of(location));
+      for (Node other : writers.subList(0, index).reversed()) {
+        String otherLocation = other.statement.getWrite().getName();
+        if (PathTable.overlapsLocation(location, otherLocation)
+            && !orderedLocations.contains(otherLocation)
+            && !laterNodes.get().contains(other)) {
+          orderedLocations.add(otherLocation);
+          writer.addDependency(other);
+        }
+      }
     }
   }
 

@@ -2,11 +2,13 @@ package dev.waybill.coordinator.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Iterables;
 import com.google.gson.Gson;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.type.Type;
 import dev.waybill.coordinator.record.CommitAttempt;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
@@ -30,13 +32,11 @@ import dev.waybill.storage.writer.WrittenFile;
 import java.math.BigDecimal;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
-import java.util.Locale;
-import com.google.common.base.Splitter;
-import dev.waybill.common.type.Type;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;

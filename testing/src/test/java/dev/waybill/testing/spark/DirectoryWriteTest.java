@@ -209,6 +209,30 @@ class DirectoryWriteTest extends SparkScriptFixture {
   }
 
   @Test
+  void ordersTheWritersOfADirectoryAndItsSubdirectories() {
+    String append = "INSERT INTO DIRECTORY '${root}/t/k=%d' USING parquet SELECT id FROM range(%d)";
+
+    assertThat(
+            runScripts(
+                append.formatted(1, 1_000_000),
+                "INSERT OVERWRITE DIRECTORY '${root}/t' USING parquet PARTITIONED BY (k) SELECT id, 2 k FROM range(200000)",
+                append.formatted(3, 1),
+                "SELECT k, count(*) FROM parquet.`${root}/t` GROUP BY k"))
+        .isEqualTo("[[2, 200000], [3, 1]]");
+  }
+
+  @Test
+  void reusesAWriteThatReadsItsOwnDirectory() {
+    writeFile("t/old", "1\n");
+    String script = "INSERT INTO DIRECTORY '${root}/t' USING csv SELECT * FROM csv.`${root}/t`";
+    readRows(executeRun("night", Map.of(), script));
+
+    assertThat(TestRuns.describeOutcomes(executeRun("night", Map.of(), script)))
+        .containsExactly("f0 reused");
+    assertThat(readFiles("t")).containsExactly("1\n", "1\n");
+  }
+
+  @Test
   void keepsTheFilesAfterAFailure() {
     writeFile("t/old", "1\n");
 
