@@ -43,6 +43,16 @@ The decision is not logged. Once a named write has started, a later leader finds
 `ADD COLUMN` on the source of a staging table is the same kind of difference as another `now()`: the `CREATE` and the queries repeat, and
 the rows of the modifications' inputs are unchanged. It now uses the clock key of the content id.
 
+## A refusal in the middle of a file
+
+`INSERT INTO h FROM inbox; DELETE FROM inbox` duplicated rows. After another writer's insert, the rerun committed the `INSERT`, and only the
+commit of the `DELETE` was refused. The next insert changed the input, so the same command began a new rerun and appended the row again.
+
+The preview now applies the commit's guard to every file that the statement's own conditions select. It uses the normalized plan,
+because the physical one may prune by the statistics of a staging table that the rerun will replace. This also refuses some reruns whose rows
+would have passed, so it applies only after a repeated modification of a table that is not created again. Refusing after any foreign write
+would forbid the replacement of a day in two tables beside later nights. An exact answer needs the rows, and so a transaction over the file.
+
 ## Size
 
 The product lost 2,125 lines and gained 531, so it is 1,594 shorter; the target was 2,000. What remains is the guard against discarding

@@ -39,6 +39,13 @@ public interface Planner {
     return catalog;
   }
 
+  /**
+   * Throws if {@code submission} is a repeated DELETE, UPDATE or MERGE whose commit may be refused
+   * for some rows of its other inputs.
+   */
+  default void verifyPossibleRowChanges(
+      Submission submission, SnapshotSet snapshots, Catalog catalog) {}
+
   /** Returns the buckets that would make {@code plan} cheaper. */
   default QueryDemands findDemands(ExecutablePlan plan, ClusterShape shape) {
     return QueryDemands.NONE;

@@ -1,6 +1,7 @@
 package dev.waybill.coordinator.planning;
 
 import dev.waybill.common.math.ContentDigest;
+import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.node.Filter;
@@ -10,7 +11,10 @@ import dev.waybill.sql.cost.FilePruner;
 import dev.waybill.sql.frontend.AnalyzedStatement;
 import dev.waybill.sql.optimizer.LogicalOptimizer;
 import dev.waybill.sql.rewrite.PlanningBudget;
+import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.storage.table.DataFile;
 import dev.waybill.storage.table.TableSnapshot;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -36,12 +40,9 @@ final class ReadDigests {
     if (scanCount <= 1) {
       return plan.computeInputDigest(tableName);
     }
-    PlanNode root =
-        PlanningBudget.runWithBudget(() ->
-            LogicalOptimizer.createNormalizedPlan(query.root(), query.tables(), plan.settings()));
     Set<String> digests = new TreeSet<>();
     visitScans(
-        root,
+        normalizePlan(query, plan.settings()),
         List.of(),
         (scan, conjuncts) -> {
           if (scan.tableName().equals(tableName)) {
@@ -49,6 +50,34 @@ final class ReadDigests {
           }
         });
     return ContentDigest.computeId(table.describeColumns(), digests.toString());
+  }
+
+  /**
+   * Returns the URIs of the files in which a DELETE, UPDATE or MERGE may change rows, whatever rows
+   * its other inputs have.
+   */
+  static Set<String> listChangeableUris(
+      AnalyzedStatement.Query query, String tableName, QuerySettings settings) {
+    TableSnapshot table = Objects.requireNonNull(query.tables().get(tableName));
+    Set<String> uris = new HashSet<>();
+    visitScans(
+        normalizePlan(query, settings),
+        List.of(),
+        (scan, conjuncts) -> {
+          if (scan.tableName().equals(tableName)
+              && scan.columnNames().contains(Scan.FILE_PATH_COLUMN)) {
+            FilePruner.selectFiles(scan, conjuncts, table, true)
+                .visitFiles((file, _) ->
+                    uris.add(
+                        ObjectStores.open(DataFile.resolveUri(table.uri(), file.path())).getUri()));
+          }
+        });
+    return uris;
+  }
+
+  private static PlanNode normalizePlan(AnalyzedStatement.Query query, QuerySettings settings) {
+    return PlanningBudget.runWithBudget(
+        () -> LogicalOptimizer.createNormalizedPlan(query.root(), query.tables(), settings));
   }
 
   /** Visits each scan with the conditions of the filters directly above it. */

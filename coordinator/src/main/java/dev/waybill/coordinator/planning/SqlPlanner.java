@@ -14,6 +14,7 @@ import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.write.IcebergCommitter;
+import dev.waybill.coordinator.write.LaterWrites;
 import dev.waybill.coordinator.write.MaintenanceSnapshots;
 import dev.waybill.coordinator.write.OutputPlanner;
 import dev.waybill.coordinator.write.TableCommitter;
@@ -23,6 +24,7 @@ import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.plan.stage.StageStatistics;
+import dev.waybill.plan.stage.TableChange;
 import dev.waybill.protocol.StoreKeys;
 import dev.waybill.sql.QueryPlanner;
 import dev.waybill.sql.bucket.BucketOffer;
@@ -364,6 +366,25 @@ public final class SqlPlanner implements Planner {
     } catch (WaybillException e) {
       // The check of that statement reports the error.
       return catalog;
+    }
+  }
+
+  @Override
+  public void verifyPossibleRowChanges(
+      Submission submission, SnapshotSet snapshots, Catalog catalog) {
+    QueryCatalog tables = openCatalog(submission, snapshots, catalog);
+    if (analyzeStatement(submission, tables, catalog) instanceof AnalyzedStatement.Write write
+        && write.change() instanceof TableChange.ChangeRows change) {
+      AnalyzedStatement.Query query = Objects.requireNonNull(write.input()).query();
+      // Without added rows, the query returns only a file path and a row position.
+      boolean mayInsertRows = change.hasSource() && query.fields().size() > 2;
+      LaterWrites.verifyPossibleRowChanges(
+          tables.loadTarget(write.name()).orElseThrow(),
+          submission,
+          catalog.entries().get(write.name()),
+          ReadDigests.listChangeableUris(
+              query, write.name(), new QuerySettings(submission.getSettingsMap())),
+          mayInsertRows);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
+import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.run.InputComparison.Difference;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.InputIdentity;
@@ -103,6 +104,29 @@ final class InputComparer {
 
   /** Plans a statement as if {@code writers} had created empty tables. It compares no input. */
   CompletableFuture<PlanRecord> planAfterWriters(List<ActiveStatement> writers) {
+    return assumeWriters(writers)
+        .thenComposeAsync(this::planStatement, context.eventLoop())
+        .thenApply(ExecutablePlan::record);
+  }
+
+  /** Verifies {@code submission} on its current target, whatever {@code writers} will write. */
+  CompletableFuture<Void> verifyPossibleRowChanges(
+      Submission submission, List<ActiveStatement> writers) {
+    SourceSnapshots sources = statement.run.planner.getSnapshots();
+    String name = submission.getWrite().getName();
+    CatalogEntry target = context.state().getCatalog().entries().get(name);
+    return assumeWriters(writers)
+        .thenAcceptBothAsync(
+            sources.resolveTables(statement.record.getReadNamesList()),
+            (catalog, _) ->
+                context
+                    .planner()
+                    .verifyPossibleRowChanges(
+                        submission, sources.snapshotSet, catalog.withEntry(name, target)),
+            context.plannerPool());
+  }
+
+  private CompletableFuture<Catalog> assumeWriters(List<ActiveStatement> writers) {
     SourceSnapshots sources = statement.run.planner.getSnapshots();
     Catalog initialCatalog = versions.createCatalog(context.state());
     return sources
@@ -125,9 +149,7 @@ final class InputComparer {
                       }
                       return catalog;
                     }),
-            context.plannerPool())
-        .thenComposeAsync(this::planStatement, context.eventLoop())
-        .thenApply(ExecutablePlan::record);
+            context.plannerPool());
   }
 
   /**

@@ -63,6 +63,9 @@ final class RepetitionPreview {
   /** The names that a CREATE is expected to compute from their current tables. */
   private final Set<String> rewrittenNames = new HashSet<>();
 
+  /** Whether an evaluated statement will modify a table again that keeps its earlier write. */
+  private boolean hasRepeatedModification;
+
   /** Whether the evaluation has found that the named files must execute from their beginning. */
   private boolean requiresNewRerun;
 
@@ -151,6 +154,7 @@ final class RepetitionPreview {
     expectedEntries.clear();
     repeatedCreations.clear();
     rewrittenNames.clear();
+    hasRepeatedModification = false;
     evaluateStatements(0, unrepeatableWrites.size());
   }
 
@@ -322,11 +326,20 @@ final class RepetitionPreview {
           if (statement.record.getWrite().getKind() == TableWrite.Kind.CREATE) {
             repeatedCreations.putIfAbsent(target.getName(), statement);
           }
+          boolean followsModification = hasRepeatedModification;
+          hasRepeatedModification |=
+              !repetition.getIsTableRecreated()
+                  && !WriteTarget.removesName(statement)
+                  && statement.record.getSourceName().isEmpty();
           if (hasCurrentTable) {
             return planWrite(statement, inputs, committed)
                 .thenCompose(planned -> refuseUnplannable(statement, planned, committed))
                 .thenCompose(
-                    plan -> verifyCommit(statement, repetition, plan.orElse(null), followsRewrite));
+                    plan -> verifyCommit(statement, repetition, plan.orElse(null), followsRewrite))
+                .thenCompose(_ ->
+                    followsModification
+                        ? verifyPossibleRowChanges(statement, repetition, inputs, committed)
+                        : CompletableFuture.completedFuture(null));
           }
         }
       }
@@ -372,12 +385,7 @@ final class RepetitionPreview {
   /** Completes with nothing if planning fails, or {@code statement} finishes meanwhile. */
   private CompletableFuture<Optional<PlanRecord>> planAfterPendingWriters(
       ActiveStatement statement, InputComparison inputs, List<QuerySummary> committed) {
-    List<ActiveStatement> writers =
-        statements.stream()
-            .takeWhile(writer -> writer != statement)
-            .filter(writer ->
-                findExpectedVersion(writer).filter(PendingVersions::isPending).isPresent())
-            .toList();
+    List<ActiveStatement> writers = listPendingWriters(statement);
     var comparer = new InputComparer(context, queries, statement, inputs.versions(), committed);
     return statement
         .run
@@ -385,6 +393,37 @@ final class RepetitionPreview {
         .planWithPermit(statement, () -> comparer.planAfterWriters(writers))
         .handleAsync((plan, _) -> Optional.ofNullable(plan), context.eventLoop())
         .applyToEither(statement.started.thenApply(_ -> Optional.empty()), plan -> plan);
+  }
+
+  private List<ActiveStatement> listPendingWriters(ActiveStatement statement) {
+    return statements.stream()
+        .takeWhile(writer -> writer != statement)
+        .filter(
+            writer -> findExpectedVersion(writer).filter(PendingVersions::isPending).isPresent())
+        .toList();
+  }
+
+  /**
+   * Refuses a DELETE, UPDATE or MERGE whose commit may be refused. That refusal would leave a
+   * preceding modification committed, and the next rerun would repeat it.
+   */
+  private CompletableFuture<Void> verifyPossibleRowChanges(
+      ActiveStatement statement,
+      RepeatedWrite repetition,
+      InputComparison inputs,
+      List<QuerySummary> committed) {
+    if (!statement.record.getWrite().getChangesSelectedRows() || refusals.containsKey(statement)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return recordRefusal(
+        statement,
+        new InputComparer(context, queries, statement, inputs.versions(), committed)
+            .verifyPossibleRowChanges(
+                createSubmission(statement, repetition), listPendingWriters(statement)));
+  }
+
+  private Submission createSubmission(ActiveStatement statement, RepeatedWrite repetition) {
+    return statement.createSubmission(queries.getClusterId()).setRepeatedWrite(repetition).build();
   }
 
   /** Performs the check of the commit in advance, as far as it does not depend on the new rows. */
@@ -396,30 +435,35 @@ final class RepetitionPreview {
     if (plan == null || !plan.hasWrite()) {
       return CompletableFuture.completedFuture(null);
     }
-    Submission submission =
-        statement.createSubmission(queries.getClusterId()).setRepeatedWrite(repetition).build();
+    Submission submission = createSubmission(statement, repetition);
     CatalogEntry entry =
         context.state().getCatalog().entries().get(submission.getWrite().getName());
-    return CompletableFuture.runAsync(
+    return recordRefusal(
+        statement,
+        CompletableFuture.runAsync(
             () ->
                 context
                     .planner()
                     .getCommitter()
                     .verifyRepetition(submission, plan, entry, followsRewrite),
-            context.plannerPool())
-        .handleAsync(
-            (_, failure) -> {
-              WaybillException error = failure == null ? null : WaybillException.from(failure);
-              // The commit itself repeats the check after any other error.
-              if (error != null
-                  && (error.getCode() == ErrorCode.WRITE_ALREADY_COMMITTED
-                      || error.getCode() == ErrorCode.TABLE_ALREADY_EXISTS)) {
-                refusals.put(statement, error);
-                expectedVersions.remove(statement);
-              }
-              return null;
-            },
-            context.eventLoop());
+            context.plannerPool()));
+  }
+
+  private CompletableFuture<Void> recordRefusal(
+      ActiveStatement statement, CompletableFuture<Void> verification) {
+    return verification.handleAsync(
+        (_, failure) -> {
+          WaybillException error = failure == null ? null : WaybillException.from(failure);
+          // The commit itself repeats the check after any other error.
+          if (error != null
+              && (error.getCode() == ErrorCode.WRITE_ALREADY_COMMITTED
+                  || error.getCode() == ErrorCode.TABLE_ALREADY_EXISTS)) {
+            refusals.put(statement, error);
+            expectedVersions.remove(statement);
+          }
+          return null;
+        },
+        context.eventLoop());
   }
 
   private void expectExecution(ActiveStatement statement, boolean isChanged, String contentId) {

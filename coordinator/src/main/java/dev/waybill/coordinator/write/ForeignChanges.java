@@ -87,6 +87,15 @@ final class ForeignChanges {
     return paths.contains(path);
   }
 
+  /** Returns the paths of the data files that may have a row of another writer. */
+  Stream<String> streamPaths() {
+    return paths.stream();
+  }
+
+  boolean mayHaveDeletedRows() {
+    return isReplaced || !deletions.specIds().isEmpty();
+  }
+
   /** Returns whether another writer may have deleted a row from the partition of {@code file}. */
   boolean mayHaveDeletedRowsOf(ContentFile<?> file) {
     return isReplaced || deletions.mayContain(file);

@@ -18,6 +18,7 @@ import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.stage.TableChange;
+import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.table.TableVersion;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,7 +47,7 @@ import org.apache.iceberg.util.PartitionSet;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a repeated write that would discard a later write. */
-final class LaterWrites {
+public final class LaterWrites {
   /** The entry of a snapshot's summary that names the run id and statement. */
   static final String RUN_KEY_PROPERTY = "waybill.run-key";
 
@@ -58,6 +59,9 @@ final class LaterWrites {
 
   private static final String MISSING_HISTORY_CAUSE =
       "the table no longer has the history since that write";
+
+  private static final String DELETED_ROWS_CAUSE =
+      "it may insert rows that another writer has since deleted";
 
   private LaterWrites() {}
 
@@ -269,9 +273,47 @@ final class LaterWrites {
         || hasNoForeignWrites(submission, entry)) {
       return;
     }
-    RepeatedWrite repetition = submission.getRepeatedWrite();
-    long firstSnapshotId = getFirstSnapshotId(repetition);
-    List<Snapshot> laterSnapshots = listSnapshotsAfter(table, firstSnapshotId);
+    ForeignChanges foreign = findForeignChanges(table, submission, entry);
+    if (changedPaths.stream().anyMatch(foreign::mayHaveRowsIn)) {
+      throw createError(
+          submission, "it would change rows in a file with another writer's later rows", false);
+    } else if (insertedFiles.stream().anyMatch(foreign::mayHaveDeletedRowsOf)) {
+      throw createError(submission, DELETED_ROWS_CAUSE, false);
+    }
+    verifyRowHistory(table, submission);
+  }
+
+  /**
+   * Throws if {@link #verifyRowChanges} may throw for a statement that changes rows only in the
+   * files at the normalized {@code changeableUris}.
+   */
+  public static void verifyPossibleRowChanges(
+      TargetTable target,
+      Submission submission,
+      @Nullable CatalogEntry entry,
+      Set<String> changeableUris,
+      boolean mayInsertRows) {
+    if ((changeableUris.isEmpty() && !mayInsertRows) || hasNoForeignWrites(submission, entry)) {
+      return;
+    }
+    Table table = new StagedTable(target, "").getTable();
+    ForeignChanges foreign = findForeignChanges(table, submission, entry);
+    if (foreign
+        .streamPaths()
+        .map(path -> ObjectStores.open(target.resolvePath(path)).getUri())
+        .anyMatch(changeableUris::contains)) {
+      throw createError(
+          submission, "it may change rows in a file with another writer's later rows", false);
+    } else if (mayInsertRows && foreign.mayHaveDeletedRows()) {
+      throw createError(submission, DELETED_ROWS_CAUSE, false);
+    }
+    verifyRowHistory(table, submission);
+  }
+
+  private static ForeignChanges findForeignChanges(
+      Table table, Submission submission, @Nullable CatalogEntry entry) {
+    List<Snapshot> laterSnapshots =
+        listSnapshotsAfter(table, getFirstSnapshotId(submission.getRepeatedWrite()));
     var foreign = new ForeignChanges(table);
     for (Snapshot snapshot : laterSnapshots.reversed()) {
       if (isCompaction(snapshot) || isOwn(snapshot, submission)) {
@@ -280,13 +322,14 @@ final class LaterWrites {
         foreign.addWrite(snapshot);
       }
     }
-    if (changedPaths.stream().anyMatch(foreign::mayHaveRowsIn)) {
-      throw createError(
-          submission, "it would change rows in a file with another writer's later rows", false);
-    } else if (insertedFiles.stream().anyMatch(foreign::mayHaveDeletedRowsOf)) {
-      throw createError(
-          submission, "it may insert rows that another writer has since deleted", false);
-    } else if (!repetition.getIsTableRecreated()
+    return foreign;
+  }
+
+  private static void verifyRowHistory(Table table, Submission submission) {
+    RepeatedWrite repetition = submission.getRepeatedWrite();
+    long firstSnapshotId = getFirstSnapshotId(repetition);
+    List<Snapshot> laterSnapshots = listSnapshotsAfter(table, firstSnapshotId);
+    if (!repetition.getIsTableRecreated()
         && !reachesSnapshot(table, laterSnapshots, firstSnapshotId)
         && !reachesCreation(laterSnapshots)) {
       throw createMissingHistoryError(submission);
@@ -495,6 +538,6 @@ final class LaterWrites {
                 submission.getName(),
                 allowsRerun
                     ? "writes it nevertheless"
-                    : "cannot discard another run's writes, but another run id can"));
+                    : "cannot discard another run's writes, but another run id can. That repeats every statement, also the committed appends"));
   }
 }

@@ -62,6 +62,60 @@ class ForeignWriteRerunTest extends WriteFixture {
     assertThat(runSql("SELECT v FROM t ORDER BY v")).isEqualTo(expectedRows);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DELETE FROM inbox                                                     | INSERT INTO inbox VALUES (3)
+          DELETE FROM inbox WHERE v IN (FROM s)                                 | INSERT INTO inbox VALUES (3)
+          UPDATE inbox SET v = -v WHERE v > 0                                   | INSERT INTO inbox VALUES (3)
+          MERGE INTO inbox USING s ON inbox.v = s.v WHEN MATCHED THEN DELETE    | INSERT INTO inbox VALUES (3)
+          MERGE INTO inbox USING h USING (v) WHEN NOT MATCHED THEN INSERT *     | DELETE FROM inbox WHERE v = 1
+          """)
+  void refusesARowChangeBeforeAPrecedingAppendRepeats(String rowChange, String foreignSql) {
+    runSql("CREATE TABLE h (v INTEGER)", "CREATE TABLE inbox AS FROM (VALUES (1), (2)) AS r(v)");
+    String script = "a: CREATE TEMP TABLE s AS FROM inbox; INSERT INTO h FROM s; " + rowChange;
+    runNight(1, script);
+
+    for (String sql : List.of(foreignSql, "INSERT INTO inbox VALUES (4)")) {
+      runSql(sql);
+      assertThat(describeOutcomes(runNight(1, List.of("a"), script)))
+          .endsWith("a WRITE_ALREADY_COMMITTED");
+      assertThat(runSql("FROM h ORDER BY v")).isEqualTo("[[1], [2]]");
+    }
+  }
+
+  @Test
+  void loadsTheRowsOfARefusedRerunOnceUnderAnotherRunId() {
+    runSql("CREATE TABLE h (v INTEGER)", "CREATE TABLE inbox AS SELECT 1 AS v");
+    String script = "a: INSERT INTO h SELECT * FROM inbox; DELETE FROM inbox";
+    runNight(1, script);
+
+    for (int value = 3; value <= 4; value++) {
+      runSql("INSERT INTO inbox VALUES (%d)".formatted(value));
+      assertThat(describeOutcomes(runNight(1, List.of("a"), script)))
+          .containsExactly("a#1 DEPENDENCY_FAILED", "a WRITE_ALREADY_COMMITTED");
+    }
+    runNight(2, script);
+
+    assertThat(runSql("FROM h ORDER BY v")).isEqualTo("[[1], [3], [4]]");
+  }
+
+  @Test
+  void repeatsARowChangeAfterAnAppendIfItsConditionExcludesTheForeignFiles() {
+    runSql(PARTITIONED, "CREATE TABLE h (v BIGINT)", "INSERT INTO t VALUES (1, 1), (2, 1)");
+    String script =
+        "a: CREATE TEMP TABLE s AS SELECT v FROM feed; INSERT INTO h FROM s; DELETE FROM t WHERE p = :day AND v IN (FROM s)";
+    writeFeed(1, 1);
+    runNight(1, script);
+    runSql("INSERT INTO t VALUES (2, 2)");
+    writeFeed(1, 2);
+
+    assertThat(describeOutcomes(runNight(1, List.of("a"), script))).endsWith("a executed");
+    assertThat(runSql("FROM t")).isEqualTo("[[2, 2]]");
+  }
+
   @Test
   void keepsAForeignRowThatALaterStatementOfTheRunHasUpdated() {
     runSql("CREATE TABLE t AS SELECT 1 AS v, 0 AS n");
