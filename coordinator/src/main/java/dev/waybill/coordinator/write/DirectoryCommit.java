@@ -200,8 +200,13 @@ final class DirectoryCommit {
       return new TableCommitter.Complete(outcome);
     }
     String stagingKey = PublicationMarkers.STAGING_PREFIX + writeId + "/";
-    Map<String, String> targets = assignTargets(files.streamFiles().toList(), stagingKey);
+    Map<String, String> targets =
+        assignTargets(
+            files.streamFiles().toList(),
+            stagingKey,
+            DirectoryOwnership.formatOwnerTag(request.submission()));
     var manifest = new Manifest(selectReplacedKeys(existingKeys, targets.values()), targets);
+    DirectoryOwnership.verifyDeletion(request.submission(), directory, manifest.deletedKeys());
     verifyNoLinks(Stream.concat(manifest.deletedKeys().stream(), targets.values().stream()));
     directory.putObject(stagingKey + PublicationMarkers.PENDING, writeId.getBytes(UTF_8));
     directory.putObject(stagingKey + PublicationMarkers.SUCCESS, writeId.getBytes(UTF_8));
@@ -244,7 +249,8 @@ final class DirectoryCommit {
   /**
    * Numbers the files in the order of their rows. An empty result keeps its columns in one file.
    */
-  private Map<String, String> assignTargets(List<WrittenFile> writtenFiles, String stagingKey) {
+  private Map<String, String> assignTargets(
+      List<WrittenFile> writtenFiles, String stagingKey, String ownerTag) {
     String suffix = DataFileWriter.getSuffix(change.textFormat());
     List<WrittenFile> files = writtenFiles;
     if (files.isEmpty()
@@ -277,7 +283,7 @@ final class DirectoryCommit {
       }
       targets.put(
           stagingKey + file.name(),
-          "%spart-%05d-%s%s".formatted(key, targets.size(), writeId, suffix));
+          "%spart-%05d-%s%s%s".formatted(key, targets.size(), writeId, ownerTag, suffix));
     }
     return targets;
   }

@@ -61,6 +61,14 @@ abstract class SparkScriptFixture {
 
   /** Runs each of {@code scripts} as a file. An empty {@code runId} makes the run unrepeatable. */
   RunInfo executeRun(String runId, Map<String, String> settings, String... scripts) {
+    return executeRun(runId, settings, RunRequest.Repetition.DEFAULT, scripts);
+  }
+
+  RunInfo executeRun(
+      String runId,
+      Map<String, String> settings,
+      RunRequest.Repetition repetition,
+      String... scripts) {
     Map<String, String> allSettings =
         new HashMap<>(Map.of("sql.dialect", "spark", "sql.schema", "s" + testCount));
     allSettings.putAll(settings);
@@ -76,7 +84,7 @@ abstract class SparkScriptFixture {
             Map.of(),
             new QuerySettings(allSettings),
             Map.of(),
-            RunRequest.Repetition.DEFAULT,
+            repetition,
             Map.of("root", root.toString(), "schema", "s" + testCount)));
   }
 
