@@ -7,3 +7,72 @@ One host of 32 cores cannot answer these, because its disk holds neither the lak
 1. With [suspicion](suspicion.md) and disk space handled without discarding work, does the loaded night (79 GB, 32 workers on 16 hosts) still
    repeat any, and where does its time go then? The smallest cluster with the full load per host has 16 hosts.
 2. Does the terabyte night (987 GB, 400 workers on 200 hosts) finish, and which costs grow with the number of workers?
+
+## Runs
+
+Seed 2027, first nights, no injected fault, no TLS, **one run each**. A host has 2 cores and 8 GiB, runs two workers of one thread and 2 GiB, and
+serves its share of the lake through a model of S3. The hosts are shared virtual machines whose speeds differ by 2× or more, and whose links are
+tunnels on their own cores. The columns of `60ec7046` are from other such hosts, so they are not pairs. Results stayed in the store.
+
+**The limit** of 290 s is an estimate for both sizes: 5,000 CPU-seconds for the loaded night's kernels at their roofline, 3,070 for one download and
+three lakes of shuffles, and 27.8 cores after the hypervisor's share. With today's operators the useful task time alone is 295 s per thread for the loaded
+night, and 456 s for the terabyte night.
+
+| | Loaded, `60ec7046` | Loaded, `22a8e570` | Loaded, `baf73b1d` | Terabyte, `60ec7046` | Terabyte, `b894bc58` | Terabyte, `6f72b92e` |
+|---|---|---|---|---|---|---|
+| Makespan, s | 1,502 | **620** | 628 | 138 done at 1,688 | 276 done at 1,655 | **1,302** |
+| Hosts had done 90% of their work: half, 90%, last | 1,264, 1,282, 1,326 | 542, 546, 550 | 555, 558, 560 | | 1,502, 1,510, 1,524 | 1,171, 1,179, 1,191 |
+| A query: median, slowest 1% | 63, 734 | | 56, 587 | | 191, 1,563 | 564, 1,225 |
+| Hosts: workers, S3 model, tunnels and kernel, hypervisor, idle, % | 53, 5, 19, 13, 10 | 66, 3, 17, 8, 5 | 66, 2, 16, 9, 5 | 47, 4, 25, 14, 10 | 48, 1, 22, 12, 16 | 54, 1, 22, 12, 11 |
+| Task CPU-seconds | 16,700 | 9,130 | 9,490 | 188,000 so far | 193,000 so far | 187,000 |
+| Network threads' CPU-seconds | | | 1,220 | | 58,100 | 55,800 |
+| Downloaded, in lakes | 7.9 | 1.58 | 1.45 | 6.3 | 1.8 | 1.02 |
+| Sent, disk reads, disk writes, in lakes | 13, 20, 7.5 | 5.5, 9.5, 6.2 | 5.4, 8.8, 6.6 | 13, 19, 18 | 8.9, 18, 13 | 7.1, 13, 9.9 |
+| Quarantines | 8 | 0 | 0 | 101 | 95 | 29 |
+| Discarded task time | | | 0.5% | | 16% at 1,556 s | 2.6% |
+| Queries restarted or paused | | 0 | 0 | 54 | 0 | 0 |
+| Coordinator's peak RSS, MiB | 367 | 383 | 447 | 671 | 703 | 695 |
+
+`22a8e570` has suspicion without discarding, the disk ledger, bucket waves, fetch ranges and caching at first use together; their own gains on this
+cluster were not separated. `baf73b1d` adds page groups, divided groups and the task timer, and gained nothing there.
+
+**Answers.** The two loaded nights have equal digests for the 257 results that were compared, and were not compared with DuckDB. The finished terabyte night
+equals DuckDB on all 35 queries that DuckDB completed in 2.5 GB, and has the digests of the canceled one for all 271 results that both had.
+
+### Phases of the finished terabyte night
+
+| Phase | Start | Half of the workers done | 90% | Last | Slot-seconds | Computing, waiting for a core, network, disk, % |
+|---|---|---|---|---|---|---|
+| Scans | 17 | 874 | 880 | 899 | 65,600 | 36, 49, under 2, 13 |
+| Bucket fills | 22 | 1,103 | 1,220 | 1,273 | 113,700 | 31, 39, 21, 7 |
+| Tasks on buckets | 176 | 1,242 | 1,243 | 1,248 | 230,100 | 38, 34, 18, 9 |
+| Readers of shuffles | 40 | 1,285 | 1,289 | 1,302 | 92,900 | 36, 45, 12, 7 |
+| Whole run | 17 | 1,285 | 1,289 | 1,302 | 502,300 | 36, 39, 15, 9 |
+
+The tail is 1% of the night. The last tasks belong to one query, q168, whose shuffle of 350 GB could start only with the last pass. The longest
+task took 250 s: one key of q148 with five times the median's bytes, on a host that gave it a fifth of a core. The slowest worker took 2.3 times as long as the median.
+
+### What stands between 1,302 s and 750 s
+
+The machines are busy, and each byte costs more than on 32 workers. At the loaded night's cost per byte, 12.5 times its figures would be:
+
+| | Expected | Measured |
+|---|---|---|
+| Task CPU-seconds | 119,000 | 187,000 |
+| Network threads' CPU-seconds | 15,000 | 55,800 |
+| Shuffle bytes read | 3.8 TB | 5.0 TB |
+| Of those, by tasks on buckets | 0.18 TB | 0.96 TB |
+
+- Plans differ at this size. Tasks on buckets read five times their share of private shuffles, and q194, q258 and q134 each read 240 to 400 GB.
+- Serving costs 2.8 times as much per byte. On one host, disk and network threads of the shuffle had 19% of the samples, against 8% on 32 workers.
+  Smaller requests per source are the probable cause; their sizes were not measured.
+- A task waits for a core longer than it computes, because tunnels and the hypervisor take a third of each host.
+
+### Why the first terabyte run was canceled
+
+It discarded no query, but [false suspicions](suspicion.md#on-400-workers) moved buckets, whose copies were the one kind of response outside the server's
+memory budget. One source ran out of direct memory five times, and lost its incarnation each time. Its buckets were then rebuilt by scanning whole tables, 4,018 in
+all. A lost worker still costs such a scan, so this is also what a spot instance would do.
+
+The estimate of the remaining time on the finished night, sampled every 40 s from half-time on, put the end within 17% of the true one. The remaining time
+itself was within 25% in 7 of 16 samples, and between 63% too low and 67% too high.
