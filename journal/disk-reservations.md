@@ -78,3 +78,15 @@ with two tasks per slot for a coalesced stage, and the stages of a pass share th
 
 One pass at 40 TB therefore needs a coordinator of 2 GiB; the default of 1 GiB needs two. Charging only started stages would need a second banker's rule,
 which could deadlock against the disk's. Tasks that cover a range of buckets would help more.
+
+## Open: a cluster that shrinks
+
+An independent test ran nine small nights with kills, pauses, drains, failovers and disks of 24 to 200 MB per worker. Six finished, with all 300 digests equal to those of
+`60ec7046`. Three reached the test's timeout after half of the workers were lost or drained while the caches were full:
+
+- Waves failed with "The cache cannot store" ten times, for 50 to 110 s, before their queries ran without buckets.
+- While two of four workers drained, 229,365 of 288,106 tasks failed the same way, and both other workers were excluded as failing.
+- After 514 MB had moved to the store, the last 34 queries finished at two in 30 s.
+
+The probable cause is that the layouts of running queries are not checked against the ledger again when its capacity falls. Giving up a fill at its first such failure cut
+the first delay from 53 to 4.5 s in one run. It was not kept, because it might abandon buckets too early on 400 workers.

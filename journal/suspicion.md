@@ -57,3 +57,6 @@ most of them waited for had dropped 14,876 connection requests because an accept
 tested for.** The kernel accepts a connection only while that queue has room, 400 readers each probed a busy source every second, and a busy
 event loop accepted 16 connections per turn. A real connection then waited behind 4,096 probes. The loop now empties the queue in each turn, and a
 reader does not probe again for 8 s after a success.
+
+With that fix, on the same hosts, the third terabyte night had no quarantine and no failed task in its first 510 s, and had finished 229 queries. The second had
+21 quarantines, 909 failed tasks and 138 finished queries after 483 s. These are single runs, and the builds also differ in other commits.
