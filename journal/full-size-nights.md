@@ -68,6 +68,23 @@ The machines are busy, and each byte costs more than on 32 workers. At the loade
   Smaller requests per source are the probable cause; their sizes were not measured.
 - A task waits for a core longer than it computes, because tunnels and the hypervisor take a third of each host.
 
+### With fewer probes
+
+`479e6c41` [keeps probes out of the accept queues](suspicion.md#on-400-workers). One run on the same hosts:
+
+| | `6f72b92e` | `479e6c41` |
+|---|---|---|
+| Makespan, s | 1,302 | **1,200** |
+| Half, 90% and all of the workers done, s | 1,285, 1,289, 1,302 | 1,187, 1,192, 1,200 |
+| Tasks computing, waiting for a core, network, disk, % | 36, 39, 15, 9 | 38, 40, 12, 9 |
+| Task and network CPU-seconds | 187,000 and 55,800 | 181,000 and 50,500 |
+| Quarantines, failed tasks, replaced outputs | 29, 909, 227 | 5, 0, 1 |
+| Recomputation, slot-seconds | 283 | 0.7 |
+| All discarded task time | 2.6% | 1.1% |
+| Coordinator's peak RSS, MiB | 695 | 754 |
+
+The rest of the discarded time is aborted attempts. Over half of it preceded the first quarantine and the first failed fetch, and its cause was not found.
+
 ### Why the first terabyte run was canceled
 
 It discarded no query, but [false suspicions](suspicion.md#on-400-workers) moved buckets, whose copies were the one kind of response outside the server's
