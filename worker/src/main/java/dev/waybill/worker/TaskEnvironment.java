@@ -6,10 +6,12 @@ import dev.waybill.shuffle.ShuffleService;
 import dev.waybill.storage.cache.ContentCache;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.worker.bucket.FrameCache;
+import dev.waybill.worker.upload.StoreUploader;
 
 /** The services that all tasks of a worker use. */
 record TaskEnvironment(
     ObjectStore store,
+    StoreUploader uploader,
     ShuffleService shuffle,
     DataDirectories directories,
     ContentCache cache,

@@ -13,6 +13,7 @@ import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.worker.bucket.EntryCopier;
 import dev.waybill.worker.bucket.FrameCache;
+import dev.waybill.worker.upload.StoreUploader;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 public final class WorkerServer implements AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
   private final ShuffleService shuffle;
+  private final StoreUploader uploader;
   private final CoordinatorClient coordinator;
 
   private WorkerServer(WorkerConfig config, MemoryPool operatorPool) {
@@ -41,9 +43,11 @@ public final class WorkerServer implements AutoCloseable {
           resources.addResource(new WorkerCache(config, memory, directories)).getCache();
       ObjectStores.preloadClient(store.getUri());
       new EntryCopier(cache, shuffle).serveEntries();
+      uploader = resources.addResource(new StoreUploader(config.threadCount()));
       var environment =
           new TaskEnvironment(
               store,
+              uploader,
               shuffle,
               directories,
               cache,
@@ -113,9 +117,12 @@ public final class WorkerServer implements AutoCloseable {
     return coordinator.getRefusal();
   }
 
-  /** Stops receiving tasks. The result completes when no query needs this worker's outputs. */
+  /**
+   * Stops receiving tasks. The result completes when no query needs this worker's outputs, and its
+   * uploads have ended.
+   */
   public CompletableFuture<Void> startDraining() {
-    return coordinator.startDraining();
+    return coordinator.startDraining().thenCompose(_ -> uploader.awaitIdle());
   }
 
   /** Cancels all tasks and deletes all shuffle and spill files. */

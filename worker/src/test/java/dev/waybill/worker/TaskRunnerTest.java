@@ -33,6 +33,7 @@ import dev.waybill.storage.scan.ParquetFiles;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.worker.bucket.FrameCache;
+import dev.waybill.worker.upload.StoreUploader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -86,6 +87,7 @@ class TaskRunnerTest {
             new TaskRunner(
                 new TaskEnvironment(
                     store,
+                    resources.addResource(new StoreUploader(1)),
                     shuffle,
                     directories,
                     new ContentCache(directories.getCacheDirectory(), "", 0, _ -> 0),
