@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param workerTimeout a worker without heartbeats for this long is removed
  * @param resultRetention finished queries are deleted after this long, or never if null
  * @param maxLaunchBytes the size limit of one launch message
+ * @param workerLifetime the expected time until a worker is lost, or null to use only observations
  */
 public record SchedulerOptions(
     int maxRunningQueries,
@@ -24,7 +25,8 @@ public record SchedulerOptions(
     int fairSharePercent,
     Duration workerTimeout,
     @Nullable Duration resultRetention,
-    int maxLaunchBytes) {
+    int maxLaunchBytes,
+    @Nullable Duration workerLifetime) {
   public static final SchedulerOptions DEFAULTS =
       new SchedulerOptions(32, 10_000, 1000, 25, Duration.ofSeconds(10), null, 4 << 20);
 
@@ -39,6 +41,43 @@ public record SchedulerOptions(
               + " but found %d, %d and %d ms"
                   .formatted(maxRunningQueries, fairSharePercent, workerTimeout.toMillis()));
     }
+    if (workerLifetime != null && workerLifetime.toSeconds() < 1) {
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected workerLifetime >= 1 s, but found %d ms".formatted(workerLifetime.toMillis()));
+    }
+  }
+
+  /** Creates options without an expected worker lifetime. */
+  public SchedulerOptions(
+      int maxRunningQueries,
+      int maxQueuedQueries,
+      int historySize,
+      int fairSharePercent,
+      Duration workerTimeout,
+      @Nullable Duration resultRetention,
+      int maxLaunchBytes) {
+    this(
+        maxRunningQueries,
+        maxQueuedQueries,
+        historySize,
+        fairSharePercent,
+        workerTimeout,
+        resultRetention,
+        maxLaunchBytes,
+        null);
+  }
+
+  public SchedulerOptions withWorkerLifetime(@Nullable Duration lifetime) {
+    return new SchedulerOptions(
+        maxRunningQueries,
+        maxQueuedQueries,
+        historySize,
+        fairSharePercent,
+        workerTimeout,
+        resultRetention,
+        maxLaunchBytes,
+        lifetime);
   }
 
   /** Returns the defaults with the options that operators usually set. */

@@ -59,6 +59,7 @@ public final class WorkerRegistry {
   private final Listener listener;
   private final ResignationPolicy resignation;
   private final StoreConflicts storeConflicts;
+  private final LossRate lossRate;
   private final Map<Integer, WorkerState> workersById = new LinkedHashMap<>();
 
   /** Also holds removed workers until their removal is durable. */
@@ -79,6 +80,7 @@ public final class WorkerRegistry {
     this.context = context;
     this.listener = listener;
     resignation = new ResignationPolicy(context);
+    lossRate = new LossRate(context.options.workerLifetime());
     storeConflicts =
         new StoreConflicts(context.environment.clusterId(), context.environment.storeOrigin());
     WorkerDirectory directory = context.state.getDirectory();
@@ -112,6 +114,16 @@ public final class WorkerRegistry {
     return workersById.values().stream()
         .anyMatch(worker ->
             worker.isResponsive(context.getTickMillis()) && !worker.getHeartbeat().getIsDraining());
+  }
+
+  /** Returns the probability per second that a given worker ends without a complete drain. */
+  public double getLossesPerWorkerSecond() {
+    return lossRate.getLossesPerWorkerSecond();
+  }
+
+  /** Returns the expected number of such losses per second in the whole cluster. */
+  public double getLossesPerSecond() {
+    return getLossesPerWorkerSecond() * workersById.size();
   }
 
   /** See {@link StoreConflicts}. */
@@ -199,7 +211,7 @@ public final class WorkerRegistry {
     if (heartbeat.getIsDraining() != worker.getHeartbeat().getIsDraining()) {
       onStatusChanged();
     }
-    worker.onHeartbeat(heartbeat);
+    worker.onHeartbeat(heartbeat, isDrained);
     if (worker.getMembership() == Membership.ATTACHED) {
       DirectoryUpdate update = durableDirectory.createUpdate(heartbeat.getDirectoryVersion());
       channel.sendMessage(
@@ -231,6 +243,7 @@ public final class WorkerRegistry {
   public void removeExpiredWorkers() {
     onStatusChanged();
     long nowMillis = context.getTickMillis();
+    lossRate.advanceTime(nowMillis, workersById.size());
     List<WorkerState> expiredWorkers =
         workersById.values().stream()
             .filter(worker -> worker.hasExpired(nowMillis))
@@ -266,6 +279,10 @@ public final class WorkerRegistry {
             + (isDrained ? " left after draining" : " was removed because " + reason);
     LOGGER.info("{}", description);
     boolean hasCrashed = !isDrained && worker.getMembership() == Membership.CLOSED_BY_WORKER;
+    // A worker that never reached this leader usually ended with the previous one.
+    if (!worker.isDrained() && worker.getRegistration().hasWorker()) {
+      lossRate.recordLoss();
+    }
     worker.onRemoval();
     onStatusChanged();
     workersById.remove(worker.getId());

@@ -74,6 +74,7 @@ public final class WorkerState {
   private Heartbeat heartbeat = Heartbeat.getDefaultInstance();
   private long lastMessageMillis;
   private long removalDeadlineMillis;
+  private boolean isDrained;
 
   WorkerState(WorkerEntry entry, int indexOnHost, Membership membership, long timeoutMillis) {
     this.entry = entry;
@@ -151,8 +152,14 @@ public final class WorkerState {
     removalDeadlineMillis = nowMillis + timeoutMillis;
   }
 
-  void onHeartbeat(Heartbeat newHeartbeat) {
+  void onHeartbeat(Heartbeat newHeartbeat, boolean isDrainComplete) {
     heartbeat = newHeartbeat;
+    isDrained = isDrainComplete;
+  }
+
+  /** Returns whether the worker was told that it may leave. */
+  boolean isDrained() {
+    return isDrained;
   }
 
   /** {@code nextMembership} tells which end closed the channel. */
