@@ -213,7 +213,7 @@ public final class ShuffleService implements AutoCloseable {
   public StagedInput stagePartitions(
       StageId stageId, RangeFetch fetch, int sliceWidth, Runnable cancellationCheck) {
     return stageInput(
-        stageId,
+        storageFactory.createStorage(stageId, cancellationCheck),
         fetch,
         fetch.projection(),
         fetch.end() - fetch.start(),
@@ -239,7 +239,7 @@ public final class ShuffleService implements AutoCloseable {
       BiConsumer<Batch, ShuffleWriter> partitioner,
       Runnable cancellationCheck) {
     return stageInput(
-        stageId,
+        storageFactory.createTaskStorage(stageId, cancellationCheck),
         fetch,
         Projection.ofAllColumns(types),
         partitionCount,
@@ -290,15 +290,14 @@ public final class ShuffleService implements AutoCloseable {
         : new RemoteSource(worker, outputs, client);
   }
 
-  /** Returns the runs that {@code copier} stores, whose files are charged to {@code stageId}. */
+  /** Returns the runs that {@code copier} stores. Takes ownership of {@code storage}. */
   private StagedInput stageInput(
-      StageId stageId,
+      RunStorage storage,
       RangeFetch fetch,
       Projection projection,
       int partitionCount,
       Runnable cancellationCheck,
       BiFunction<ShuffleReader, RunStorage, List<Run>> copier) {
-    RunStorage storage = storageFactory.createStorage(stageId, cancellationCheck);
     try (ShuffleReader reader = openReader(fetch, cancellationCheck)) {
       var runs = new RunSet(copier.apply(reader, storage), partitionCount, 0);
       return new StagedInput(storage, runs, projection, reader.getFetchedBytes(), readerFactory);

@@ -15,9 +15,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.shuffle.output.OutputSet;
 import dev.waybill.shuffle.output.OutputWriter;
+import dev.waybill.shuffle.page.ChunkRequest;
 import dev.waybill.shuffle.page.PageGroups;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.ReadPattern;
+import dev.waybill.shuffle.run.ChunkPlan;
+import dev.waybill.shuffle.run.Extent;
 import dev.waybill.shuffle.run.FileByteStore;
 import dev.waybill.shuffle.run.MemoryByteStore;
 import dev.waybill.shuffle.run.Run;
@@ -30,6 +33,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -139,6 +143,64 @@ class ShuffleOnDiskTest {
     for (TestWorker client : List.of(reader, source)) {
       assertThat(client.readIds(createTable(2, PARTITION_COUNT, source.getEntry())))
           .isEqualTo(createIds(0, rowCount));
+    }
+  }
+
+  @Test
+  void readsGroupOfSeveralAttemptsAsOneExtent() throws IOException {
+    startWorkers(
+        new ShuffleLimits(
+            4 * MIB, 8 * MIB, MIB, MIB / 2, 8 * MIB, 1, 0, 16 * MIB, Duration.ofSeconds(20)),
+        Long.MAX_VALUE);
+    int groupWidth = PARTITION_COUNT / 40;
+    var groups =
+        new PageGroups(
+            IntStream.rangeClosed(1, Math.ceilDiv(PARTITION_COUNT, groupWidth))
+                .mapToObj(index -> Math.min(PARTITION_COUNT, index * groupWidth))
+                .toList());
+    source.service.getStore().openShuffle(SHUFFLE_ID, TestWorker.TYPES, PARTITION_COUNT, groups);
+    int mapCount = 60;
+    int mapRowCount = 7000;
+    // The coordinator accepts only attempt 0, so the rows of attempt 1 must not be served.
+    for (int mapIndex = 0; mapIndex < mapCount; mapIndex++) {
+      long[] ids = createIds(mapIndex * mapRowCount, (mapIndex + 1L) * mapRowCount);
+      for (int attempt = 0; attempt < (mapIndex == mapCount - 5 ? 2 : 1); attempt++) {
+        source.writeOutput(
+            mapIndex, attempt, PARTITION_COUNT, ids, id -> hashId(id, PARTITION_COUNT));
+      }
+    }
+    var outputs =
+        OutputSet.of(
+            source.getEntry().incarnation(),
+            SHUFFLE_ID,
+            IntStream.range(0, mapCount).toArray(),
+            new int[mapCount]);
+    var range = PartitionRange.ofSingleSlice(3 * groupWidth, 5 * groupWidth);
+    ChunkPlan plan =
+        source
+            .service
+            .getStore()
+            .resolveOutputs(outputs, ReadPattern.of(range), 1 << 20)
+            .join()
+            .runs()
+            .planChunk(new ChunkRequest(range, 0, 1 << 20));
+
+    Predicate<Extent> isInFile = extent -> extent.store() instanceof FileByteStore;
+    long segmentCount =
+        plan.segments().stream().map(ChunkPlan.Segment::extent).filter(isInFile).count();
+    assertThat(segmentCount).isGreaterThan(30);
+    assertThat(plan.listExtents()).filteredOn(isInFile).hasSizeLessThan((int) segmentCount / 5);
+    long[] expectedIds =
+        Arrays.stream(createIds(0, (long) mapCount * mapRowCount))
+            .filter(id ->
+                hashId(id, PARTITION_COUNT) >= range.start()
+                    && hashId(id, PARTITION_COUNT) < range.end())
+            .toArray();
+    for (TestWorker client : List.of(reader, source)) {
+      ShuffleInput input =
+          client.createInput(createTable(mapCount, PARTITION_COUNT, source.getEntry()));
+      assertThat(TestWorker.readAllSlices(client.openReader(input, range), range))
+          .isEqualTo(expectedIds);
     }
   }
 

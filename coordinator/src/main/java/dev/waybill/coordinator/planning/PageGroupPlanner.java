@@ -2,6 +2,7 @@ package dev.waybill.coordinator.planning;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the ranges of partitions that share pages in a large cluster, where a run has only a few
@@ -18,6 +19,13 @@ public final class PageGroupPlanner {
   private static final int MAX_GROUP_COUNT = 4096;
 
   private PageGroupPlanner() {}
+
+  /** Returns the groups of a shuffle that has one reader per partition. */
+  public static List<Integer> planSinglePartitionGroups(int partitionCount) {
+    return partitionCount < MIN_SLOT_COUNT || partitionCount > MAX_GROUP_COUNT
+        ? List.of()
+        : IntStream.rangeClosed(1, partitionCount).boxed().toList();
+  }
 
   /**
    * Returns the exclusive end of each group, or nothing if pages need no groups.

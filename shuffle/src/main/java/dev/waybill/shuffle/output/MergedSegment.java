@@ -1,11 +1,13 @@
 package dev.waybill.shuffle.output;
 
+import dev.waybill.shuffle.page.PageGroups;
 import dev.waybill.shuffle.run.EncodedRun;
 import dev.waybill.shuffle.run.Run;
 import dev.waybill.shuffle.run.RunStorage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,23 +24,33 @@ import org.slf4j.LoggerFactory;
  * <p>It is unknown yet which attempts the coordinator will accept. Each merged row therefore has
  * the tag of its attempt, and a request that names only some of them is filtered. If the merge
  * fails, the runs stay in memory and are served from there.
+ *
+ * <p>Runs whose pages end at the readers' groups are only interleaved, so they need no tags.
  */
 final class MergedSegment {
   private static final Logger LOGGER = LoggerFactory.getLogger(MergedSegment.class);
   private static final int MAX_RUN_COUNT = 1024;
   private static final long MAX_BYTES = 1L << 30;
 
+  /** A longer stripe is read no faster, and delays the readers of the last segment. */
+  private static final long MAX_STRIPE_BYTES = 128 << 10;
+
   private final RunMerger merger;
   private final RunMerger.Target target;
   private final RunStorage buffer;
+
+  /** The groups by which the runs are interleaved, or none if their rows are merged. */
+  private final PageGroups groups;
+
   private final Map<Integer, Integer> tagsByWriterId = new HashMap<>();
 
   /**
-   * The buffered runs by tag. It is constant during the merge, and empty after a successful one.
+   * The runs by tag: buffered, or interleaved. It is constant during the merge, and empty after a
+   * successful merge of rows.
    */
-  private final List<List<Run>> bufferedRuns = new ArrayList<>();
+  private final List<List<Run>> runsByTag = new ArrayList<>();
 
-  /** Empty if the merge has failed. */
+  /** Empty if {@link #runsByTag} has the rows. */
   private final CompletableFuture<Optional<List<Run>>> mergedRuns = new CompletableFuture<>();
 
   private int runCount;
@@ -46,7 +58,8 @@ final class MergedSegment {
   private volatile boolean isOpen = true;
 
   /** Takes ownership of {@code buffer}. */
-  MergedSegment(RunMerger merger, RunMerger.Target target, RunStorage buffer) {
+  MergedSegment(RunMerger merger, RunMerger.Target target, RunStorage buffer, PageGroups groups) {
+    this.groups = groups;
     this.merger = merger;
     this.target = target;
     this.buffer = buffer;
@@ -72,13 +85,14 @@ final class MergedSegment {
     if (run == null) {
       return false;
     }
-    int tag = tagsByWriterId.computeIfAbsent(writerId, _ -> bufferedRuns.size());
-    if (tag == bufferedRuns.size()) {
-      bufferedRuns.add(new ArrayList<>());
+    int tag = tagsByWriterId.computeIfAbsent(writerId, _ -> runsByTag.size());
+    if (tag == runsByTag.size()) {
+      runsByTag.add(new ArrayList<>());
     }
-    bufferedRuns.get(tag).add(run);
+    runsByTag.get(tag).add(run);
     byteCount += run.storedLength();
-    if (++runCount == MAX_RUN_COUNT || byteCount >= MAX_BYTES) {
+    if (++runCount == MAX_RUN_COUNT
+        || byteCount >= (isInterleaved() ? MAX_STRIPE_BYTES * groups.getCount() : MAX_BYTES)) {
       startMerge();
     }
     return true;
@@ -91,7 +105,11 @@ final class MergedSegment {
     }
     isOpen = false;
     if (target.storage().tryRetain()) {
-      var _ = merger.startMerge(bufferedRuns, target).whenComplete(this::finishMerge);
+      var _ =
+          (isInterleaved()
+                  ? merger.startInterleaving(runsByTag, groups, target)
+                  : merger.startMerge(runsByTag, target))
+              .whenComplete(this::finishMerge);
     } else {
       buffer.release();
       mergedRuns.complete(Optional.empty());
@@ -105,7 +123,7 @@ final class MergedSegment {
     writerIds.forEach(id -> tags.set(Objects.requireNonNull(tagsByWriterId.get(id))));
     return mergedRuns.thenApply(merged -> {
       if (merged.isEmpty()) {
-        return tags.stream().boxed().flatMap(tag -> bufferedRuns.get(tag).stream()).toList();
+        return tags.stream().boxed().flatMap(tag -> runsByTag.get(tag).stream()).toList();
       }
       return tags.cardinality() == tagsByWriterId.size()
           ? merged.get()
@@ -113,15 +131,24 @@ final class MergedSegment {
     });
   }
 
+  private boolean isInterleaved() {
+    return groups.getCount() > 0;
+  }
+
   private void finishMerge(@Nullable List<Run> runs, @Nullable Throwable failure) {
     if (runs != null) {
-      bufferedRuns.clear();
+      if (isInterleaved()) {
+        Iterator<Run> writtenRuns = runs.iterator();
+        runsByTag.forEach(tagRuns -> tagRuns.replaceAll(_ -> writtenRuns.next()));
+      } else {
+        runsByTag.clear();
+      }
       buffer.release();
     } else {
       LOGGER.debug("A segment of {} bytes stays in memory", byteCount, failure);
       target.storage().addReleaseAction(buffer::release);
     }
     target.storage().release();
-    mergedRuns.complete(Optional.ofNullable(runs));
+    mergedRuns.complete(isInterleaved() ? Optional.empty() : Optional.ofNullable(runs));
   }
 }

@@ -5,7 +5,6 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.shuffle.run.EncodedRun;
 import dev.waybill.shuffle.run.Run;
-import dev.waybill.shuffle.run.RunInterleaver;
 import dev.waybill.shuffle.run.RunStorage;
 import dev.waybill.shuffle.write.ShuffleWriter;
 import dev.waybill.shuffle.write.WriterFactory;
@@ -22,7 +21,7 @@ public final class OutputWriter implements AutoCloseable {
   private final ShuffleWriter writer;
   private final List<Run> runs = new ArrayList<>();
   private final Set<MergedSegment> segments = new LinkedHashSet<>();
-  private final RunInterleaver files;
+
   private long byteCount;
   private boolean isClosed;
 
@@ -32,7 +31,7 @@ public final class OutputWriter implements AutoCloseable {
     this.writerId = writerId;
     writer = writerFactory.createWriter(target.types(), target.partitionCount(), this::storeRun);
     storage = target.storage();
-    files = new RunInterleaver(storage, writerFactory.groups(), runs::add);
+
     if (!storage.tryRetain()) {
       throw new WaybillException(
           ErrorCode.CANCELED, "The shuffle was released before its writer started");
@@ -47,7 +46,7 @@ public final class OutputWriter implements AutoCloseable {
   /** Publishes the rows as the output of an attempt, and returns their encoded size. */
   public long commitOutput(int mapIndex, int attempt) {
     writer.flushRun();
-    files.flushRuns();
+
     shuffle.addOutput(mapIndex, attempt, runs, writerId, List.copyOf(segments));
     return byteCount;
   }
@@ -57,14 +56,14 @@ public final class OutputWriter implements AutoCloseable {
     if (!isClosed) {
       isClosed = true;
       writer.close();
-      files.close();
+
       storage.release();
     }
   }
 
   private void storeRun(EncodedRun encodedRun) {
     byteCount += encodedRun.getPageBytes();
-    MergedSegment segment = shuffle.storeRun(writerId, encodedRun, runs, files);
+    MergedSegment segment = shuffle.storeRun(writerId, encodedRun, runs);
     if (segment != null) {
       segments.add(segment);
     }

@@ -18,6 +18,7 @@ import dev.waybill.shuffle.read.Futures;
 import dev.waybill.shuffle.read.ReaderFactory;
 import dev.waybill.shuffle.run.EncodedRun;
 import dev.waybill.shuffle.run.Run;
+import dev.waybill.shuffle.run.RunInterleaver;
 import dev.waybill.shuffle.run.RunSet;
 import dev.waybill.shuffle.run.RunStorage;
 import dev.waybill.shuffle.write.ShuffleWriter;
@@ -205,6 +206,22 @@ public final class RunMerger {
                     .toList()))
         .thenApply(runs -> verifyRowCount(input, runs))
         .whenComplete((_, _) -> target.storage().release());
+  }
+
+  /** Starts to write all of {@code runs} as stripes. The caller retains the target's storage. */
+  CompletableFuture<List<Run>> startInterleaving(
+      List<List<Run>> runs, PageGroups groups, Target target) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          target.releaseCheck().run();
+          try {
+            return RunInterleaver.writeRuns(
+                runs.stream().flatMap(List::stream).toList(), groups, target.storage());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        executor);
   }
 
   private List<PartitionRange> divideRanges(RunSet input, List<Type> types, int partitionCount) {

@@ -2,6 +2,7 @@ package dev.waybill.shuffle.output;
 
 import dev.waybill.common.thread.TaskState;
 import dev.waybill.metadata.StageId;
+import dev.waybill.shuffle.page.PageGroups;
 import dev.waybill.shuffle.read.Futures;
 import dev.waybill.shuffle.run.RunStorageFactory;
 import java.util.Comparator;
@@ -23,8 +24,8 @@ final class SegmentBuffer {
   }
 
   /** The caller must eventually start the merge of the segment, which releases its memory. */
-  MergedSegment createSegment(StageId shuffleId, RunMerger.Target target) {
-    var segment = new MergedSegment(merger, target, storageFactory.createBuffer(shuffleId));
+  MergedSegment createSegment(StageId shuffleId, RunMerger.Target target, PageGroups groups) {
+    var segment = new MergedSegment(merger, target, storageFactory.createBuffer(shuffleId), groups);
     unwrittenSegments.add(segment);
     var _ = segment.getCompletion().thenRun(() -> unwrittenSegments.remove(segment));
     return segment;

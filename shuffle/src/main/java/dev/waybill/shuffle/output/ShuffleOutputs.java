@@ -3,12 +3,12 @@ package dev.waybill.shuffle.output;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.metadata.StageId;
+import dev.waybill.shuffle.page.PageGroups;
 import dev.waybill.shuffle.page.ReadPattern;
 import dev.waybill.shuffle.read.Futures;
 import dev.waybill.shuffle.run.ChunkPlan;
 import dev.waybill.shuffle.run.EncodedRun;
 import dev.waybill.shuffle.run.Run;
-import dev.waybill.shuffle.run.RunInterleaver;
 import dev.waybill.shuffle.run.RunSet;
 import dev.waybill.shuffle.run.RunStorage;
 import dev.waybill.shuffle.run.RunStorageFactory;
@@ -78,7 +78,10 @@ public final class ShuffleOutputs {
       new LinkedHashMap<>(16, 0.75f, true);
   private final List<MergeGroup> mergeGroups = new ArrayList<>();
   private final Set<Long> mergedOutputIds = new HashSet<>();
-  private @Nullable MergedSegment latestSegment;
+
+  /** By the groups of their interleaving, or by {@link PageGroups#NONE} for merged rows. */
+  private final Map<PageGroups, MergedSegment> latestSegments = new HashMap<>();
+
   private volatile boolean isReleased;
 
   ShuffleOutputs(
@@ -121,12 +124,8 @@ public final class ShuffleOutputs {
     }
   }
 
-  /**
-   * Returns the segment that has taken {@code run}, or null after adding it to {@code ownRuns} or
-   * {@code files}.
-   */
-  @Nullable MergedSegment storeRun(
-      int writerId, EncodedRun run, List<Run> ownRuns, RunInterleaver files) {
+  /** Returns the segment that has taken {@code run}, or null after adding it to {@code ownRuns}. */
+  @Nullable MergedSegment storeRun(int writerId, EncodedRun run, List<Run> ownRuns) {
     long precedingBytes = writtenBytes.getAndAdd(run.getPageBytes());
     boolean isMergeExpected =
         RunMerger.isMergeExpected(run, writerFactory.groups(), precedingBytes);
@@ -135,23 +134,26 @@ public final class ShuffleOutputs {
       ownRuns.add(memoryRun);
       return null;
     }
-    MergedSegment segment =
-        isMergeExpected
-                || merger.isMergeBeforeWriteBeneficial(
-                    run, writerFactory.groups(), storage.getRunCount(), precedingBytes)
-            ? tryAddToSegment(writerId, run)
-            : null;
+    PageGroups groups = writerFactory.groups();
+    MergedSegment segment = null;
+    if (isMergeExpected
+        || merger.isMergeBeforeWriteBeneficial(
+            run, groups, storage.getRunCount(), precedingBytes)) {
+      segment = tryAddToSegment(writerId, run, PageGroups.NONE);
+    } else if (groups.alignsRun(run.rowCount()) && storage.hasIndexMemory()) {
+      segment = tryAddToSegment(writerId, run, groups);
+    }
     if (segment == null) {
-      files.addRun(run);
+      ownRuns.add(storage.appendRun(run));
     }
     return segment;
   }
 
-  private @Nullable MergedSegment tryAddToSegment(int writerId, EncodedRun run) {
+  private @Nullable MergedSegment tryAddToSegment(int writerId, EncodedRun run, PageGroups groups) {
     // The last attempt follows the failure to free memory, which another writer may just have
     // freed.
     for (boolean mayFreeMemory = true; ; ) {
-      MergedSegment segment = getOpenSegment();
+      MergedSegment segment = getOpenSegment(groups);
       if (segment.tryAddRun(writerId, run)) {
         return segment;
       }
@@ -213,18 +215,18 @@ public final class ShuffleOutputs {
   synchronized void release() {
     isReleased = true;
     storage.release();
-    if (latestSegment != null) {
-      // The merge ends at once and frees the memory.
-      latestSegment.startMerge();
-    }
+    // A merge ends at once and frees the memory.
+    latestSegments.values().forEach(MergedSegment::startMerge);
   }
 
-  private synchronized MergedSegment getOpenSegment() {
+  private synchronized MergedSegment getOpenSegment(PageGroups groups) {
     checkNotReleased();
-    if (latestSegment == null || !latestSegment.isOpen()) {
-      latestSegment = segmentBuffer.createSegment(shuffleId, mergeTarget);
+    MergedSegment segment = latestSegments.get(groups);
+    if (segment == null || !segment.isOpen()) {
+      segment = segmentBuffer.createSegment(shuffleId, mergeTarget, groups);
+      latestSegments.put(groups, segment);
     }
-    return latestSegment;
+    return segment;
   }
 
   private ResolvedSet resolveSet(OutputSet outputs) {

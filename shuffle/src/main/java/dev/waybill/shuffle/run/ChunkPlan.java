@@ -17,26 +17,35 @@ import org.jspecify.annotations.Nullable;
 public record ChunkPlan(
     byte[] headerBytes, List<Segment> segments, int byteLength, int boundaryPageBytes) {
   /** Consecutive pages of one run, with its {@link Run#includedTags}. */
-  public record Segment(
-      ByteStore store, long address, int byteLength, int salt, @Nullable BitSet includedTags)
+  public record Segment(Extent extent, int salt, @Nullable BitSet includedTags)
       implements Chunk.SegmentEntry {
-    /** Appends the pages to {@code target}, whose limit it moves to their end. */
-    public void copyPages(ByteBuffer target) throws IOException {
-      store.readBytes(address, target.limit(target.position() + byteLength));
+    @Override
+    public int byteLength() {
+      return extent.byteLength();
     }
+  }
+
+  /** Returns the ranges that hold the segments, in their order. */
+  public List<Extent> listExtents() {
+    return Extent.coalesceSegments(segments);
   }
 
   /** Returns whether pages have rows of unrequested attempts, which no reader may receive. */
   public boolean requiresFiltering() {
-    return segments.stream().anyMatch(segment -> segment.includedTags() != null);
+    for (Segment segment : segments) {
+      if (segment.includedTags() != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Reads and verifies the chunk, without filtering it. */
   public Chunk readChunk(ArrayPool pool) throws IOException {
     byte[] data = pool.acquireBytes(byteLength + ByteOutput.PADDING_BYTES);
     ByteBuffer target = ByteBuffer.wrap(data).put(headerBytes);
-    for (Segment segment : segments) {
-      segment.copyPages(target);
+    for (Extent extent : listExtents()) {
+      extent.copyBytes(target);
     }
     return new Chunk(data, byteLength);
   }

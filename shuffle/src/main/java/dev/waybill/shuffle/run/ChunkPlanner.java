@@ -4,6 +4,7 @@ import dev.waybill.shuffle.page.Chunk;
 import dev.waybill.shuffle.page.ChunkRequest;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 
@@ -16,12 +17,22 @@ final class ChunkPlanner {
   /** The result of adding a run of which no page is left. */
   static final int COMPLETE = -1;
 
+  /** Makes the pieces of a stripe adjacent. Readers accept the segments in any order. */
+  private static final Comparator<ChunkPlan.Segment> FILE_ORDER =
+      (left, right) ->
+          left.extent().store().equals(right.extent().store())
+              ? Long.compare(left.extent().address(), right.extent().address())
+              : ((FileByteStore) left.extent().store())
+                  .getPath()
+                  .compareTo(((FileByteStore) right.extent().store()).getPath());
+
   private final int partitionCount;
   private final int partitionStart;
   private final int partitionEnd;
   private final int rangeEnd;
   private final int maxBytes;
   private final List<ChunkPlan.Segment> segments = new ArrayList<>();
+  private final List<ChunkPlan.Segment> interleavedSegments = new ArrayList<>();
   private int byteLength = Chunk.FIXED_HEADER_BYTES;
   private int boundaryPageBytes;
 
@@ -45,20 +56,22 @@ final class ChunkPlanner {
       return COMPLETE;
     }
     int fittingEndPage =
-        findFittingEndPage(
-            startPage, endPage, page -> index.getOffset(page) - index.getOffset(startPage));
+        findFittingEndPage(index, startPage, endPage, run.store() instanceof InterleavedByteStore);
     int segmentLength = index.getOffset(fittingEndPage) - index.getOffset(startPage);
     if (segmentLength > 0) {
       long address = run.address() + index.getOffset(startPage);
-      addSegment(
-          new ChunkPlan.Segment(
-              run.store(), address, segmentLength, run.salt(), run.includedTags()));
-      if (!(run.store() instanceof MemoryByteStore)) {
-        run.store()
-            .announceRead(
-                address,
-                address + segmentLength,
-                run.address() + index.getOffset(index.findEndPage(rangeEnd)));
+      if (run.store() instanceof InterleavedByteStore store) {
+        for (Extent piece : store.locateRange(address, address + segmentLength)) {
+          addSegment(run, piece, interleavedSegments);
+        }
+      } else {
+        addSegment(run, new Extent(run.store(), address, segmentLength), segments);
+        if (run.store() instanceof FileByteStore file) {
+          file.announceRead(
+              address,
+              address + segmentLength,
+              run.address() + index.getOffset(index.findEndPage(rangeEnd)));
+        }
       }
       if (partitionStart > 0 || partitionEnd < partitionCount) {
         boundaryPageBytes +=
@@ -71,22 +84,33 @@ final class ChunkPlanner {
   }
 
   ChunkPlan createPlan(long outputDigest, long layoutId, long nextCursor) {
+    interleavedSegments.sort(FILE_ORDER);
+    Extent.coalesceSegments(interleavedSegments).forEach(Extent::announceRead);
+    segments.addAll(interleavedSegments);
     var header = new Chunk.Header(outputDigest, layoutId, nextCursor, partitionStart, partitionEnd);
     byte[] headerBytes = Chunk.encodeHeader(header, segments);
     return new ChunkPlan(headerBytes, segments, byteLength, boundaryPageBytes);
   }
 
-  private void addSegment(ChunkPlan.Segment segment) {
-    segments.add(segment);
-    byteLength += Chunk.SEGMENT_ENTRY_BYTES + segment.byteLength();
+  private void addSegment(Run run, Extent extent, List<ChunkPlan.Segment> target) {
+    target.add(new ChunkPlan.Segment(extent, run.salt(), run.includedTags()));
+    byteLength += Chunk.SEGMENT_ENTRY_BYTES + extent.byteLength();
   }
 
-  private int findFittingEndPage(int startPage, int endPage, IntToLongFunction bytesBefore) {
+  private int findFittingEndPage(
+      PageIndex index, int startPage, int endPage, boolean isInterleaved) {
+    // Each page of an interleaved run may become a segment.
+    long entryBytesPerPage = isInterleaved ? Chunk.SEGMENT_ENTRY_BYTES : 0;
+    IntToLongFunction bytesBefore =
+        page ->
+            index.getOffset(page)
+                - index.getOffset(startPage)
+                + entryBytesPerPage * (page - startPage - 1);
     int availableBytes = maxBytes - byteLength - Chunk.SEGMENT_ENTRY_BYTES;
     int pageIndex = bytesBefore.applyAsLong(endPage) <= availableBytes ? endPage : startPage;
     while (pageIndex < endPage && bytesBefore.applyAsLong(pageIndex + 1) <= availableBytes) {
       pageIndex++;
     }
-    return Math.max(pageIndex, segments.isEmpty() ? startPage + 1 : 0);
+    return Math.max(pageIndex, byteLength == Chunk.FIXED_HEADER_BYTES ? startPage + 1 : 0);
   }
 }

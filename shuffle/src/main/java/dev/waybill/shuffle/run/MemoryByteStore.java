@@ -25,14 +25,13 @@ public final class MemoryByteStore implements ByteStore {
   }
 
   private final BlockPool pool;
-  private final boolean isBuffer;
+  private final BlockPool.Use use;
   private final AtomicReference<Block[]> blocks = new AtomicReference<>(new Block[0]);
   private int blockCount;
   private long size;
 
-  /** A store that {@code isBuffer} may use the whole pool, and its owner releases it on demand. */
-  MemoryByteStore(BlockPool pool, boolean isBuffer) {
-    this.isBuffer = isBuffer;
+  MemoryByteStore(BlockPool pool, BlockPool.Use use) {
+    this.use = use;
     this.pool = pool;
   }
 
@@ -76,7 +75,7 @@ public final class MemoryByteStore implements ByteStore {
 
   private synchronized long tryReserveRange(int length) {
     int requiredCount = Math.toIntExact(Math.ceilDiv(size + length, BLOCK_BYTES));
-    if (!pool.tryReserveBlocks(requiredCount - blockCount, isBuffer)) {
+    if (!pool.tryReserveBlocks(requiredCount - blockCount, use)) {
       return POOL_EXHAUSTED;
     }
     if (requiredCount > getBlocks().length) {

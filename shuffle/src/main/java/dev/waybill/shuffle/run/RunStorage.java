@@ -170,13 +170,8 @@ public final class RunStorage {
    * The last quarter stays for page indexes, which every request would otherwise read from the
    * disk.
    */
-  boolean hasIndexMemory() {
+  public boolean hasIndexMemory() {
     return resources.indexPool().getReservedBytes() < resources.indexPool().getLimitBytes() * 3 / 4;
-  }
-
-  /** Returns an empty storage of the same stage, for runs that are about to be rewritten. */
-  RunStorage createBuffer() {
-    return resources.createBuffer(stageId);
   }
 
   Location appendToFile(byte[] data, int length) {

@@ -32,11 +32,19 @@ public record RunStorageFactory(
    * cancellationCheck} while it waits for disk space.
    */
   public RunStorage createStorage(StageId stageId, Runnable cancellationCheck) {
-    return new RunStorage(this, new MemoryByteStore(blockPool, false), stageId, cancellationCheck);
+    return new RunStorage(
+        this, new MemoryByteStore(blockPool, BlockPool.Use.OUTPUT), stageId, cancellationCheck);
+  }
+
+  /** The same for a copy that one task reads, which may also use most of the buffer memory. */
+  public RunStorage createTaskStorage(StageId stageId, Runnable cancellationCheck) {
+    return new RunStorage(
+        this, new MemoryByteStore(blockPool, BlockPool.Use.TASK_INPUT), stageId, cancellationCheck);
   }
 
   /** Returns a storage for runs that are about to be merged, which may use all of the memory. */
   public RunStorage createBuffer(StageId stageId) {
-    return new RunStorage(this, new MemoryByteStore(blockPool, true), stageId, () -> {});
+    return new RunStorage(
+        this, new MemoryByteStore(blockPool, BlockPool.Use.BUFFER), stageId, () -> {});
   }
 }

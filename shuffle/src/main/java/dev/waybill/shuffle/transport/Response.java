@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.waybill.shuffle.output.FetchStatus;
 import dev.waybill.shuffle.output.ServedChunk;
 import dev.waybill.shuffle.run.ChunkPlan;
+import dev.waybill.shuffle.run.Extent;
 import dev.waybill.shuffle.run.MemoryByteStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -17,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The bytes of one response. Large segments in memory are sent without copying; the others are
+ * The bytes of one response. Large extents in memory are sent without copying; the others are
  * copied together, which saves system calls.
  *
  * @param buffers at least one buffer, each of which the sender releases
@@ -33,21 +34,21 @@ record Response(List<ByteBuf> buffers, Runnable releaseAction) {
   /** Reads {@code chunk}, which the caller closes. */
   static Response ofChunk(int requestId, ServedChunk chunk) throws IOException {
     ChunkPlan plan = chunk.plan();
-    int zeroCopyBytes =
-        plan.segments().stream()
-            .filter(Response::isZeroCopySegment)
-            .mapToInt(ChunkPlan.Segment::byteLength)
-            .sum();
+    List<Extent> extents = plan.listExtents();
+    int zeroCopyBytes = 0;
+    for (Extent extent : extents) {
+      zeroCopyBytes += isZeroCopyExtent(extent) ? extent.byteLength() : 0;
+    }
     var builder =
         new Builder(
             new ResponseHeader(requestId, FetchStatus.OK, plan.byteLength()), zeroCopyBytes);
     try {
       builder.copyArray(plan.headerBytes(), plan.headerBytes().length);
-      for (ChunkPlan.Segment segment : plan.segments()) {
-        if (isZeroCopySegment(segment)) {
-          builder.addViews(segment);
+      for (Extent extent : extents) {
+        if (isZeroCopyExtent(extent)) {
+          builder.addViews(extent);
         } else {
-          builder.copySegment(segment);
+          builder.copyExtent(extent);
         }
       }
     } catch (IOException | RuntimeException | Error e) {
@@ -94,12 +95,11 @@ record Response(List<ByteBuf> buffers, Runnable releaseAction) {
     return new Response(builder.finishBuffers(), () -> {});
   }
 
-  private static boolean isZeroCopySegment(ChunkPlan.Segment segment) {
-    return segment.store() instanceof MemoryByteStore
-        && segment.byteLength() >= MIN_ZERO_COPY_BYTES;
+  private static boolean isZeroCopyExtent(Extent extent) {
+    return extent.store() instanceof MemoryByteStore && extent.byteLength() >= MIN_ZERO_COPY_BYTES;
   }
 
-  /** Collects views of stored segments and, between them, slices of its copy buffers. */
+  /** Collects views of stored extents and, between them, slices of its copy buffers. */
   private static final class Builder {
     private final List<ByteBuf> buffers = new ArrayList<>();
     private ByteBuf copyBuffer = Unpooled.EMPTY_BUFFER;
@@ -118,10 +118,10 @@ record Response(List<ByteBuf> buffers, Runnable releaseAction) {
       }
     }
 
-    void copySegment(ChunkPlan.Segment segment) throws IOException {
-      for (int offset = 0; offset < segment.byteLength(); ) {
-        ByteBuffer target = claimBytes(segment.byteLength() - offset);
-        segment.store().readBytes(segment.address() + offset, target);
+    void copyExtent(Extent extent) throws IOException {
+      for (int offset = 0; offset < extent.byteLength(); ) {
+        ByteBuffer target = claimBytes(extent.byteLength() - offset);
+        extent.store().readBytes(extent.address() + offset, target);
         offset += target.position();
       }
     }
@@ -138,12 +138,12 @@ record Response(List<ByteBuf> buffers, Runnable releaseAction) {
       }
     }
 
-    void addViews(ChunkPlan.Segment segment) {
+    void addViews(Extent extent) {
       addCopiedBytes();
-      for (int offset = 0; offset < segment.byteLength(); ) {
+      for (int offset = 0; offset < extent.byteLength(); ) {
         ByteBuffer view =
-            ((MemoryByteStore) segment.store())
-                .sliceBytes(segment.address() + offset, segment.byteLength() - offset);
+            ((MemoryByteStore) extent.store())
+                .sliceBytes(extent.address() + offset, extent.byteLength() - offset);
         offset += view.remaining();
         buffers.add(Unpooled.wrappedBuffer(view));
       }

@@ -139,6 +139,11 @@ final class StageSizer {
   }
 
   private StageLayout.Builder createLayout(PlannedStage planned) {
+    if (planned.stage().output() instanceof StageOutput.Buckets buckets) {
+      return StageLayout.newBuilder()
+          .addAllPageGroupEnds(
+              PageGroupPlanner.planSinglePartitionGroups(buckets.partitionCount()));
+    }
     if (!(planned.stage().output() instanceof StageOutput.Hash output)) {
       return StageLayout.newBuilder();
     }
