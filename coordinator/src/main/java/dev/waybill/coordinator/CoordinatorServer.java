@@ -2,10 +2,10 @@ package dev.waybill.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.Principal;
+import dev.waybill.common.thread.ThreadPools;
 import dev.waybill.coordinator.access.Rights;
 import dev.waybill.coordinator.log.FencedLog;
 import dev.waybill.coordinator.planning.SqlPlanner;
@@ -23,7 +23,6 @@ import dev.waybill.storage.store.StoreLink;
 import dev.waybill.storage.table.FileCatalog;
 import dev.waybill.storage.table.FileIndex;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +39,6 @@ public final class CoordinatorServer implements AutoCloseable {
   private static final long MIN_STORE_RETRY_MILLIS = 100;
   private static final long MAX_STORE_RETRY_MILLIS = 3000;
   private static final int STORE_THREAD_COUNT = 4;
-  private static final Duration PLANNER_STOP_TIMEOUT = Duration.ofSeconds(5);
 
   /** Planning recurses over the syntax tree. Untouched stack pages are not resident. */
   static final long PLANNER_STACK_BYTES = 64 << 20;
@@ -60,6 +58,13 @@ public final class CoordinatorServer implements AutoCloseable {
   private final ExecutorService lookupPool =
       Executors.newFixedThreadPool(
           STORE_THREAD_COUNT, Thread.ofPlatform().name("lookup-", 0).daemon().factory());
+  private final ExecutorService catalogPool =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform()
+              .name("table-commit-", 0)
+              .stackSize(ThreadPools.PLAN_STACK_BYTES)
+              .daemon()
+              .factory());
   private final MountGuard mountGuard;
   private final Leadership leadership;
   private final ControlServer controlServer;
@@ -93,6 +98,7 @@ public final class CoordinatorServer implements AutoCloseable {
             task -> plannerPool.execute(() -> planningMemory.runTask(task)),
             storePool,
             lookupPool,
+            catalogPool,
             takeoverCheck);
     leadership = new Leadership(resources, clusterId.equals(newClusterId));
     queryService = new LocalQueryService(leadership, planner, resources, Principal.ADMINISTRATOR);
@@ -133,18 +139,15 @@ public final class CoordinatorServer implements AutoCloseable {
     return storePool.getCompletedTaskCount() < storePool.getTaskCount();
   }
 
-  /** Releases the lease. Unfinished queries continue under the next leader. */
+  /**
+   * Releases the lease, and returns when no thread can write any more. Unfinished queries continue
+   * under the next leader.
+   */
   @Override
   public void close() {
     leadership.close();
     controlServer.close();
-    plannerPool.shutdownNow();
-    storePool.shutdownNow();
-    lookupPool.shutdownNow();
-    // A commit writes its table's metadata on a planner thread.
-    var _ = Uninterruptibles.awaitTerminationUninterruptibly(plannerPool, PLANNER_STOP_TIMEOUT);
-    storePool.close();
-    lookupPool.close();
+    ThreadPools.stopPools(plannerPool, storePool, lookupPool, catalogPool);
     mountGuard.close();
   }
 

@@ -60,7 +60,6 @@ final class LeaderTerm implements ConnectionListener {
 
   private static final int MAX_PACING_QUERY_COUNT = 120;
   private static final Duration RESTORATION_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(5);
 
   /** The directories in which only a leader writes, and repeats a write that fails. */
   private static final List<String> ARCHIVE_DIRECTORIES =
@@ -84,6 +83,7 @@ final class LeaderTerm implements ConnectionListener {
       Executor plannerPool,
       Executor storePool,
       Executor lookupPool,
+      Executor catalogPool,
       TakeoverCheck takeoverCheck) {}
 
   private final BlockingQueue<Consumer<Scheduler>> events = new LinkedBlockingQueue<>();
@@ -169,9 +169,13 @@ final class LeaderTerm implements ConnectionListener {
     }
   }
 
-  /** Waits briefly until the scheduler of this ended term has stopped and closed its log. */
+  /** Waits until the scheduler of this ended term has stopped and closed its log. */
   void awaitTermination() {
-    Uninterruptibles.joinUninterruptibly(schedulerThread, TERMINATION_TIMEOUT);
+    Uninterruptibles.joinUninterruptibly(schedulerThread, ThreadPools.STOP_TIMEOUT);
+  }
+
+  boolean isTerminated() {
+    return !schedulerThread.isAlive();
   }
 
   /** Runs {@code request} on the scheduler's thread. The caller may cancel the result. */
@@ -273,6 +277,7 @@ final class LeaderTerm implements ConnectionListener {
                 resources.plannerPool(),
                 resources.storePool(),
                 resources.lookupPool(),
+                resources.catalogPool(),
                 () -> resignToStandby(hasStandby));
         var scheduler =
             new Scheduler(

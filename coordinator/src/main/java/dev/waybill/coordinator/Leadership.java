@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.cache.CacheBuilder;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.thread.ThreadPools;
 import dev.waybill.coordinator.log.HedgedStore;
 import dev.waybill.coordinator.log.LeaderLease;
 import dev.waybill.protocol.StoreKeys;
@@ -13,6 +14,7 @@ import dev.waybill.protocol.transport.ConnectionListener;
 import dev.waybill.storage.store.MountGuard;
 import dev.waybill.storage.store.ObjectStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +59,13 @@ final class Leadership implements ConnectionListener, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("lease").daemon().factory());
 
+  private final ExecutorService requestPool =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("lease-request-", 0).daemon().factory());
+
+  /** The terms whose schedulers may still run. Only the lease's thread changes it. */
+  private final List<LeaderTerm> liveTerms = new ArrayList<>();
+
   /** Guarded by this object, like writes of {@link #term}. */
   private final Set<Connection> connections = new HashSet<>();
 
@@ -79,7 +89,7 @@ final class Leadership implements ConnectionListener, AutoCloseable {
     this.hasCreatedStore = hasCreatedStore;
     this.resources = resources;
     fullStoreRecovery = new FullStoreRecovery(resources.store());
-    var store = new HedgedStore(resources.store(), HEDGE_DELAY);
+    var store = new HedgedStore(resources.store(), HEDGE_DELAY, requestPool);
     lease =
         new LeaderLease(
             store,
@@ -189,8 +199,9 @@ final class Leadership implements ConnectionListener, AutoCloseable {
       } catch (WaybillException e) {
         LOGGER.warn("The lease was not released and will expire: {}", e.getMessage());
       }
-      current.awaitTermination();
     }
+    liveTerms.forEach(LeaderTerm::awaitTermination);
+    ThreadPools.stopPools(requestPool);
   }
 
   private void pollLease() {
@@ -279,6 +290,8 @@ final class Leadership implements ConnectionListener, AutoCloseable {
             resources,
             beacon::hasStandby,
             latestTerm == null ? previousExit : latestTerm.getUnrecordedExit());
+    liveTerms.removeIf(LeaderTerm::isTerminated);
+    liveTerms.add(started);
     latestTerm = started;
     term = started;
     connections.forEach(started::onConnected);

@@ -45,6 +45,8 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -59,6 +61,7 @@ public final class ShuffleService implements AutoCloseable {
   private final ReaderFactory readerFactory;
   private final RunStorageFactory storageFactory;
   private final RunMerger merger;
+  private final List<ExecutorService> pools = new ArrayList<>();
   private final Executor statisticsExecutor;
   private final FetchListener listener;
   private final EventLoopGroup eventLoops;
@@ -282,6 +285,7 @@ public final class ShuffleService implements AutoCloseable {
   public void close() {
     stopEventLoops();
     store.close();
+    pools.forEach(ExecutorService::close);
   }
 
   ChunkSource createSource(WorkerEntry worker, OutputSet outputs) {
@@ -311,9 +315,13 @@ public final class ShuffleService implements AutoCloseable {
     eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  /** Returns an executor that needs no shutdown, because its threads end when idle. */
-  private static Executor createExecutor(String threadName, int threadCount) {
-    return ThreadPools.createPool(
-        threadCount, IDLE_THREAD_TIMEOUT_SECONDS, new DefaultThreadFactory(threadName, true));
+  /** After {@link #close}, the executor runs each task on the calling thread. */
+  private Executor createExecutor(String threadName, int threadCount) {
+    ThreadPoolExecutor pool =
+        ThreadPools.createPool(
+            threadCount, IDLE_THREAD_TIMEOUT_SECONDS, new DefaultThreadFactory(threadName, true));
+    pool.setRejectedExecutionHandler((task, _) -> task.run());
+    pools.add(pool);
+    return pool;
   }
 }

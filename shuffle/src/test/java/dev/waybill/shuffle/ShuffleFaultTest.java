@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteOutput;
+import dev.waybill.common.io.LoopbackPorts;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.OutputSource;
 import dev.waybill.shuffle.FaultProxy.Fault;
@@ -82,9 +83,12 @@ class ShuffleFaultTest {
   /** Failure case 5. The successor holds the same (shuffle, map, attempt) with other rows. */
   @Test
   void refusesFetchForPredecessorOnSamePortAndDirectory() {
+    int port = LoopbackPorts.allocatePort(writer.directory);
+    writer.close();
+    writer = new TestWorker(2, writer.directory, ON_DISK, port, Long.MAX_VALUE);
     LocationTable staleTable = writeSingleOutput();
     writer.close();
-    writer = new TestWorker(3, writer.directory, ON_DISK, writer.service.getPort(), Long.MAX_VALUE);
+    writer = new TestWorker(3, writer.directory, ON_DISK, port, Long.MAX_VALUE);
     writer.writeOutput(0, PARTITION_COUNT, createIds(5000, 7000));
 
     assertReadFails(reader, staleTable, true, "Incarnation mismatch");

@@ -97,9 +97,18 @@ public final class CommandProcess implements AutoCloseable {
     return errorOutput.toString(UTF_8);
   }
 
+  /** Kills the command, and waits for the processes of its temporary cluster, which then exit. */
   @Override
   public void close() {
+    List<ProcessHandle> servers =
+        process
+            .descendants()
+            .filter(child -> child.info().commandLine().orElse("").contains("--temporary-cluster="))
+            .toList();
     process.destroyForcibly().onExit().join();
+    Polling.waitUntil(
+        "the temporary cluster ends",
+        () -> servers.stream().noneMatch(server -> ProcessCluster.isRunning(server.pid())));
   }
 
   private static CompletableFuture<Void> copyAsync(

@@ -5,8 +5,6 @@ import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.store.ObjectWriter;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,13 +28,10 @@ public final class MinioServer implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
 
   private final String secretKey = UUID.randomUUID().toString();
-  private final String address;
+  private final String address = "127.0.0.1:" + TestPorts.allocatePort();
   private final Process process;
 
   private MinioServer(Path executable, Path directory) throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = "127.0.0.1:" + socket.getLocalPort();
-    }
     Path dataDirectory = Files.createDirectories(directory.resolve("data"));
     var builder =
         new ProcessBuilder(

@@ -6,6 +6,7 @@ import dev.waybill.cli.batch.BatchReport;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.cli.cluster.LocalCluster;
 import dev.waybill.cli.cluster.LocalClusterStatus;
+import dev.waybill.cli.cluster.ProcessExit;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -95,7 +96,9 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** Returns false also for a process that has ended but that its parent has not collected. */
   public static boolean isRunning(long processId) {
-    return ProcessHandle.of(processId).flatMap(process -> process.info().command()).isPresent();
+    return ProcessHandle.of(processId)
+        .filter(process -> ProcessExit.of(process) != ProcessExit.COMPLETE)
+        .isPresent();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.waybill.common.memory.MemoryPool;
+import dev.waybill.common.thread.ThreadPools;
 import dev.waybill.metadata.FetchActivity;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
@@ -50,7 +51,7 @@ import org.slf4j.LoggerFactory;
 /** Turns the leader's commands into attempts, which {@link TaskThreads} runs. */
 final class TaskRunner implements WorkerBackend, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
-  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = ThreadPools.STOP_TIMEOUT.toSeconds();
 
   /** Waiting tasks are replaced only while operators hold less than this share of their memory. */
   private static final int SPARE_MEMORY_DIVISOR = 2;

@@ -141,6 +141,7 @@ public final class ClusterCommand {
       }
       int coordinators = Objects.requireNonNullElse(coordinatorCount, 1);
       return ClusterConfig.create(
+          directory,
           dataRoots,
           catalogOptions.getUrls(),
           Optional.ofNullable(storeUri)
@@ -181,7 +182,7 @@ public final class ClusterCommand {
         System.err.println(
             "Coordinators that are already running keep their catalogs until 'cluster stop'");
       }
-      return current.withCatalogs(catalogUrls).addProcesses(coordinators, shape);
+      return current.withCatalogs(catalogUrls).addProcesses(directory, coordinators, shape);
     }
   }
 }

@@ -1,13 +1,7 @@
 package dev.waybill.cli.cluster;
 
 import dev.waybill.cli.support.UsageException;
-import dev.waybill.common.error.ErrorCode;
-import dev.waybill.common.error.WaybillException;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
+import dev.waybill.common.io.LoopbackPorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +28,6 @@ public record ClusterConfig(
     @Nullable ClusterOrigin origin) {
   /** Version 2 has the fields of 1, and version 3 adds {@code origin}. */
   static final int FORMAT_VERSION = 3;
-
-  // Below ephemeral ranges, so that no outgoing connection takes the port of a stopped process.
-  private static final int MIN_PORT = 10_240;
-  private static final int MAX_PORT = 16_384;
 
   /** The ports of one coordinator. */
   public record CoordinatorPorts(int httpPort, int controlPort, int flightPort) {}
@@ -86,21 +75,20 @@ public record ClusterConfig(
     String storePath = source.storePath();
     String newStoreUri = storePath == null ? storeUri : directory.resolve(storePath).toString();
     boolean isCopy = LocalCluster.exists(Path.of(source.directory()));
-    Set<Integer> usedPorts = collectPorts();
     return new ClusterConfig(
-        FORMAT_VERSION,
-        dataRoots,
-        catalogUrls,
-        newStoreUri,
-        workerShape,
-        isCopy
-            ? coordinatorPorts.stream().map(_ -> allocateCoordinatorPorts(usedPorts)).toList()
-            : coordinatorPorts,
-        isCopy ? workerPorts.stream().map(_ -> allocatePort(usedPorts)).toList() : workerPorts,
-        null);
+            FORMAT_VERSION,
+            dataRoots,
+            catalogUrls,
+            newStoreUri,
+            workerShape,
+            isCopy ? List.of() : coordinatorPorts,
+            isCopy ? List.of() : workerPorts,
+            null)
+        .addProcesses(directory, coordinatorPorts.size(), workerShape);
   }
 
   static ClusterConfig create(
+      Path directory,
       List<String> dataRoots,
       Map<String, String> catalogUrls,
       String storeUri,
@@ -115,7 +103,7 @@ public record ClusterConfig(
             List.of(),
             List.of(),
             null)
-        .addProcesses(coordinatorCount, workerShape);
+        .addProcesses(directory, coordinatorCount, workerShape);
   }
 
   /** Refuses a local data root that is not a directory. */
@@ -127,63 +115,30 @@ public record ClusterConfig(
     }
   }
 
-  /** Returns this configuration with free ports for the processes that it does not have yet. */
-  ClusterConfig addProcesses(int coordinatorCount, WorkerShape newShape) {
-    Set<Integer> usedPorts = collectPorts();
+  /**
+   * Returns this configuration with free ports for the processes that it does not have yet. They
+   * belong to {@code directory}.
+   */
+  ClusterConfig addProcesses(Path directory, int coordinatorCount, WorkerShape newShape) {
     List<CoordinatorPorts> coordinators = new ArrayList<>(coordinatorPorts);
-    while (coordinators.size() < coordinatorCount) {
-      coordinators.add(allocateCoordinatorPorts(usedPorts));
-    }
     List<Integer> workers = new ArrayList<>(workerPorts);
-    while (workers.size() < newShape.workerCount()) {
-      workers.add(allocatePort(usedPorts));
+    LoopbackPorts.retainPorts(directory, collectPorts());
+    while (coordinators.size() < coordinatorCount) {
+      List<Integer> ports = LoopbackPorts.allocatePorts(directory, 3);
+      coordinators.add(new CoordinatorPorts(ports.get(0), ports.get(1), ports.get(2)));
     }
+    workers.addAll(
+        LoopbackPorts.allocatePorts(
+            directory, Math.max(0, newShape.workerCount() - workers.size())));
     return new ClusterConfig(
         FORMAT_VERSION, dataRoots, catalogUrls, storeUri, newShape, coordinators, workers, origin);
   }
 
   private Set<Integer> collectPorts() {
-    Set<Integer> usedPorts = new HashSet<>(workerPorts);
-    coordinatorPorts.forEach(ports ->
-        usedPorts.addAll(List.of(ports.httpPort(), ports.controlPort(), ports.flightPort())));
-    return usedPorts;
-  }
-
-  private static CoordinatorPorts allocateCoordinatorPorts(Set<Integer> usedPorts) {
-    return new CoordinatorPorts(
-        allocatePort(usedPorts), allocatePort(usedPorts), allocatePort(usedPorts));
-  }
-
-  /** Returns a free loopback port that is not in {@code usedPorts}, and adds it there. */
-  public static int allocatePort(Set<Integer> usedPorts) {
-    return ThreadLocalRandom.current()
-        .ints(MAX_PORT, MIN_PORT, MAX_PORT)
-        .filter(port -> usedPorts.add(port) && tryReservePort(port))
-        .findFirst()
-        .orElseThrow(() ->
-            new WaybillException(
-                ErrorCode.IO_ERROR,
-                "No loopback port from %d to %d is free".formatted(MIN_PORT, MAX_PORT)));
-  }
-
-  /**
-   * Leaves a free {@code port} in the TCP state TIME_WAIT. For about a minute, this method then
-   * skips it in every process, whereas a server binds it with SO_REUSEADDR.
-   */
-  private static boolean tryReservePort(int port) {
-    InetAddress host = InetAddress.getLoopbackAddress();
-    try {
-      try (var probe = new ServerSocket()) {
-        probe.setReuseAddress(false);
-        probe.bind(new InetSocketAddress(host, port));
-      }
-      try (var listener = new ServerSocket(port, 0, host);
-          var _ = new Socket(host, port)) {
-        listener.accept().close();
-      }
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
+    Set<Integer> ports = new HashSet<>(workerPorts);
+    coordinatorPorts.forEach(coordinator ->
+        ports.addAll(
+            List.of(coordinator.httpPort(), coordinator.controlPort(), coordinator.flightPort())));
+    return ports;
   }
 }

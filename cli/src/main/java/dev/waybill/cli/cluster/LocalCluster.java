@@ -152,7 +152,7 @@ public final class LocalCluster {
         continue;
       }
       Process child = startedProcesses.get(process);
-      if (child == null ? process.findProcess().isEmpty() : !child.isAlive()) {
+      if (child == null ? process.isStopped() : !child.isAlive()) {
         startedProcesses.put(
             process,
             process.role().equals(WORKER) ? startWorker(process) : startCoordinator(process));
@@ -201,7 +201,7 @@ public final class LocalCluster {
         STOP_TIMEOUT,
         () ->
             startedProcesses.values().stream().noneMatch(Process::isAlive)
-                && processes.stream().allMatch(process -> process.findProcess().isEmpty()));
+                && processes.stream().allMatch(ManagedProcess::isStopped));
     IntStream.range(0, config.workerPorts().size())
         .mapToObj(this::getWorkerDataDirectory)
         .forEach(LocalFiles::deleteRecursively);

@@ -20,13 +20,26 @@ record ManagedProcess(Path directory, String role, int index) {
 
   /** Returns the running process. A process that merely reuses the recorded id is not returned. */
   Optional<ProcessHandle> findProcess() {
+    return findRecordedProcess()
+        .filter(
+            process -> process.info().commandLine().orElse("").contains(getIdentityOption() + " "));
+  }
+
+  /** Returns whether no thread of the process remains, so that its ports and files are free. */
+  boolean isStopped() {
+    // In this order, a process that begins to exit between the calls is not missed.
+    return findProcess().isEmpty()
+        && findRecordedProcess()
+            .filter(process -> ProcessExit.of(process) == ProcessExit.IN_PROGRESS)
+            .isEmpty();
+  }
+
+  private Optional<ProcessHandle> findRecordedProcess() {
     return Optional.of(getProcessIdFile())
         .filter(Files::exists)
         .map(file -> LocalFiles.readText(file).strip())
         .filter(text -> text.matches("\\d+"))
-        .flatMap(text -> ProcessHandle.of(Long.parseLong(text)))
-        .filter(
-            process -> process.info().commandLine().orElse("").contains(getIdentityOption() + " "));
+        .flatMap(text -> ProcessHandle.of(Long.parseLong(text)));
   }
 
   /** Starts the process. If {@code isAttached}, its standard input is a pipe from this process. */

@@ -46,7 +46,7 @@ public final class TemporaryCluster implements AutoCloseable {
     var temporary =
         new TemporaryCluster(
             directory,
-            ClusterConfig.create(dataRoots, catalogUrls, store, 1, shape),
+            ClusterConfig.create(directory, dataRoots, catalogUrls, store, 1, shape),
             storeUri != null);
     try {
       if (outputLock != null) {

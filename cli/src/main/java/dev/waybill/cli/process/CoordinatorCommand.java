@@ -197,7 +197,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 : new LocalTakeover(localClusterDirectory, isStoreAbandoned, refusal::complete));
     if (options.temporaryClusterDirectory == null) {
       // Releasing the lease lets a standby take over at once.
-      Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close));
+      Runtime.getRuntime()
+          .addShutdownHook(new Thread(() -> ServerOptions.closeBeforeExit(coordinator::close)));
     }
     mountRecord.ifPresent(StoreMountRecord::saveMount);
     var _ = coordinator.getStoreReplacement().thenAccept(refusal::complete);

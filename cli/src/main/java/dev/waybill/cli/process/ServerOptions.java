@@ -1,5 +1,6 @@
 package dev.waybill.cli.process;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.waybill.cli.support.Converters;
 import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.cli.support.OutputLockEpoch;
@@ -105,6 +106,12 @@ final class ServerOptions {
     return InetAddress.getByName(bindHost).isAnyLocalAddress()
         ? InetAddress.getLocalHost().getHostName()
         : bindHost;
+  }
+
+  /** Runs {@code close}, but waits only briefly for it, because the exit ends every thread. */
+  static void closeBeforeExit(Runnable close) {
+    Uninterruptibles.joinUninterruptibly(
+        Thread.ofPlatform().name("shutdown").daemon().start(close), Duration.ofSeconds(10));
   }
 
   /**

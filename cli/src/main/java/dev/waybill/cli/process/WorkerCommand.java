@@ -161,6 +161,6 @@ public final class WorkerCommand implements Callable<Integer> {
           .completeOnTimeout(null, drainTimeout.toMillis(), TimeUnit.MILLISECONDS)
           .join();
     }
-    worker.close();
+    ServerOptions.closeBeforeExit(worker::close);
   }
 }

@@ -2,6 +2,7 @@ package dev.waybill.coordinator.log;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.thread.ThreadPools;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +37,6 @@ public final class GroupCommitLog implements AutoCloseable {
 
   /** How often an idle leader checks that the store still has its log. */
   private static final Duration VERIFICATION_INTERVAL = Duration.ofSeconds(1);
-
-  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
   private sealed interface Request {}
 
@@ -120,11 +119,11 @@ public final class GroupCommitLog implements AutoCloseable {
   public void close() {
     stopWriter(new WaybillException(ErrorCode.NOT_LEADER, "The coordinator log is closed"));
     try {
-      if (!writerThread.join(CLOSE_TIMEOUT)) {
+      if (!writerThread.join(ThreadPools.STOP_TIMEOUT)) {
         LOGGER.warn("A log append continues after the log was closed");
       }
       Thread thread = snapshotThread;
-      if (thread != null && !thread.join(CLOSE_TIMEOUT)) {
+      if (thread != null && !thread.join(ThreadPools.STOP_TIMEOUT)) {
         LOGGER.warn("A log compaction continues after the log was closed");
       }
     } catch (InterruptedException _) {

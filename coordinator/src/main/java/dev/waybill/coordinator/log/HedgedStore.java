@@ -22,11 +22,9 @@ import java.util.function.Consumer;
  * One slow request then causes no failover. A repeated write may take effect late, which is
  * harmless: a standby only watches for changes of the lease.
  */
-public record HedgedStore(ObjectStore store, Duration hedgeDelay) implements ObjectStore {
+public record HedgedStore(ObjectStore store, Duration hedgeDelay, Executor requestPool)
+    implements ObjectStore {
   private static final int MAX_REQUEST_COUNT = 3;
-  private static final Executor THREADS =
-      Executors.newCachedThreadPool(
-          Thread.ofPlatform().name("lease-request-", 0).daemon().factory());
 
   @Override
   public Optional<byte[]> readObject(String key) {
@@ -89,7 +87,7 @@ public record HedgedStore(ObjectStore store, Duration hedgeDelay) implements Obj
   }
 
   private <T> T sendHedged(Callable<T> request) {
-    var responses = new ExecutorCompletionService<T>(THREADS);
+    var responses = new ExecutorCompletionService<T>(requestPool);
     try {
       Future<T> response = null;
       for (int requestCount = 1; response == null; requestCount++) {

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,9 +67,10 @@ class LeaderLeaseTest {
   @Timeout(30)
   void renewsWhileOneWriteIsStalled() {
     var stalledStore = new InterceptedStore(store);
+    ExecutorService requestPool = Executors.newCachedThreadPool();
     var lease =
         new LeaderLease(
-            new HedgedStore(stalledStore, Duration.ofMillis(200)),
+            new HedgedStore(stalledStore, Duration.ofMillis(200), requestPool),
             UUID.randomUUID(),
             "first",
             LeaderLease.DEFAULT_TIMEOUT,
@@ -83,6 +86,7 @@ class LeaderLeaseTest {
 
     assertThat(standby.tryAcquire()).isFalse();
     stallEnd.complete(null);
+    requestPool.close();
   }
 
   @ParameterizedTest

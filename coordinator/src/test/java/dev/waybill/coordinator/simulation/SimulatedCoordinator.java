@@ -175,6 +175,7 @@ final class SimulatedCoordinator implements ConnectionListener {
                 backgroundPool,
                 backgroundPool,
                 backgroundPool,
+                backgroundPool,
                 this::resignToStandby),
             state,
             RestoredPlans.restorePlans(state, planner, buildId, Runnable::run, Duration.ZERO));

@@ -1,5 +1,6 @@
 package dev.waybill.execution.write;
 
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.DelimitedFormat;
 import dev.waybill.common.type.FileSchema;
 import dev.waybill.common.type.Type;
@@ -8,6 +9,7 @@ import dev.waybill.common.vector.Values;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.plan.stage.TableOutput;
 import dev.waybill.storage.store.BackgroundReads;
+import dev.waybill.storage.store.BackgroundThreads;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.store.ObjectWriter;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class AttemptFiles implements AutoCloseable {
   /** Making a file durable takes a round trip or an fsync, so a few overlap with further rows. */
   private static final int MAX_PENDING_COMMIT_COUNT = 4;
+
+  private static final int MAX_DELETION_THREAD_COUNT = 16;
 
   private final TaskContext context;
   private final TableOutput output;
@@ -101,18 +105,27 @@ final class AttemptFiles implements AutoCloseable {
   public void close() {
     openFiles.forEach(DataFileWriter::close);
     if (!isFinished) {
-      // The next attempt needs the space. If a deletion fails, the query's cleanup repeats it.
-      var _ =
-          CompletableFuture.allOf(pendingCommits.toArray(CompletableFuture<?>[]::new))
-              .exceptionally(_ -> null)
-              .thenRunAsync(this::deleteFiles, Thread.ofVirtual()::start);
+      CompletableFuture.allOf(pendingCommits.toArray(CompletableFuture<?>[]::new))
+          .exceptionally(_ -> null)
+          .join();
+      deleteFiles();
     }
   }
 
+  /** The next attempt needs the space. */
   private void deleteFiles() {
-    IntStream.range(0, fileCount)
-        .mapToObj(this::getFileName)
-        .forEach(name -> openDirectory(name).deleteObject(name));
+    try {
+      var _ =
+          BackgroundThreads.mapConcurrently(
+              IntStream.range(0, fileCount).mapToObj(this::getFileName).toList(),
+              MAX_DELETION_THREAD_COUNT,
+              name -> {
+                openDirectory(name).deleteObject(name);
+                return name;
+              });
+    } catch (WaybillException _) {
+      // The query's cleanup repeats the deletions.
+    }
   }
 
   private ObjectStore openDirectory(String fileName) {

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpsServer;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.Principal;
+import dev.waybill.common.thread.ThreadPools;
 import dev.waybill.coordinator.QueryService;
 import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.server.Authenticator;
@@ -95,7 +96,7 @@ public final class HttpApiServer implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
-    executor.shutdownNow();
+    ThreadPools.stopPools(executor);
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {

@@ -1,7 +1,11 @@
 package dev.waybill.storage.iceberg;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpResponse;
 import org.apache.hc.core5.http.ClassicHttpRequest;
@@ -74,7 +78,8 @@ final class CatalogHttpClient extends CloseableHttpClient {
             }
           });
     }
-    ClassicHttpResponse response = delegate.executeOpen(target, request, context);
+    ClassicHttpResponse response =
+        sendInterruptibly(() -> delegate.executeOpen(target, request, context));
     if (OMITS_SNAPSHOTS.isBound() && response.getCode() == HttpStatus.SC_OK) {
       try (HttpEntity body = response.getEntity()) {
         response.setEntity(
@@ -86,6 +91,32 @@ final class CatalogHttpClient extends CloseableHttpClient {
       response.removeHeaders(HttpHeaders.ETAG);
     }
     return CloseableHttpResponse.adapt(response);
+  }
+
+  /**
+   * An interrupt ends the socket I/O of a virtual thread only. Without this, a coordinator could
+   * not stop before the catalog answers.
+   */
+  private static ClassicHttpResponse sendInterruptibly(Callable<ClassicHttpResponse> request)
+      throws IOException {
+    var response = new FutureTask<>(request);
+    try {
+      if (!Thread.currentThread().isInterrupted()) {
+        Thread.ofVirtual().name("catalog-request").start(response);
+      }
+      return response.get();
+    } catch (InterruptedException _) {
+      response.cancel(true);
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting for the catalog");
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException failure) {
+        throw failure;
+      }
+      throw e.getCause() instanceof RuntimeException failure
+          ? failure
+          : new IllegalStateException(e);
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.waybill.testing.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.testing.Polling;
+import dev.waybill.testing.TestPorts;
 import dev.waybill.testing.TestTools;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +67,7 @@ abstract class BrowserFixture {
     browser =
         new ChromeDriver(
             new ChromeDriverService.Builder()
+                .usingPort(TestPorts.allocatePort())
                 .usingDriverExecutable(TestTools.requireProgram("chromedriver").toFile())
                 .build(),
             options);

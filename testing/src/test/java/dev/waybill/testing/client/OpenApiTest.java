@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
-import dev.waybill.cli.cluster.ClusterConfig;
 import dev.waybill.server.ClientSecret;
 import dev.waybill.server.ListenerConfig;
 import dev.waybill.server.TableAccessPolicy;
 import dev.waybill.server.http.HttpApiServer;
 import dev.waybill.testing.EmbeddedCluster;
+import dev.waybill.testing.TestPorts;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -21,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -30,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Compares the served description with the server's endpoints and responses. */
 class OpenApiTest {
-  private final int port = ClusterConfig.allocatePort(new HashSet<>());
+  private final int port = TestPorts.allocatePort();
   private final HttpClient client = HttpClient.newHttpClient();
   private final List<String> calledOperations = new ArrayList<>();
   private JsonObject document;

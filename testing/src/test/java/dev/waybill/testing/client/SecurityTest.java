@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
-import dev.waybill.cli.cluster.ClusterConfig;
 import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.server.TlsFiles;
 import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.Polling;
 import dev.waybill.testing.TestData;
+import dev.waybill.testing.TestPorts;
 import dev.waybill.testing.TestTools;
 import dev.waybill.testing.connect.PySpark;
 import java.io.IOException;
@@ -25,11 +25,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.DriverManager;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -41,10 +39,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs a coordinator and a worker in the foreground with TLS, as a deployment does. */
 class SecurityTest {
-  private static final Set<Integer> USED_PORTS = new HashSet<>();
-  private static final int HTTP_PORT = ClusterConfig.allocatePort(USED_PORTS);
-  private static final int CONTROL_PORT = ClusterConfig.allocatePort(USED_PORTS);
-  private static final int FLIGHT_PORT = ClusterConfig.allocatePort(USED_PORTS);
+  private static final int HTTP_PORT = TestPorts.allocatePort();
+  private static final int CONTROL_PORT = TestPorts.allocatePort();
+  private static final int FLIGHT_PORT = TestPorts.allocatePort();
   private static final String URL = "https://127.0.0.1:" + HTTP_PORT;
 
   @TempDir static Path directory;

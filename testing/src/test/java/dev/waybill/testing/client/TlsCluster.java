@@ -2,10 +2,10 @@ package dev.waybill.testing.client;
 
 import dev.waybill.cli.client.LeaderConnection;
 import dev.waybill.cli.client.WaybillClient;
-import dev.waybill.cli.cluster.ClusterConfig;
 import dev.waybill.cli.support.LocalFiles;
 import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.Polling;
+import dev.waybill.testing.TestPorts;
 import dev.waybill.testing.TestTools;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -19,9 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,8 +30,7 @@ final class TlsCluster implements AutoCloseable {
   /** The endpoints of one coordinator. */
   record Coordinator(URI url, int controlPort) {}
 
-  private final Set<Integer> usedPorts = new HashSet<>();
-  private final int workerPort = ClusterConfig.allocatePort(usedPorts);
+  private final int workerPort = TestPorts.allocatePort();
   private final List<CommandProcess> processes = new ArrayList<>();
   private final Path directory;
   private final Path dataDirectory;
@@ -46,8 +43,8 @@ final class TlsCluster implements AutoCloseable {
     coordinators =
         Stream.generate(() ->
                 new Coordinator(
-                    URI.create("https://127.0.0.1:" + ClusterConfig.allocatePort(usedPorts)),
-                    ClusterConfig.allocatePort(usedPorts)))
+                    URI.create("https://127.0.0.1:" + TestPorts.allocatePort()),
+                    TestPorts.allocatePort()))
             .limit(coordinatorCount)
             .toList();
     createCredentials();

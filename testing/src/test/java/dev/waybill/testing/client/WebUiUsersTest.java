@@ -3,16 +3,14 @@ package dev.waybill.testing.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.cli.client.WaybillClient;
-import dev.waybill.cli.cluster.ClusterConfig;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
+import dev.waybill.testing.TestPorts;
 import dev.waybill.testing.TestRuns;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,8 +22,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The web UI with several users. Without workers, a run stays unfinished unless it fails early. */
 class WebUiUsersTest extends BrowserFixture {
   private static final String FAILING_STATEMENT = "only: -- depends_on: absent\nSELECT 1";
-
-  private static final Set<Integer> USED_PORTS = new HashSet<>();
 
   @TempDir static Path directory;
   private static UiServer server;
@@ -197,6 +193,6 @@ class WebUiUsersTest extends BrowserFixture {
   }
 
   private static URI allocateUrl() {
-    return URI.create("http://127.0.0.1:" + ClusterConfig.allocatePort(USED_PORTS));
+    return URI.create("http://127.0.0.1:" + TestPorts.allocatePort());
   }
 }

@@ -13,6 +13,7 @@ import dev.waybill.testing.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -114,6 +115,10 @@ abstract class CommitFixture extends WriteFixture {
     QueryId queryId = submitStatement(sql);
     requestListener.accept(received.orTimeout(1, TimeUnit.MINUTES).join());
     cluster.close();
+    // Such a thread would write its result into the directory that the test deletes next.
+    assertThat(Thread.getAllStackTraces().values())
+        .as("the threads of a closed cluster")
+        .noneMatch(stack -> Arrays.toString(stack).contains("IcebergCommitter"));
     stopped.complete(null);
     return queryId;
   }

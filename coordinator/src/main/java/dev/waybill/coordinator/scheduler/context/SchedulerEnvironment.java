@@ -19,6 +19,8 @@ import java.util.function.BooleanSupplier;
  * @param eventLoop runs events on the scheduler's thread
  * @param storePool runs deletions and other store operations that no query waits for
  * @param lookupPool runs the store operations that submissions and commits wait for
+ * @param catalogPool gives each task a thread, because an external catalog may take a minute to
+ *     answer
  * @param resignToStandby ends this leadership and returns true if a standby can take over
  */
 public record SchedulerEnvironment(
@@ -37,4 +39,5 @@ public record SchedulerEnvironment(
     Executor plannerPool,
     Executor storePool,
     Executor lookupPool,
+    Executor catalogPool,
     BooleanSupplier resignToStandby) {}

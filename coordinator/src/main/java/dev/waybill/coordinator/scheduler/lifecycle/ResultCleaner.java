@@ -11,9 +11,10 @@ import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.QueryArchive;
 import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.protocol.StoreKeys;
-import dev.waybill.storage.store.BackgroundThreads;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -25,7 +26,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -39,6 +39,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class ResultCleaner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultCleaner.class);
+
+  private static final int MAX_EXTERNAL_CLEANUP_COUNT = 4;
 
   /** A canceled attempt may still write its file after the first cleanup. */
   private static final long SECOND_CLEANUP_DELAY_MILLIS = 10_000;
@@ -71,8 +73,10 @@ public final class ResultCleaner {
   /** The unfinished queries whose tasks an earlier leader may have launched. */
   private final Set<String> restoredQueryIds;
 
-  /** A catalog may take a minute to answer, which must not delay the operations on the store. */
-  private final Executor externalCleanupPool = BackgroundThreads.createPool("external-cleanup-", 4);
+  /** The cleanups of external tables that wait for one of the running ones to end. */
+  private final Deque<QuerySummary> queuedExternalCleanups = new ArrayDeque<>();
+
+  private int externalCleanupCount;
 
   private boolean isFirstSweep = true;
   private long nextSweepMillis = SECOND_CLEANUP_DELAY_MILLIS;
@@ -385,15 +389,28 @@ public final class ResultCleaner {
   }
 
   private void cleanExternalTable(QuerySummary summary) {
+    if (externalCleanupCount == MAX_EXTERNAL_CLEANUP_COUNT) {
+      queuedExternalCleanups.add(summary);
+      return;
+    }
+    externalCleanupCount++;
     Catalog catalog = context.state.getCatalog();
     context.runInBackground(
-        externalCleanupPool,
+        context.environment.catalogPool(),
         () -> {
           context.environment.planner().getCommitter().deleteUnusedFiles(summary, catalog);
           return summary;
         },
-        _ -> {},
-        ResultCleaner::logFailure);
+        _ -> endExternalCleanup(),
+        error -> {
+          logFailure(error);
+          endExternalCleanup();
+        });
+  }
+
+  private void endExternalCleanup() {
+    externalCleanupCount--;
+    Optional.ofNullable(queuedExternalCleanups.poll()).ifPresent(this::cleanExternalTable);
   }
 
   private void retryCleanup(QueryId queryId, int failureCount, WaybillException error) {

@@ -3,7 +3,6 @@ package dev.waybill.coordinator.scheduler.lifecycle;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
-import dev.waybill.common.thread.ThreadPools;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CommitAttempt;
 import dev.waybill.coordinator.record.LogRecord;
@@ -21,6 +20,7 @@ import dev.waybill.coordinator.write.TableCommitter.AttemptStatus;
 import dev.waybill.coordinator.write.TableCommitter.Conflict;
 import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.stage.TableChange;
+import dev.waybill.storage.store.BackgroundReads;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -173,6 +173,7 @@ final class TableCommit {
     if (inheritedRun != null) {
       query.inheritedRunMillis = inheritedRun.timeMillis();
     }
+    CompletableFuture<SavedResult> creationResult = findCreationResult();
     var request =
         new CommitRequest(
             query.submission,
@@ -188,7 +189,7 @@ final class TableCommit {
                 || query.submission.hasRepeatedWrite()
                 || unlogged.isNamedForRerun(),
             findPinnedSnapshots(),
-            findCreationResult()::join);
+            () -> BackgroundReads.awaitResult(creationResult));
     runStep(
         committer -> committer.prepareCommit(request),
         preparation -> {
@@ -467,7 +468,6 @@ final class TableCommit {
             .collect(Collectors.toSet());
   }
 
-  /** A step has its own thread, because a catalog may take a minute to answer. */
   private <T> void runStep(Function<TableCommitter, T> step, Consumer<T> onSuccess) {
     addCallback(startStep(step), onSuccess);
   }
@@ -475,12 +475,7 @@ final class TableCommit {
   private <T> CompletableFuture<T> startStep(Function<TableCommitter, T> step) {
     return CompletableFuture.supplyAsync(
         () -> step.apply(context.environment.planner().getCommitter()),
-        task ->
-            Thread.ofPlatform()
-                .name("table-commit")
-                .stackSize(ThreadPools.PLAN_STACK_BYTES)
-                .daemon()
-                .start(task));
+        context.environment.catalogPool());
   }
 
   private <T> void addCallback(CompletableFuture<T> step, Consumer<T> onSuccess) {
