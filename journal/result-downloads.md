@@ -31,3 +31,18 @@ For the large result the client used 2.5 to 2.9 CPU-seconds instead of 1.6 to 2.
 
 With a directory store, 20,000 files of 80 columns (272 MiB) raised the coordinator's peak RSS from 209 to 244 MiB.
 Streaming them as one file took 8.3 s, with a peak of 247 MiB.
+
+## Without the coordinator
+
+A customer's night has 2 to 3 TB of results, and all of them passed through one coordinator, then through the client's `$TMPDIR`.
+
+| Option | Outcome |
+|---|---|
+| The client reads the store with its own credentials | Only for copies within S3, where it has credentials anyway. Otherwise a client without them would search the SDK's credential chain and ask the wrong endpoint |
+| Presigned URLs of all files in one response | Not built: 32,768 URLs with a session token have 50 MB, per concurrent download |
+| Pages of 256 presigned URLs | Chosen. The stream of parts is the same from both sources, so a failure continues through the coordinator at its offset. Rights are checked again for each page |
+| Workers write to the output | Not built: they would need the user's rights on it, and the output's lease would have to fence 400 writers |
+| One file from copied parts, with the small files moved to its end | Not built: the offsets of row groups would not ascend, and readers assign splits by them. The client instead completes a small part from the next file |
+
+A copied file can have the ETag of an earlier copy, which a delayed deletion may name. The files of a directory therefore get new keys,
+and a single file gets random bytes before its footer.

@@ -3,7 +3,6 @@ package dev.waybill.cli.batch;
 import com.google.common.collect.Comparators;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.common.error.WaybillException;
-import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.query.QueryError;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunProfile;
@@ -32,6 +31,7 @@ final class BatchRunner {
   private final WaybillClient client;
   private final RunInfo submittedRun;
   private final @Nullable OutputDirectory output;
+  private final @Nullable ResultSaver resultSaver;
   private final ProgressDisplay progress;
   private final boolean downloadsTables;
   private final Map<String, StatementInfo> finishedStatements = new HashMap<>();
@@ -46,7 +46,9 @@ final class BatchRunner {
       RunInfo submittedRun,
       @Nullable OutputDirectory output,
       ProgressDisplay progress,
-      boolean downloadsTables) {
+      boolean downloadsTables,
+      long maxFileBytes) {
+    resultSaver = output == null ? null : new ResultSaver(client, output, maxFileBytes);
     this.client = client;
     this.submittedRun = submittedRun;
     this.output = output;
@@ -176,11 +178,10 @@ final class BatchRunner {
   private BatchReport.Query saveOutcome(
       StatementInfo statement, @Nullable QueryError statementError) {
     QueryError error = statementError;
-    if (output != null && !statement.isWrite()) {
+    if (output != null && resultSaver != null && !statement.isWrite()) {
       try {
         if (error == null) {
-          QueryId queryId = Objects.requireNonNull(statement.queryId());
-          output.writeResult(statement.name(), file -> client.downloadResult(queryId, file));
+          resultSaver.saveResult(statement.name(), Objects.requireNonNull(statement.queryId()));
         }
       } catch (WaybillException e) {
         error = QueryError.of(e);

@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 final class OutputDirectory implements AutoCloseable {
   private static final String STORE_DIRECTORY = "_store";
   private static final String TABLE_MARKER = "_WAYBILL_TABLE";
+  private static final String RESULT_MARKER = "_WAYBILL_RESULT";
   private static final Duration STORE_RETENTION = Duration.ofDays(7);
   private static final int MIN_RETAINED_STORE_COUNT = 3;
   private static final int PARQUET_TRAILER_BYTES = 8;
@@ -138,11 +139,51 @@ final class OutputDirectory implements AutoCloseable {
 
   /** Lets {@code downloader} create a local file atomically, which becomes the query's output. */
   void writeResult(String queryName, Consumer<Path> downloader) {
+    writer.writeFile(
+        prepareResult(queryName, /* isSplit= */ false),
+        downloader.andThen(this::makeContentUnique));
+  }
+
+  /** Lets {@code downloader} fill a new directory, which becomes the query's output. */
+  void writeResultDirectory(String queryName, Consumer<Path> downloader) {
+    writeDirectory(prepareResult(queryName, /* isSplit= */ true), RESULT_MARKER, downloader);
+  }
+
+  /** Copies {@code result} within S3, as a directory if {@code isSplit}. */
+  void copyResult(String queryName, StoredResult result, boolean isSplit) {
+    String name = prepareResult(queryName, isSplit);
+    if (isSplit) {
+      ((S3OutputWriter) writer).copyDirectory(name, RESULT_MARKER, result);
+    } else {
+      ((S3OutputWriter) writer).copyFile(name, result);
+    }
+  }
+
+  boolean isRemote() {
+    return isRemote;
+  }
+
+  static String formatPartName(int index, String suffix) {
+    return "part-%05d%s.parquet".formatted(index, suffix);
+  }
+
+  /** Returns the name of a result's entry, after retiring an earlier result of the other form. */
+  private String prepareResult(String queryName, boolean isSplit) {
     String name = queryName + OutputManifest.RESULT_SUFFIX;
-    if (!manifest.containsOutput(name) || (writer.hasFile(name) && !isResult(name))) {
+    if (!manifest.containsOutput(name)) {
       throw createBlockedResultError(name);
     }
-    writer.writeFile(name, downloader.andThen(this::makeContentUnique));
+    boolean hasFile = isResultFile(name);
+    boolean hasDirectory = !hasFile && isResultDirectory(name);
+    if (!hasFile
+        && !hasDirectory
+        && (isSplit ? writer.listEntries().contains(name) : writer.hasFile(name))) {
+      throw createBlockedResultError(name);
+    }
+    if (isSplit ? hasFile : hasDirectory) {
+      writer.moveToPrevious(name);
+    }
+    return name;
   }
 
   /**
@@ -251,14 +292,17 @@ final class OutputDirectory implements AutoCloseable {
           "Cannot save table '%s' in %s: the name is not a valid directory name, or an entry with that name was not written there by Waybill"
               .formatted(tableName, directory.getUri()));
     }
+    writeDirectory(tableName, TABLE_MARKER, downloader);
+  }
+
+  private void writeDirectory(String name, String markerName, Consumer<Path> downloader) {
     writer.writeDirectory(
-        tableName,
+        name,
         temporaryDirectory -> {
           downloader.accept(temporaryDirectory);
           LocalFiles.listEntries(temporaryDirectory).forEach(this::makeContentUnique);
           Files.writeString(
-              temporaryDirectory.resolve(TABLE_MARKER),
-              isRemote ? UUID.randomUUID().toString() : "");
+              temporaryDirectory.resolve(markerName), isRemote ? UUID.randomUUID().toString() : "");
         });
   }
 
@@ -353,11 +397,21 @@ final class OutputDirectory implements AutoCloseable {
         });
   }
 
+  private boolean isResult(String name) {
+    return isResultFile(name) || isResultDirectory(name);
+  }
+
+  private boolean isResultDirectory(String name) {
+    return name.endsWith(OutputManifest.RESULT_SUFFIX)
+        && manifest.containsOutput(name)
+        && writer.hasFile(name + "/" + RESULT_MARKER);
+  }
+
   /**
    * A user may have replaced a result with another file of the same name. No other entry is opened:
    * closing the lock file would release the lock.
    */
-  private boolean isResult(String name) {
+  private boolean isResultFile(String name) {
     ObjectInfo object =
         name.endsWith(OutputManifest.RESULT_SUFFIX) && manifest.containsOutput(name)
             ? directory.findObject(name).orElse(null)

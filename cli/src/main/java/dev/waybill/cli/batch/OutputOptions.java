@@ -14,6 +14,13 @@ final class OutputOptions {
       description = "Directory or s3:// URI for the results")
   @Nullable String outputUri;
 
+  @Option(
+      names = "--split-results",
+      paramLabel = "SIZE",
+      converter = Converters.ByteSize.class,
+      description = "Saves each result larger than SIZE as a directory of Parquet files")
+  long maxFileBytes = Long.MAX_VALUE;
+
   @Option(names = "--report", paramLabel = "FILE", description = "Writes a JSON report")
   @Nullable Path reportFile;
 }

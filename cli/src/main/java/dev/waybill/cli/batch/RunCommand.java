@@ -146,7 +146,12 @@ public final class RunCommand implements Callable<Integer> {
     RunInfo run = submitRun(client, request);
     var runner =
         new BatchRunner(
-            client, run, output, progress, connectionOptions.isTemporary() && !skipsTableCopies);
+            client,
+            run,
+            output,
+            progress,
+            connectionOptions.isTemporary() && !skipsTableCopies,
+            outputOptions.maxFileBytes);
     if (isDetached) {
       runner.prepareOutput(pathsByName);
       return printSubmission(run);

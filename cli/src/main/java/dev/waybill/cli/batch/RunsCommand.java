@@ -154,7 +154,7 @@ public final class RunsCommand {
         outputUri == null ? runLoader.get() : OutputDirectory.callCluster(outputUri, runLoader);
     try (OutputDirectory output = outputUri == null ? null : new OutputDirectory(outputUri)) {
       var progress = new ProgressDisplay(Map.of(), run.elapsedTime());
-      return new BatchRunner(client, run, output, progress, false)
+      return new BatchRunner(client, run, output, progress, false, outputOptions.maxFileBytes)
           .followRun(Map.of(), outputOptions.reportFile, () -> false);
     }
   }

@@ -9,25 +9,27 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.server.api.ApiJson;
 import dev.waybill.storage.store.FencingStore;
 import dev.waybill.storage.store.ObjectInfo;
-import dev.waybill.storage.store.ObjectReader;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.storage.store.ObjectWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
- * Uploads outputs from temporary files, under an {@link OutputLease}.
+ * Uploads outputs from temporary files or copies them within S3, under an {@link OutputLease}.
  *
  * <p>A file appears atomically. A directory changes file by file, and meanwhile contains {@link
  * #INCOMPLETE_MARKER}.
@@ -37,7 +39,7 @@ final class S3OutputWriter implements BatchOutputWriter {
   private static final String INCOMPLETE_MARKER = "INCOMPLETE.parquet";
 
   private static final int SUCCESS_FORMAT_VERSION = 1;
-  private static final int COPY_BUFFER_BYTES = 4 << 20;
+  private static final int CONCURRENT_REQUEST_COUNT = 16;
 
   /** An upload buffers its parts in the client's small heap. */
   private static final Semaphore UPLOAD_PERMITS = new Semaphore(4);
@@ -78,8 +80,33 @@ final class S3OutputWriter implements BatchOutputWriter {
   public void writeDirectory(String name, LocalFiles.FileAction writer) {
     useTemporaryDirectory(directory -> {
       writer.apply(directory);
-      replaceDirectory(name, LocalFiles.listEntries(directory));
+      Map<String, Function<String, ObjectInfo>> writersByName = new TreeMap<>();
+      for (Path file : LocalFiles.listEntries(directory)) {
+        writersByName.put(file.getFileName().toString(), key -> uploadFile(file, key));
+      }
+      replaceDirectory(name, writersByName);
     });
+  }
+
+  /** Makes the concatenation of {@code result} the entry {@code name}. */
+  void copyFile(String name, StoredResult result) {
+    objectsByName.put(name, List.of(uploadObject(name, result::concatenateFiles)));
+  }
+
+  /**
+   * Makes the files of {@code result} and the file {@code markerName} the entry {@code name}. A
+   * copy can have the ETag of an earlier one, so it has a new key, which no delayed deletion names.
+   */
+  void copyDirectory(String name, String markerName, StoredResult result) {
+    String token = UUID.randomUUID().toString();
+    Map<String, Function<String, ObjectInfo>> writersByName = new TreeMap<>();
+    writersByName.put(markerName, key -> writeText(key, token));
+    for (ObjectInfo file : result.files()) {
+      writersByName.put(
+          OutputDirectory.formatPartName(writersByName.size() - 1, "-" + token),
+          key -> lease.writeObject(key, writer -> writer.copyObject(result.store(), file)));
+    }
+    replaceDirectory(name, writersByName);
   }
 
   @Override
@@ -91,7 +118,7 @@ final class S3OutputWriter implements BatchOutputWriter {
               copyToPrevious(object);
               deleteFile(name);
             },
-            () -> replaceDirectory(name, List.of()));
+            () -> replaceDirectory(name, Map.of()));
   }
 
   @Override
@@ -99,7 +126,7 @@ final class S3OutputWriter implements BatchOutputWriter {
     List<ObjectInfo> objects = objectsByName.values().stream().flatMap(List::stream).toList();
     String text = ApiJson.formatIndented(new SuccessReport(SUCCESS_FORMAT_VERSION, objects));
     verifyObjects(objects);
-    writeText(SUCCESS_MARKER, text);
+    var _ = writeText(SUCCESS_MARKER, text);
   }
 
   @Override
@@ -110,7 +137,7 @@ final class S3OutputWriter implements BatchOutputWriter {
 
   @Override
   public void deleteDirectory(String path) {
-    store.listObjects(path).forEach(object -> lease.deleteObject(object.key()));
+    runConcurrently(store.listObjects(path).stream().map(ObjectInfo::key), lease::deleteObject);
   }
 
   @Override
@@ -136,10 +163,14 @@ final class S3OutputWriter implements BatchOutputWriter {
     lease.close();
   }
 
-  /** A hidden file identifies the directory as an output, so it outlives all others. */
-  private void replaceDirectory(String name, List<Path> files) {
+  /**
+   * A hidden file identifies the directory as an output, so it outlives all others. Each of {@code
+   * writersByName} creates a file at the given key.
+   */
+  private void replaceDirectory(
+      String name, Map<String, Function<String, ObjectInfo>> writersByName) {
     List<ObjectInfo> oldObjects = store.listObjects(name);
-    if (oldObjects.isEmpty() && files.isEmpty()) {
+    if (oldObjects.isEmpty() && writersByName.isEmpty()) {
       return;
     }
     String hiddenPrefix = name + "/_";
@@ -148,27 +179,46 @@ final class S3OutputWriter implements BatchOutputWriter {
     boolean wasIncomplete = oldKeys.remove(markerKey);
     if (!wasIncomplete && !oldKeys.stream().allMatch(key -> key.startsWith(hiddenPrefix))) {
       deleteDirectory(PREVIOUS_DIRECTORY + "/" + name);
-      oldObjects.forEach(this::copyToPrevious);
+      runConcurrently(oldObjects.stream(), this::copyToPrevious);
     }
-    List<ObjectInfo> objects = new ArrayList<>();
-    Consumer<Path> uploader =
-        file -> {
-          objects.add(uploadFile(file, name + "/" + file.getFileName()));
-          oldKeys.remove(objects.getLast().key());
+    Map<String, ObjectInfo> objectsByKey = new ConcurrentSkipListMap<>();
+    Consumer<Map.Entry<String, Function<String, ObjectInfo>>> uploader =
+        entry -> {
+          String key = name + "/" + entry.getKey();
+          objectsByKey.put(key, entry.getValue().apply(key));
         };
-    Predicate<Path> isHidden = file -> file.getFileName().toString().startsWith("_");
-    files.stream().filter(isHidden).forEach(uploader);
-    writeText(markerKey, "A run is replacing this table. Attempt: " + UUID.randomUUID());
-    files.stream().filter(isHidden.negate()).forEach(uploader);
-    oldKeys.add(markerKey);
-    oldKeys.sort(Comparator.comparing(key -> key.startsWith(hiddenPrefix)));
-    oldKeys.forEach(this::deleteFile);
-    objectsByName.put(name, objects);
+    writersByName.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith("_"))
+        .forEach(uploader);
+    var _ = writeText(markerKey, "A run is replacing this output. Attempt: " + UUID.randomUUID());
+    runConcurrently(
+        writersByName.entrySet().stream().filter(entry -> !entry.getKey().startsWith("_")),
+        uploader);
+    oldKeys.removeIf(objectsByKey::containsKey);
+    runConcurrently(
+        oldKeys.stream().filter(key -> !key.startsWith(hiddenPrefix)), this::deleteFile);
+    deleteFile(markerKey);
+    oldKeys.stream().filter(key -> key.startsWith(hiddenPrefix)).forEach(this::deleteFile);
+    objectsByName.put(name, List.copyOf(objectsByKey.values()));
   }
 
-  private void writeText(String key, String text) {
+  /** Returns or throws only when all started actions have ended. */
+  private static <T> void runConcurrently(Stream<T> elements, Consumer<T> action) {
+    var _ =
+        elements
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENT_REQUEST_COUNT,
+                    element -> {
+                      action.accept(element);
+                      return element;
+                    }))
+            .toList();
+  }
+
+  private ObjectInfo writeText(String key, String text) {
     byte[] content = text.getBytes(UTF_8);
-    var _ = lease.writeObject(key, writer -> writer.write(content, 0, content.length));
+    return lease.writeObject(key, writer -> writer.write(content, 0, content.length));
   }
 
   /**
@@ -192,28 +242,28 @@ final class S3OutputWriter implements BatchOutputWriter {
     }
   }
 
+  /** Not every implementation of S3 copies the parts of an upload. */
   private void copyToPrevious(ObjectInfo object) {
-    var _ = copyObject(store, object, PREVIOUS_DIRECTORY + "/" + object.key());
+    String key = PREVIOUS_DIRECTORY + "/" + object.key();
+    try {
+      var _ = lease.writeObject(key, writer -> writer.copyObject(store, object));
+    } catch (WaybillException e) {
+      if (e.getCode() != ErrorCode.IO_ERROR) {
+        throw e;
+      }
+      var _ = uploadObject(key, writer -> writer.transferRange(store, object, 0, object.size()));
+    }
   }
 
   private ObjectInfo uploadFile(Path file, String key) {
     ObjectStore source = ObjectStores.open(file.toString());
-    return copyObject(source, source.getObjectInfo(""), key);
+    return uploadObject(key, writer -> writer.copyObject(source, source.getObjectInfo("")));
   }
 
-  private ObjectInfo copyObject(ObjectStore source, ObjectInfo object, String targetKey) {
+  private ObjectInfo uploadObject(String key, Consumer<ObjectWriter> content) {
     UPLOAD_PERMITS.acquireUninterruptibly();
-    try (ObjectReader reader = source.openReader(object)) {
-      return lease.writeObject(
-          targetKey,
-          writer -> {
-            byte[] buffer = new byte[(int) Math.min(COPY_BUFFER_BYTES, object.size())];
-            for (long position = 0; position < object.size(); position += buffer.length) {
-              int length = (int) Math.min(buffer.length, object.size() - position);
-              reader.readFully(position, buffer, 0, length);
-              writer.write(buffer, 0, length);
-            }
-          });
+    try {
+      return lease.writeObject(key, content);
     } finally {
       UPLOAD_PERMITS.release();
     }

@@ -98,7 +98,7 @@ record TableCopies(WaybillClient client, OutputDirectory output, Executor execut
           directory ->
               client.downloadResultFiles(
                   query,
-                  index -> directory.resolve("part-%05d.parquet".formatted(index)),
+                  index -> directory.resolve(OutputDirectory.formatPartName(index, "")),
                   LocalFiles::syncPath));
     } finally {
       client.deleteQuery(query.queryId());

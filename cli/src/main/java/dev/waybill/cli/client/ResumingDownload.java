@@ -17,7 +17,8 @@ final class ResumingDownload extends InputStream {
   private InputStream body = InputStream.nullInputStream();
   private long position;
 
-  ResumingDownload(LeaderConnection connection, String path) {
+  ResumingDownload(LeaderConnection connection, String path, long position) {
+    this.position = position;
     this.connection = connection;
     this.path = path;
   }

@@ -25,6 +25,7 @@ import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementCheck;
 import dev.waybill.coordinator.query.TableInfo;
 import dev.waybill.server.api.ClusterInfo;
+import dev.waybill.server.api.ResultLocations;
 import dev.waybill.server.api.RunComparison;
 import dev.waybill.server.api.RunSubmission;
 import dev.waybill.server.api.RunTimeline;
@@ -52,10 +53,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The client of the HTTP API. Methods block, are thread-safe and throw WaybillException. */
 public final class WaybillClient implements StatementService {
+  /** The coordinator sends a smaller result in less time than a further round trip takes. */
+  public static final long MIN_DIRECT_RESULT_BYTES = 1 << 20;
+
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(8);
   private static final String WAIT_PARAMETER = "?wait=1s";
 
   private final LeaderConnection connection;
+  private volatile boolean isStoreUnreachable;
 
   public WaybillClient(LeaderConnection connection) {
     this.connection = connection;
@@ -263,11 +268,15 @@ public final class WaybillClient implements StatementService {
 
   /** Writes the whole result to {@code file}, atomically and durably. */
   public void downloadResult(QueryId queryId, Path file) {
-    QueryResult result = getQuery(queryId).requireResult();
+    downloadResult(getQuery(queryId), file);
+  }
+
+  public void downloadResult(QueryInfo query, Path file) {
+    QueryResult result = query.requireResult();
     LocalFiles.writeAtomically(
         file,
         temporaryFile -> {
-          try (InputStream parts = openParts(queryId);
+          try (InputStream parts = openParts(query);
               OutputStream output = Files.newOutputStream(temporaryFile);
               var concatenator = new ParquetConcatenator(result.fields(), output)) {
             for (ResultFile part : result.getParts()) {
@@ -287,7 +296,7 @@ public final class WaybillClient implements StatementService {
         "write",
         pathOfIndex.apply(0),
         _ -> {
-          try (InputStream parts = openParts(query.queryId())) {
+          try (InputStream parts = openParts(query)) {
             for (int index = 0; index < files.size(); index++) {
               Path file = pathOfIndex.apply(index);
               try (OutputStream output = Files.newOutputStream(file)) {
@@ -313,8 +322,27 @@ public final class WaybillClient implements StatementService {
     }
   }
 
-  private InputStream openParts(QueryId queryId) {
-    return new ResumingDownload(connection, getQueryPath(queryId) + "/result/parts");
+  /** Returns URLs of the result's parts from {@code firstIndex} on, if the caller may read it. */
+  public ResultLocations getResultLocations(QueryId queryId, int firstIndex) {
+    return exchangeJson(
+        "GET",
+        getQueryPath(queryId) + "/result/locations?first=" + firstIndex,
+        null,
+        ResultLocations.class);
+  }
+
+  private InputStream openParts(QueryInfo query) {
+    String path = getQueryPath(query.queryId()) + "/result/parts";
+    QueryResult result = query.requireResult();
+    return isStoreUnreachable || result.computeSizeBytes() < MIN_DIRECT_RESULT_BYTES
+        ? new ResumingDownload(connection, path, 0)
+        : new DirectDownload(
+            result.getParts(),
+            firstIndex -> getResultLocations(query.queryId(), firstIndex),
+            position -> {
+              isStoreUnreachable = position == 0;
+              return new ResumingDownload(connection, path, position);
+            });
   }
 
   <T> T exchangeJson(

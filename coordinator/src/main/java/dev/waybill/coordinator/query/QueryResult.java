@@ -28,6 +28,10 @@ public record QueryResult(
     return write == null ? rowCount : write.rowCount();
   }
 
+  public long computeSizeBytes() {
+    return getParts().stream().mapToLong(ResultFile::sizeBytes).sum();
+  }
+
   /** Returns the files that a download needs: those with rows, or else the first. */
   public List<ResultFile> getParts() {
     return rowCount == 0

@@ -17,6 +17,7 @@ import dev.waybill.coordinator.query.TableInfo;
 import dev.waybill.server.api.AccessRequests;
 import dev.waybill.server.api.ClusterInfo;
 import dev.waybill.server.api.JsonSchemas;
+import dev.waybill.server.api.ResultLocations;
 import dev.waybill.server.api.RunComparison;
 import dev.waybill.server.api.RunSubmission;
 import dev.waybill.server.api.RunSummary;
@@ -61,6 +62,7 @@ final class OpenApiDescription {
               "The change fails with ACCESS_VERSION_CHANGED unless this is the current access version"),
           Map.entry("request_id", "A repeated change with this id applies once"),
           Map.entry("file", "The index of a result file"),
+          Map.entry("first", "The index of the first file among those that have rows"),
           Map.entry("offset", "The first byte to return"),
           Map.entry(
               "before", "The sequence of the last event, or next_before, of the previous page"),
@@ -119,6 +121,12 @@ final class OpenApiDescription {
               null,
               QueryInfo.class,
               "Returns the query if the caller may download its result"),
+          new Operation(
+              "GET /v1/queries/{id}/result/locations?first",
+              "getResultLocations",
+              null,
+              ResultLocations.class,
+              "Returns temporary URLs of the result's files in the store"),
           new Operation(
               "GET /v1/queries/{id}/result/parts?offset",
               "downloadParts",

@@ -8,6 +8,7 @@ import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.QueryResult;
 import dev.waybill.coordinator.query.ResultFile;
 import dev.waybill.server.SavedResults;
+import dev.waybill.server.api.ResultLocations;
 import dev.waybill.storage.parquet.ParquetFile;
 import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
@@ -43,7 +44,27 @@ final class ResultRoutes {
             call ->
                 call.sendJson(
                     200, call.service().getQueryForDownload(QueryRoutes.getQueryId(call)))),
+        Route.of("GET", RESULT_PATH + "/locations", this::sendLocations),
         Route.of("GET", RESULT_PATH + "/parts", this::sendParts));
+  }
+
+  private void sendLocations(HttpCall call) throws IOException {
+    List<ResultFile> parts =
+        call.service().getQueryForDownload(QueryRoutes.getQueryId(call)).requireResult().getParts();
+    int firstIndex =
+        call.findQueryParameter("first")
+            .map(text -> SettingParsers.parseInteger(text, 0, parts.size() - 1))
+            .orElse(0);
+    List<String> urls =
+        parts.stream()
+            .skip(firstIndex)
+            .limit(ResultLocations.PAGE_SIZE)
+            .map(part ->
+                ObjectStores.createDownloadUrl(
+                        store.resolveUri(part.key()), ResultLocations.URL_VALIDITY)
+                    .toString())
+            .toList();
+    call.sendJson(200, new ResultLocations(store.getUri(), urls));
   }
 
   private void sendParts(HttpCall call) throws IOException {

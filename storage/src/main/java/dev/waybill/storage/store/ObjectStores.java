@@ -2,7 +2,9 @@ package dev.waybill.storage.store;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.UUID;
@@ -49,6 +51,22 @@ public final class ObjectStores {
   /** Returns whether each access to {@code uri}, which a store returned, is a network request. */
   public static boolean isRemote(String uri) {
     return uri.startsWith("s3://");
+  }
+
+  /**
+   * Returns a {@code file:} URL of a local {@code uri}, and otherwise a presigned URL that expires
+   * after {@code validity}.
+   */
+  public static URI createDownloadUrl(String uri, Duration validity) {
+    if (!isRemote(uri)) {
+      return Path.of(uri).toUri();
+    }
+    String[] bucketAndKey = splitBucketAndKey(uri);
+    return S3Clients.getPresignedReads().createUrl(bucketAndKey[0], bucketAndKey[1], validity);
+  }
+
+  static String[] splitBucketAndKey(String remoteUri) {
+    return remoteUri.substring("s3://".length()).split("/", 2);
   }
 
   /** Joins two paths, of which either may be empty, with one slash. */

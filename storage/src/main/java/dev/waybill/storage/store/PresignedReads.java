@@ -6,6 +6,7 @@ import dev.waybill.common.thread.TaskState;
 import dev.waybill.common.thread.TaskTimer;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,6 +68,18 @@ final class PresignedReads {
 
   void preloadSigner(String bucket) {
     var _ = getSignedRequest(new ObjectName(bucket, "_preload"));
+  }
+
+  /** Returns a URL at which anyone can read the object during {@code validity}. */
+  URI createUrl(String bucket, String key, Duration validity) {
+    try {
+      return signRequest(new ObjectName(bucket, key), validity).getUri();
+    } catch (SdkException e) {
+      throw new WaybillException(
+          ErrorCode.IO_ERROR,
+          "Cannot sign a URL of s3://%s/%s: %s".formatted(bucket, key, e.getMessage()),
+          e);
+    }
   }
 
   /** Returns whether the bytes of {@code read} are now in its target. */
@@ -131,19 +144,22 @@ final class PresignedReads {
       return cached.request();
     }
     try {
-      SdkHttpRequest request =
-          presigners
-              .computeIfAbsent(getRegion(name), presignerFactory)
-              .presignGetObject(presign ->
-                  presign
-                      .signatureDuration(SIGNATURE_DURATION)
-                      .getObjectRequest(get -> get.bucket(name.bucket()).key(name.key())))
-              .httpRequest();
+      SdkHttpRequest request = signRequest(name, SIGNATURE_DURATION);
       requests.put(name, new SignedRequest(request, System.nanoTime()));
       return request;
     } catch (SdkException _) {
       return null;
     }
+  }
+
+  private SdkHttpRequest signRequest(ObjectName name, Duration validity) {
+    return presigners
+        .computeIfAbsent(getRegion(name), presignerFactory)
+        .presignGetObject(presign ->
+            presign
+                .signatureDuration(validity)
+                .getObjectRequest(get -> get.bucket(name.bucket()).key(name.key())))
+        .httpRequest();
   }
 
   private void recordRefusal(ObjectName name, SdkHttpResponse response) {

@@ -10,16 +10,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.UploadPartCopyRequest;
 
 /** Uploads a small object with one request, and a larger or abortable one part by part. */
 final class S3ObjectWriter extends ObjectWriter {
-  private static final int PART_BYTES = 8_000_000;
+  private static final int PART_BYTES = MIN_COPIED_RANGE_BYTES;
 
   /** The limit of S3. */
   private static final int MAX_PART_COUNT = 10_000;
+
+  private static final int MAX_COPIED_PART_BYTES = 256 << 20;
+  private static final int MAX_PENDING_PART_COUNT = 16;
 
   private final S3Store store;
   private final String bucket;
@@ -27,7 +32,7 @@ final class S3ObjectWriter extends ObjectWriter {
   private final @Nullable Consumer<String> uploadIdListener;
   private final String writerId = UUID.randomUUID().toString();
   private final ByteOutput buffer = new ByteOutput();
-  private final List<CompletedPart> parts = new ArrayList<>();
+  private final List<CompletableFuture<CompletedPart>> parts = new ArrayList<>();
   private @Nullable String uploadId;
   private long size;
 
@@ -52,13 +57,40 @@ final class S3ObjectWriter extends ObjectWriter {
     size += length;
   }
 
+  /** Only the last part may be small, so the start of the range first completes a buffered one. */
+  @Override
+  public void copyRange(ObjectStore source, ObjectInfo object, long position, long length) {
+    int missingBytes = buffer.getSize() == 0 ? 0 : PART_BYTES - buffer.getSize();
+    if (!ObjectStores.isRemote(source.getUri()) || length - missingBytes < PART_BYTES) {
+      transferRange(source, object, position, length);
+      return;
+    }
+    if (buffer.getSize() > 0) {
+      transferRange(source, object, position, missingBytes);
+      uploadPart();
+    }
+    copyParts(source, object, position + missingBytes, length - missingBytes);
+  }
+
+  @Override
+  public void copyObject(ObjectStore source, ObjectInfo object) {
+    if (ObjectStores.isRemote(source.getUri()) && object.size() > 0) {
+      copyParts(source, object, 0, object.size());
+    } else {
+      super.copyObject(source, object);
+    }
+  }
+
   @Override
   public ObjectInfo commit() {
     if (uploadId == null && uploadIdListener == null) {
       return S3Store.describeObject(
           key, size, store.putBytes(key, buffer.getArray(), buffer.getSize()));
     }
-    uploadPart();
+    if (buffer.getSize() > 0 || parts.isEmpty()) {
+      uploadPart();
+    }
+    List<CompletedPart> completedParts = parts.stream().map(BackgroundReads::awaitResult).toList();
     String tag =
         store
             .trySendRequest(
@@ -70,7 +102,7 @@ final class S3ObjectWriter extends ObjectWriter {
                             .bucket(bucket)
                             .key(store.resolveKey(key))
                             .uploadId(uploadId)
-                            .multipartUpload(upload -> upload.parts(parts))),
+                            .multipartUpload(upload -> upload.parts(completedParts))),
                 HTTP_NOT_FOUND)
             .map(response -> response.eTag())
             .or(this::findCommittedTag)
@@ -104,7 +136,47 @@ final class S3ObjectWriter extends ObjectWriter {
         .map(response -> response.eTag());
   }
 
-  private void uploadPart() {
+  private void copyParts(ObjectStore source, ObjectInfo object, long position, long length) {
+    String[] bucketAndKey = ObjectStores.splitBucketAndKey(source.resolveUri(object.key()));
+    long partCount = Math.ceilDiv(length, MAX_COPIED_PART_BYTES);
+    for (long index = 0; index < partCount; index++) {
+      int partNumber = startPart();
+      long start = position + length * index / partCount;
+      long end = position + length * (index + 1) / partCount;
+      UploadPartCopyRequest request =
+          UploadPartCopyRequest.builder()
+              .sourceBucket(bucketAndKey[0])
+              .sourceKey(bucketAndKey[1])
+              .copySourceIfMatch("\"" + object.version() + "\"")
+              // S3 refuses a range of a source that has at most 5 MB.
+              .copySourceRange(
+                  end - start == object.size() ? null : "bytes=%d-%d".formatted(start, end - 1))
+              .destinationBucket(bucket)
+              .destinationKey(store.resolveKey(key))
+              .uploadId(uploadId)
+              .partNumber(partNumber)
+              .build();
+      parts.add(
+          BackgroundReads.startRead(() ->
+              describePart(
+                  partNumber,
+                  store
+                      .sendRequest("copy to", key, client -> client.uploadPartCopy(request))
+                      .copyPartResult()
+                      .eTag())));
+    }
+    size += length;
+  }
+
+  private static CompletedPart describePart(int partNumber, String tag) {
+    return CompletedPart.builder().partNumber(partNumber).eTag(tag).build();
+  }
+
+  /** Returns the number of the next part. */
+  private int startPart() {
+    if (parts.size() >= MAX_PENDING_PART_COUNT) {
+      var _ = BackgroundReads.awaitResult(parts.get(parts.size() - MAX_PENDING_PART_COUNT));
+    }
     if (parts.size() == MAX_PART_COUNT) {
       throw new WaybillException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -128,7 +200,11 @@ final class S3ObjectWriter extends ObjectWriter {
         uploadIdListener.accept(uploadId);
       }
     }
-    int partNumber = parts.size() + 1;
+    return parts.size() + 1;
+  }
+
+  private void uploadPart() {
+    int partNumber = startPart();
     String tag =
         store
             .sendRequest(
@@ -144,7 +220,7 @@ final class S3ObjectWriter extends ObjectWriter {
                                 .partNumber(partNumber),
                         S3Store.createBody(buffer.getArray(), buffer.getSize())))
             .eTag();
-    parts.add(CompletedPart.builder().partNumber(partNumber).eTag(tag).build());
+    parts.add(CompletableFuture.completedFuture(describePart(partNumber, tag)));
     buffer.setSize(0);
   }
 }

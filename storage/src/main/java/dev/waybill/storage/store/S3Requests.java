@@ -2,6 +2,7 @@ package dev.waybill.storage.store;
 
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
+import static java.net.HttpURLConnection.HTTP_NOT_IMPLEMENTED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import dev.waybill.common.error.WaybillException;
@@ -79,7 +80,8 @@ final class S3Requests {
    */
   static boolean isTransient(SdkException failure) {
     return !(failure instanceof S3Exception refusal)
-        || refusal.statusCode() >= HTTP_INTERNAL_ERROR
+        || (refusal.statusCode() >= HTTP_INTERNAL_ERROR
+            && refusal.statusCode() != HTTP_NOT_IMPLEMENTED)
         || refusal.statusCode() == HTTP_CONFLICT
         || refusal.isThrottlingException()
         || "RequestTimeout".equals(refusal.awsErrorDetails().errorCode());

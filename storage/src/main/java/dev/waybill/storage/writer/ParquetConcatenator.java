@@ -64,10 +64,15 @@ public final class ParquetConcatenator implements Closeable {
     addRowGroups(metadata, startPosition);
   }
 
-  /** Accounts for a file without writing its pages, to compute the size of a concatenation. */
-  public void skipFile(ParquetFooter footer) {
+  /**
+   * Accounts for a file whose pages the caller copies or omits, and returns their size. They follow
+   * the file's first four bytes.
+   */
+  public long skipFile(ParquetFooter footer) {
+    long pageBytes = computePageBytes(footer.fileSize(), footer.serializedSize());
     addRowGroups(footer.metadata(), target.getPosition());
-    target.skipBytes(computePageBytes(footer.fileSize(), footer.serializedSize()));
+    target.skipBytes(pageBytes);
+    return pageBytes;
   }
 
   /** Writes the footer and returns the size of the file. */

@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 
 /**
  * The bytes of several Parquet files in sequence, with the leading magic number of each replaced by
@@ -32,7 +33,7 @@ public final class ParquetPartStream extends InputStream {
 
   private record Block(CompletableFuture<byte[]> content, int reservedBytes) {}
 
-  private final ObjectStore store;
+  private final Function<ObjectInfo, ObjectReader> readerFactory;
   private final Deque<ObjectInfo> unreadFiles;
   private final Deque<Block> blocks = new ArrayDeque<>();
   private final int maxBlockCount;
@@ -44,9 +45,17 @@ public final class ParquetPartStream extends InputStream {
   private ByteBuffer currentBlock = ByteBuffer.allocate(0);
 
   public ParquetPartStream(ObjectStore store, List<ObjectInfo> files, long offset) {
-    this.store = store;
+    this(store::openReader, ObjectStores.isRemote(store.getUri()), files, offset);
+  }
+
+  public ParquetPartStream(
+      Function<ObjectInfo, ObjectReader> readerFactory,
+      boolean isRemote,
+      List<ObjectInfo> files,
+      long offset) {
+    this.readerFactory = readerFactory;
     unreadFiles = new ArrayDeque<>(files);
-    maxBlockCount = ObjectStores.isRemote(store.getUri()) ? MAX_PREFETCHED_BLOCK_COUNT : 2;
+    maxBlockCount = isRemote ? MAX_PREFETCHED_BLOCK_COUNT : 2;
     advancePosition(offset);
   }
 
@@ -124,7 +133,7 @@ public final class ParquetPartStream extends InputStream {
 
   private byte[] readBlock(ObjectInfo file, long position, int length) {
     byte[] block = new byte[length];
-    try (ObjectReader reader = store.openReader(file)) {
+    try (ObjectReader reader = readerFactory.apply(file)) {
       reader.readFully(position, block, 0, length);
       long footerLengthPosition = file.size() - 2 * Integer.BYTES;
       if (length == file.size()) {

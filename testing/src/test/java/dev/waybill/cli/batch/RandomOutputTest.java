@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -191,9 +192,15 @@ class RandomOutputTest {
                   Map.of(),
                   QuerySettings.DEFAULTS,
                   Map.of()));
+      boolean splitsResults = Math.floorMod(Objects.hash(runId, names, copiesTables), 3) == 0;
       var runner =
           new BatchRunner(
-              client, run, output, new ProgressDisplay(pathsByName, Duration.ZERO), copiesTables);
+              client,
+              run,
+              output,
+              new ProgressDisplay(pathsByName, Duration.ZERO),
+              copiesTables,
+              splitsResults ? 0 : Long.MAX_VALUE);
       if (isDetached) {
         runner.prepareOutput(pathsByName);
       } else {

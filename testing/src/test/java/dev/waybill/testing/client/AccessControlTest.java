@@ -529,6 +529,7 @@ class AccessControlTest {
 
     client.downloadResult(constantId, file);
     assertDenied(() -> client.downloadResult(readerId, file));
+    assertDenied(() -> client.getResultLocations(readerId, 0));
   }
 
   @Test

@@ -1,0 +1,167 @@
+package dev.waybill.testing.batch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waybill.benchmark.reference.DuckDb;
+import dev.waybill.storage.store.ObjectInfo;
+import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectStores;
+import dev.waybill.testing.CommandProcess;
+import dev.waybill.testing.CountingProxy;
+import dev.waybill.testing.MinioServer;
+import dev.waybill.testing.ProcessCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The paths of a large result from a store on MinIO to each kind of output. */
+class DirectResultTest {
+  private static final int ROW_COUNT = 2_000_000;
+  private static final long RESULT_BYTES = 24L * ROW_COUNT;
+  private static final String SPLIT_OPTION = "--split-results=1m";
+
+  @TempDir static Path directory;
+  private static MinioServer minio;
+  private static ProcessCluster cluster;
+  private static CountingProxy coordinatorProxy;
+  private static CountingProxy storeProxy;
+  private static Path query;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    minio = MinioServer.start(directory.resolve("minio"));
+    try (var database = new DuckDb(2)) {
+      database.writeParquet(
+          "SELECT (hash(i) >> 1)::BIGINT AS a, (hash(-i - 1) >> 1)::BIGINT AS b, (hash(i, 7) >> 1)::BIGINT AS c FROM range(%d) t(i)"
+              .formatted(ROW_COUNT),
+          directory.resolve("data/t.parquet"));
+    }
+    query = Files.writeString(directory.resolve("sorted.sql"), "FROM t ORDER BY a");
+    cluster =
+        new ProcessCluster(
+            minio.getEnvironment(),
+            directory.resolve("cluster"),
+            directory.resolve("data"),
+            1,
+            "--store=" + minio.getUri("store"));
+    coordinatorProxy =
+        new CountingProxy(URI.create(cluster.getStatus().coordinators().getFirst().url()));
+    storeProxy = new CountingProxy(URI.create(minio.getEndpoint()));
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    try (var _ = minio;
+        var _ = cluster;
+        var _ = coordinatorProxy;
+        var _ = storeProxy) {
+      // A skipped class has started none of them.
+    }
+  }
+
+  @Test
+  void downloadsFromTheStoreWithoutCredentials(@TempDir Path output) {
+    runQuery(Map.of(), output.toString());
+
+    assertThat(coordinatorProxy.takeByteCount()).isLessThan(RESULT_BYTES / 100);
+    assertSortedRows(output.resolve("sorted.parquet"));
+  }
+
+  @Test
+  void replacesALocalFileWithADirectoryAndBack(@TempDir Path output) {
+    runQuery(Map.of(), output.toString());
+    runQuery(Map.of(), output.toString(), SPLIT_OPTION);
+    runQuery(Map.of(), output.toString(), SPLIT_OPTION);
+    assertSortedRows(output.resolve("sorted.parquet/*.parquet"));
+
+    runQuery(Map.of(), output.toString());
+
+    assertSortedRows(output.resolve("sorted.parquet"));
+    assertSortedRows(output.resolve("_previous/sorted.parquet/*.parquet"));
+  }
+
+  @Test
+  void keepsADirectoryOfTheUser(@TempDir Path output) throws IOException {
+    Path file = Files.createDirectories(output.resolve("sorted.parquet")).resolve("notes.txt");
+    Files.writeString(file, "mine");
+
+    CommandProcess.Result result = tryRunQuery(Map.of(), output.toString(), SPLIT_OPTION);
+
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.output() + result.errorOutput()).contains("was not written there by Waybill");
+    assertThat(file).hasContent("mine");
+  }
+
+  @Test
+  void copiesWithinS3(@TempDir Path copies) throws IOException {
+    Map<String, String> environment = new HashMap<>(minio.getEnvironment());
+    environment.put("AWS_ENDPOINT_URL_S3", storeProxy.getUrl());
+    String output = minio.getUri("output");
+
+    runQuery(environment, output, SPLIT_OPTION);
+    runQuery(environment, output, SPLIT_OPTION);
+
+    assertThat(storeProxy.takeByteCount()).isLessThan(RESULT_BYTES / 20);
+    assertSortedRows(
+        downloadObjects(output, copies.resolve("split")).resolve("sorted.parquet/*.parquet"));
+
+    runQuery(environment, output);
+
+    assertThat(storeProxy.takeByteCount()).isLessThan(RESULT_BYTES / 2);
+    assertThat(coordinatorProxy.takeByteCount()).isLessThan(RESULT_BYTES / 100);
+    assertSortedRows(downloadObjects(output, copies.resolve("whole")).resolve("sorted.parquet"));
+    assertSortedRows(copies.resolve("whole/_previous/sorted.parquet/*.parquet"));
+  }
+
+  private static void runQuery(Map<String, String> environment, String output, String... options) {
+    tryRunQuery(environment, output, options).assertSuccess();
+  }
+
+  private static CommandProcess.Result tryRunQuery(
+      Map<String, String> environment, String output, String... options) {
+    var _ = coordinatorProxy.takeByteCount();
+    try (var command =
+        CommandProcess.startWithEnvironment(
+            environment,
+            "run",
+            "--coordinator=" + coordinatorProxy.getUrl(),
+            "--secret-file=" + cluster.getDirectory().resolve("client.secret"),
+            "--run-id=sorted",
+            "--set=shuffle.partitions=2",
+            "--output=" + output,
+            List.of(options),
+            query)) {
+      return command.waitForExit();
+    }
+  }
+
+  private static Path downloadObjects(String uri, Path target) throws IOException {
+    ObjectStore store = ObjectStores.open(uri);
+    for (ObjectInfo object : store.listObjects("")) {
+      Path file = target.resolve(object.key());
+      Files.createDirectories(file.getParent());
+      Files.write(file, store.readObject(object.key()).orElseThrow());
+    }
+    return target;
+  }
+
+  private static void assertSortedRows(Path files) {
+    try (var database = new DuckDb(2)) {
+      assertThat(
+              database.queryRows(
+                  "SELECT count(*) FILTER (x.a = y.a AND x.b = y.b AND x.c = y.c), count(*) FROM %s x POSITIONAL JOIN (FROM %s ORDER BY a) y"
+                      .formatted(
+                          DuckDb.quoteLiteral(files),
+                          DuckDb.quoteLiteral(directory.resolve("data/t.parquet")))))
+          .containsExactly(List.of((long) ROW_COUNT, (long) ROW_COUNT));
+    }
+  }
+}
