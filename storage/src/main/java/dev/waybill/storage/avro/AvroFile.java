@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.ByteStreams;
 import com.google.common.io.CountingInputStream;
-import dev.waybill.common.error.ErrorCode;
-import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.vector.VectorBuilder;
+import dev.waybill.storage.container.ContainerFile;
+import dev.waybill.storage.container.ContainerFormat;
 import dev.waybill.storage.scan.RowBlockReader;
-import dev.waybill.storage.store.ObjectInfo;
-import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.store.RangeInputStream;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -28,16 +26,14 @@ import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /** One version of an Avro object container file. */
-record AvroFile(String uri, long size, String version) {
+record AvroFile(ContainerFile file) {
   private static final long MIN_BLOCK_BYTES = 4 << 20;
   private static final int MAX_BLOCK_COUNT = 1024;
   private static final int MAX_HEADER_BYTES = 16 << 20;
 
-  /** The schema of a file, in JSON, and its blocks. The first starts after the header. */
-  record Description(String schema, RowBlockReader.Layout layout) {}
-
   /** Reads the sizes of all of the container's blocks, without decoding them, and groups those. */
-  Description describeFile() {
+  ContainerFormat.Description describeFile() {
+    long size = file.size();
     try (var input = new CountingInputStream(new BufferedInputStream(openRange(0, size)))) {
       BinaryDecoder header =
           DecoderFactory.get()
@@ -64,9 +60,10 @@ record AvroFile(String uri, long size, String version) {
           rowIndexes.add(rowCount);
         }
       }
-      return new Description(schema, new RowBlockReader.Layout(offsets, rowIndexes, 0));
+      return new ContainerFormat.Description(
+          schema, new RowBlockReader.Layout(offsets, rowIndexes, 0));
     } catch (IOException | AvroRuntimeException e) {
-      throw translateFailure(e);
+      throw file.translateFailure(e);
     }
   }
 
@@ -88,7 +85,7 @@ record AvroFile(String uri, long size, String version) {
             | AvroRuntimeException
             | ArithmeticException
             | IndexOutOfBoundsException e) {
-          throw translateFailure(e);
+          throw file.translateFailure(e);
         }
       }
 
@@ -97,11 +94,6 @@ record AvroFile(String uri, long size, String version) {
         input.close();
       }
     };
-  }
-
-  WaybillException translateFailure(Exception failure) {
-    return new WaybillException(
-        ErrorCode.CORRUPT_FILE, "Cannot read %s: %s".formatted(uri, failure), failure);
   }
 
   /** Reads the header's map. The library would allocate whatever size a corrupt entry states. */
@@ -124,9 +116,6 @@ record AvroFile(String uri, long size, String version) {
   }
 
   private InputStream openRange(long startOffset, long endOffset) {
-    return new RangeInputStream(
-        ObjectStores.open(uri).openReader(new ObjectInfo("", size, version)),
-        startOffset,
-        endOffset);
+    return new RangeInputStream(file.openReader(), startOffset, endOffset);
   }
 }

@@ -13,12 +13,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericFixed;
@@ -116,39 +113,6 @@ final class AvroTypes {
 
   private static Object convertBytes(byte[] bytes, Type type) {
     return type.isDecimal() ? new BigDecimal(new BigInteger(bytes), type.scale()) : bytes;
-  }
-
-  /** Returns the type that holds the values of both, if their files can be read together. */
-  static Optional<Type> mergeTypes(Type left, Type right) {
-    if (left.equals(right)) {
-      return Optional.of(left);
-    } else if (left instanceof StructType(var leftFields)
-        && right instanceof StructType(var rightFields)) {
-      Map<String, Optional<Field>> fields = new LinkedHashMap<>();
-      Stream.concat(leftFields.stream(), rightFields.stream())
-          .forEach(field -> mergeField(fields, field));
-      return fields.containsValue(Optional.empty())
-          ? Optional.empty()
-          : Optional.of(
-              new StructType(fields.values().stream().flatMap(Optional::stream).toList()));
-    } else if (left.isNested() && left.kind() == right.kind()) {
-      return mergeTypes(left.getChildTypes().getLast(), right.getChildTypes().getLast())
-          .map(child ->
-              left instanceof MapType ? new MapType(Type.VARCHAR, child) : new ListType(child));
-    } else if (left.isInteger() && right.isInteger()) {
-      return Optional.of(Type.BIGINT);
-    }
-    return Optional.of(Type.DOUBLE).filter(_ -> left.isFloatingPoint() && right.isFloatingPoint());
-  }
-
-  /** Adds {@code field} under its lower-case name. The entry becomes empty after a conflict. */
-  static void mergeField(Map<String, Optional<Field>> fields, Field field) {
-    fields.merge(
-        field.name().toLowerCase(Locale.ROOT),
-        Optional.of(field),
-        (known, _) ->
-            known.flatMap(first ->
-                mergeTypes(first.type(), field.type()).map(type -> new Field(first.name(), type))));
   }
 
   private Optional<Type> convertType(Schema nullableSchema, int depth) {

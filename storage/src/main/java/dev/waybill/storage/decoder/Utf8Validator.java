@@ -9,13 +9,13 @@ import dev.waybill.storage.parquet.ParquetErrors;
 import java.util.BitSet;
 
 /** Detects VARCHAR values that are not UTF-8, which every string function assumes. */
-final class Utf8Validator {
+public final class Utf8Validator {
   private static final long NON_ASCII_BITS = 0x8080808080808080L;
 
   private Utf8Validator() {}
 
   /** Checks the first {@code count} values, which are adjacent and start at {@code data[0]}. */
-  static boolean areValid(byte[] data, int[] offsets, int count) {
+  public static boolean areValid(byte[] data, int[] offsets, int count) {
     int length = offsets[count];
     int start = skipAscii(data, 0, length);
     if (start == length) {

@@ -33,14 +33,40 @@ import org.jspecify.annotations.Nullable;
 /** Reads the blocks that start in the ranges of some splits. */
 public final class RowBlockReader implements TableReader {
   /** The rows of one block. Closing it reports a changed file. */
-  public interface RowSource extends Closeable {
+  public interface BlockSource extends Closeable {
+    /** Returns the stored fields of the next rows. It may use the empty {@code builders}. */
+    Vector[] readVectors(int rowCount, VectorBuilder[] builders) throws IOException;
+
+    /** Returns the estimated mean size of a decoded row, or 0 if it is unknown. */
+    default long getRowBytes() {
+      return 0;
+    }
+
+    default long getRetainedBytes() {
+      return RangeInputStream.MAX_BLOCK_BYTES;
+    }
+  }
+
+  /** A block that is decoded row by row. */
+  public interface RowSource extends BlockSource {
     /** Appends the next row's stored fields, and returns false at the end of the block. */
     boolean appendRow(VectorBuilder[] builders) throws IOException;
+
+    @Override
+    default Vector[] readVectors(int rowCount, VectorBuilder[] builders) throws IOException {
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        if (!appendRow(builders)) {
+          throw new EOFException("A file has fewer rows than when it was listed");
+        }
+      }
+      return Stream.of(builders).map(VectorBuilder::build).toArray(Vector[]::new);
+    }
   }
 
   /** Opens the stored fields of the block between two offsets. */
   public interface BlockOpener {
-    RowSource openBlock(FileSplit split, long startOffset, long endOffset, List<Field> storedFields)
+    BlockSource openBlock(
+        FileSplit split, long startOffset, long endOffset, List<Field> storedFields)
         throws IOException;
   }
 
@@ -76,6 +102,7 @@ public final class RowBlockReader implements TableReader {
   private final Iterator<Block> blocks;
   private final ReadCounters counters;
   private final VectorBuilder[] builders;
+  private final Vector[] vectors;
   private final VectorSelector[] selectors;
   private final int positionColumnIndex;
 
@@ -88,7 +115,7 @@ public final class RowBlockReader implements TableReader {
   private final Map<Integer, Vector> constants = new HashMap<>();
 
   private final BlockOpener opener;
-  private @Nullable RowSource rows;
+  private @Nullable BlockSource rows;
   private long remainingRowCount;
   private long nextRowPosition;
   private int maxBatchRowCount;
@@ -110,6 +137,7 @@ public final class RowBlockReader implements TableReader {
         fields.stream()
             .map(field -> VectorBuilder.create(field.type()))
             .toArray(VectorBuilder[]::new);
+    vectors = new Vector[fields.size()];
     selectors =
         fields.stream()
             .map(field -> new VectorSelector(field.type()))
@@ -170,7 +198,9 @@ public final class RowBlockReader implements TableReader {
 
   @Override
   public Vector readColumn(int columnIndex) {
-    return builders[columnIndex].build();
+    return storedFields.containsKey(columnIndex)
+        ? vectors[columnIndex]
+        : builders[columnIndex].build();
   }
 
   @Override
@@ -180,13 +210,13 @@ public final class RowBlockReader implements TableReader {
 
   @Override
   public long getRetainedBytes() {
-    return RangeInputStream.MAX_BLOCK_BYTES
+    return (rows == null ? RangeInputStream.MAX_BLOCK_BYTES : rows.getRetainedBytes())
         + Stream.of(builders).mapToLong(VectorBuilder::getRetainedBytes).sum();
   }
 
   @Override
   public void close() {
-    try (RowSource _ = rows) {
+    try (BlockSource _ = rows) {
       rows = null;
     } catch (IOException e) {
       throw WaybillException.from(e);
@@ -241,20 +271,19 @@ public final class RowBlockReader implements TableReader {
             split, block.startOffset(), block.endOffset(), List.copyOf(storedFields.values()));
     counters.scannedBytes().add(block.endOffset() - block.startOffset());
     remainingRowCount = block.rowCount();
-    maxBatchRowCount = block.batchRowCount();
+    maxBatchRowCount =
+        Math.clamp(TARGET_BATCH_BYTES / Math.max(1, rows.getRowBytes()), 1, block.batchRowCount());
     nextRowPosition =
         ((long) split.fileIndex() << ParquetFooter.ROW_INDEX_BITS) + block.firstRowIndex();
   }
 
   private int readRows(int rowCount) throws IOException {
     Stream.of(builders).forEach(VectorBuilder::reset);
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      if (!Objects.requireNonNull(rows).appendRow(storedBuilders)) {
-        throw new EOFException("A file of " + tableUri + " has fewer rows than when it was listed");
-      }
-      if (positionColumnIndex >= 0) {
-        ((LongVectorBuilder) builders[positionColumnIndex]).appendLong(nextRowPosition + rowIndex);
-      }
+    Iterator<Vector> stored =
+        List.of(Objects.requireNonNull(rows).readVectors(rowCount, storedBuilders)).iterator();
+    storedFields.keySet().forEach(index -> vectors[index] = stored.next());
+    for (int rowIndex = 0; positionColumnIndex >= 0 && rowIndex < rowCount; rowIndex++) {
+      ((LongVectorBuilder) builders[positionColumnIndex]).appendLong(nextRowPosition + rowIndex);
     }
     constants.forEach(
         (index, value) -> builders[index].appendSelected(value, new int[rowCount], 0, rowCount));

@@ -11,7 +11,6 @@ import dev.waybill.plan.expression.Literal;
 import dev.waybill.sql.frontend.parser.FileClauses;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
-import dev.waybill.storage.avro.AvroFormat;
 import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.text.TextFormat;
 import dev.waybill.storage.text.TextOptions;
@@ -48,6 +47,7 @@ final class FileOptions {
               FileClauses.PLAIN_CSV, "header skip_rows footer_rows columns sep delim delimiter"),
           Map.entry("parquet", COMMON_NAMES + "mergeschema parquet.compression"),
           Map.entry("text", COMMON_NAMES + "linesep"),
+          Map.entry("orc", COMMON_NAMES + "mergeschema orc.compress"),
           Map.entry("avro", COMMON_NAMES + "ignoreextension"),
           Map.entry("json", COMMON_NAMES + TIME_NAMES + "ignorenullfields multiline samplingratio"),
           Map.entry("hive", COMMON_NAMES + "sep nullvalue linesep skip.header.line.count"),
@@ -153,8 +153,8 @@ final class FileOptions {
     if (kind != null) {
       options.put(PathTable.FORMAT, TextFormat.NAME);
       options.put(TextOptions.KIND, kind);
-    } else if (hasFormat("avro")) {
-      options.put(PathTable.FORMAT, AvroFormat.NAME);
+    } else if (hasFormat("avro") || hasFormat("orc")) {
+      options.put(PathTable.FORMAT, clauses.format());
     } else if (clauses.format().endsWith("parquet")) {
       options.put(PathTable.FORMAT, TableHandle.DIRECTORY_FORMAT);
     } else if (hasFormat("auto") || hasFormat("delta") || hasFormat("iceberg")) {

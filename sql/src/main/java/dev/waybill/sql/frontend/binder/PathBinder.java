@@ -166,6 +166,9 @@ final class PathBinder {
     } else if (options.hasFormat("text") && !storedFields.isEmpty()) {
       sources.put(storedFields.getFirst().name(), scan.columns().getFirst());
     }
+    if (options.hasFormat("orc")) {
+      addPositionalColumns(storedFields, sources);
+    }
     List<NamedColumn> columns = new ArrayList<>();
     for (Field field : fields) {
       Integer partitionIndex = partitionIndexes.get(field.name());
@@ -193,6 +196,32 @@ final class PathBinder {
           .forEach(columns::add);
     }
     return new Relation(plan.getPlan(), columns, List.of());
+  }
+
+  /**
+   * Hive before 2.0 names the columns of an ORC file {@code _col0}, {@code _col1} and so on. A
+   * directory may also have later files, so a row has its value under one of the two names.
+   */
+  private void addPositionalColumns(List<Field> storedFields, Map<String, NamedColumn> sources) {
+    if (storedFields.stream().anyMatch(field -> field.name().matches("_col\\d+"))) {
+      return;
+    }
+    for (int index = 0; index < storedFields.size(); index++) {
+      Field field = storedFields.get(index);
+      NamedColumn positional = sources.get("_col" + index);
+      if (positional != null) {
+        sources.merge(
+            field.name(),
+            positional,
+            (named, _) ->
+                NamedColumn.of(
+                    field.name(),
+                    spark.resolveCall(
+                        "coalesce",
+                        convertValue(named.getValue(), field),
+                        convertValue(positional.getValue(), field))));
+      }
+    }
   }
 
   private NamedColumn convertPartitionColumn(Column stored, Field field) {
