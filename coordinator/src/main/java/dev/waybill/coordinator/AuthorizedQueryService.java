@@ -22,6 +22,7 @@ import dev.waybill.coordinator.query.RunProfile;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementCheck;
 import dev.waybill.coordinator.query.TableInfo;
+import dev.waybill.coordinator.query.UnfinishedRun;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.TemporaryNames;
 import dev.waybill.sql.frontend.StatementDescription;
@@ -114,6 +115,13 @@ record AuthorizedQueryService(QueryService delegate) implements QueryService {
   @Override
   public RunProfile getRunProfile(SubmissionId submissionId) {
     return delegate.getRunProfile(getRunOverview(submissionId).submissionId());
+  }
+
+  @Override
+  public List<UnfinishedRun> listUnfinishedRuns() {
+    return delegate.listUnfinishedRuns().stream()
+        .filter(entry -> getAccess().getRights().controlsWorkOf(entry.run().principal()))
+        .toList();
   }
 
   @Override

@@ -21,6 +21,7 @@ import dev.waybill.coordinator.query.RunProfile;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementCheck;
 import dev.waybill.coordinator.query.TableInfo;
+import dev.waybill.coordinator.query.UnfinishedRun;
 import dev.waybill.coordinator.record.AuditRecord;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.RunRecord;
@@ -199,6 +200,12 @@ final class LocalQueryService implements QueryService {
     return RunProfiles.createProfile(
         awaitRun(submissionId, OptionalInt.empty(), Duration.ZERO),
         leader.awaitCall(scheduler -> scheduler.getProfiler().loadMeasurements(submissionId)));
+  }
+
+  @Override
+  public List<UnfinishedRun> listUnfinishedRuns() {
+    return readIfLeading(scheduler -> scheduler.getRunRequests().listUnfinishedRuns())
+        .orElse(List.of());
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunProfile;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementCheck;
+import dev.waybill.coordinator.query.UnfinishedRun;
 import dev.waybill.storage.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
@@ -85,6 +86,8 @@ public interface QueryService extends StatementService {
 
   /** Returns the unfinished and recent runs, newest first, without their statements. */
   List<RunInfo> listRuns();
+
+  List<UnfinishedRun> listUnfinishedRuns();
 
   /**
    * Returns the submissions of {@code runId} of any age, newest first, without their statements.

@@ -138,6 +138,14 @@ public final class CoordinatorCommand implements Callable<Integer> {
       description = "Deletes finished queries after this long (default: never)")
   @Nullable Duration resultRetention;
 
+  @Option(
+      names = "--scale-up-time",
+      paramLabel = "DURATION",
+      converter = Converters.TimeSpan.class,
+      description =
+          "How long runs wait for an autoscaler to fill an empty cluster (default: not at all)")
+  Duration scaleUpTime = Duration.ZERO;
+
   @Option(names = "--local-cluster", hidden = true)
   @Nullable Path localClusterDirectory;
 
@@ -183,7 +191,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
             clientUrl.toString(),
             options.createSecurity(),
             EnvironmentFingerprint.getCurrent().getDigest(),
-            SchedulerOptions.of(maxRunningQueries, workerTimeout, resultRetention));
+            SchedulerOptions.of(maxRunningQueries, workerTimeout, resultRetention)
+                .withScaleUpTime(scaleUpTime));
     var tablePolicy =
         new TableAccessPolicy(Stream.concat(dataRoots.stream(), tableRoots.stream()).toList());
     var refusal = new CompletableFuture<RuntimeException>();

@@ -73,6 +73,13 @@ public record QuerySettings(Map<String, String> overrides) {
           SettingParsers::parseDuration,
           "The query fails this long after its submission");
 
+  public static final Setting<Deadline> RUN_DEADLINE =
+      define(
+          "run.deadline",
+          "none",
+          Deadline::parseDeadline,
+          "The time, or duration after the submission, for which the coordinator requests workers");
+
   public static final Setting<String> QUERY_POOL =
       define("query.pool", "default", text -> text, "The pool in which the query runs");
 

@@ -2,7 +2,11 @@ package dev.waybill.coordinator.cluster;
 
 import java.util.UUID;
 
-/** A worker in the directory. The process fields are empty until it connects to this leader. */
+/**
+ * A worker in the directory. The process fields are empty until it connects to this leader.
+ *
+ * @param retainedBytes the shuffle files, spill files and pinned buckets on its disks
+ */
 public record WorkerInfo(
     int workerId,
     UUID incarnation,
@@ -15,7 +19,8 @@ public record WorkerInfo(
     int assignedTaskCount,
     long memoryBytes,
     long reservedMemoryBytes,
-    long diskBytes) {
+    long diskBytes,
+    long retainedBytes) {
   /** Only ACTIVE workers receive tasks, or EXCLUDED ones if there is no other. */
   public enum Status {
     ACTIVE,

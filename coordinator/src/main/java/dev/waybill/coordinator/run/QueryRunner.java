@@ -49,6 +49,9 @@ public interface QueryRunner {
 
   ClusterShape getClusterShape();
 
+  /** Returns whether statements should wait for the workers that an autoscaler is starting. */
+  boolean isScalingUp();
+
   String getBuildId();
 
   String getClusterId();

@@ -188,6 +188,10 @@ public final class RunManager {
     return metrics.getValues(runs.values(), context.clock().millis());
   }
 
+  public boolean hasUnfinishedRun() {
+    return runs.values().stream().anyMatch(run -> !run.logged.isFinished());
+  }
+
   /** Returns the number of statements that wait for a dependency or for admission. */
   public int getUnadmittedCount() {
     return runs.values().stream().mapToInt(ActiveRun::getUnadmittedCount).sum();
@@ -407,6 +411,10 @@ public final class RunManager {
   }
 
   private void admitStatements(ActiveRun run) {
+    if (queries.isScalingUp()) {
+      admissibleRuns.add(run);
+      return;
+    }
     admissibleRuns.remove(run);
     Predicate<ActiveStatement> isEligible =
         statement -> {

@@ -5,10 +5,13 @@ import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.common.id.RunId;
 import dev.waybill.common.id.SubmissionId;
+import dev.waybill.common.setting.Deadline;
+import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.query.QueryInfo;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.coordinator.query.RunRequest;
 import dev.waybill.coordinator.query.StatementInfo;
+import dev.waybill.coordinator.query.UnfinishedRun;
 import dev.waybill.coordinator.record.RunOverview;
 import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.StatementOutcome;
@@ -131,6 +134,21 @@ public final class RunRequests {
   /** Returns the unfinished and recent runs without their statements, newest first. */
   public List<RunInfo> listRuns() {
     return sortRuns(listRecentRuns().stream());
+  }
+
+  public List<UnfinishedRun> listUnfinishedRuns() {
+    return runs.getRuns().values().stream()
+        .filter(run -> run.submissionDurable.isDone() && !run.logged.isFinished())
+        .map(run -> {
+          RunInfo info = describeActiveRun(run, OptionalInt.empty());
+          Deadline deadline =
+              Deadline.parseDeadline(
+                  run.logged
+                      .getRecord()
+                      .getSettingsOrDefault(QuerySettings.RUN_DEADLINE.key(), "none"));
+          return new UnfinishedRun(info, deadline.resolveTime(info.submissionTime()).orElse(null));
+        })
+        .toList();
   }
 
   /** Returns all submissions of {@code runId} without their statements, newest first. */

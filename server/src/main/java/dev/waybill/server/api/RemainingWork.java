@@ -89,6 +89,14 @@ public final class RemainingWork {
     return Optional.of(Duration.ofMillis(Math.round(1e3 * slotSeconds / slotCount)));
   }
 
+  /** Returns nothing until a task of {@code run} has finished, unless it has a baseline. */
+  public static Optional<Double> estimateSlotSeconds(RunInfo run, @Nullable RunSummary baseline) {
+    var work = new RemainingWork(run, baseline);
+    return work.costsByPhase.isEmpty() && baseline == null
+        ? Optional.empty()
+        : Optional.of(run.statements().stream().mapToDouble(work::estimateStatement).sum());
+  }
+
   /** Returns the slot time of the stages that serve only {@code statement}. */
   static double sumOwnSeconds(StatementInfo statement) {
     return listOwnStages(statement).stream().mapToDouble(RemainingWork::getSeconds).sum();

@@ -73,10 +73,13 @@ public final class HttpApiServer implements AutoCloseable {
     } catch (IOException e) {
       throw WaybillException.fromIoFailure("Cannot listen on " + config.address(), e);
     }
+    var summaries = new RunSummaries();
     api.routes.addAll(new QueryRoutes(tablePolicy).listRoutes());
     api.routes.addAll(new ResultRoutes(service.getStore()).listRoutes());
-    api.routes.addAll(new RunRoutes(tablePolicy).listRoutes());
-    api.routes.addAll(new MonitoringRoutes(service, dataRoots).listRoutes());
+    api.routes.addAll(new RunRoutes(tablePolicy, summaries).listRoutes());
+    api.routes.addAll(
+        new MonitoringRoutes(service, dataRoots, new ScalingAdvisor(service, summaries))
+            .listRoutes());
     api.routes.addAll(new IcebergRoutes().listRoutes());
     api.routes.addAll(api.authenticator.listRoutes());
     api.routes.addAll(AccessRoutes.listRoutes());

@@ -26,10 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class MonitoringRoutes {
   private final QueryService service;
   private final List<String> dataRoots;
+  private final ScalingAdvisor advisor;
   private final Map<Metric, Long> metricValues = new EnumMap<>(Metric.class);
   private @Nullable PrometheusMeterRegistry registry;
 
-  MonitoringRoutes(QueryService service, List<String> dataRoots) {
+  MonitoringRoutes(QueryService service, List<String> dataRoots, ScalingAdvisor advisor) {
+    this.advisor = advisor;
     this.service = service;
     this.dataRoots = dataRoots;
   }
@@ -42,6 +44,7 @@ final class MonitoringRoutes {
             "GET",
             "/v1/cluster",
             call -> call.sendJson(200, new ClusterInfo(service.getClusterStatus(), dataRoots))),
+        Route.of("GET", "/v1/scaling", call -> call.sendJson(200, advisor.computeAdvice())),
         Route.of("GET", "/v1/events", this::sendEvents),
         Route.of("GET", "/v1/metrics", call -> call.sendJson(200, service.getMetrics())),
         Route.of(
@@ -92,6 +95,9 @@ final class MonitoringRoutes {
             .register(meters);
       }
     }
+    Gauge.builder("waybill.desired_workers", () -> advisor.computeAdvice().desiredWorkers())
+        .description("The worker count that an autoscaler should set")
+        .register(meters);
     List.of(
             new JvmMemoryMetrics(),
             new JvmThreadMetrics(),

@@ -22,6 +22,7 @@ import dev.waybill.server.api.RunComparison;
 import dev.waybill.server.api.RunSubmission;
 import dev.waybill.server.api.RunSummary;
 import dev.waybill.server.api.RunTimeline;
+import dev.waybill.server.api.ScalingAdvice;
 import dev.waybill.server.api.Submission;
 import dev.waybill.sql.frontend.StatementDescription;
 import java.util.LinkedHashMap;
@@ -293,6 +294,12 @@ final class OpenApiDescription {
               null,
               ClusterInfo.class,
               "Returns the leader and the workers"),
+          new Operation(
+              "GET /v1/scaling",
+              "getScalingAdvice",
+              null,
+              ScalingAdvice.class,
+              "Returns the desired worker count, and the workers that are cheapest to remove"),
           new Operation(
               "GET /v1/events?since",
               "listEvents",

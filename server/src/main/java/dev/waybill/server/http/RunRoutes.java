@@ -21,10 +21,12 @@ final class RunRoutes {
   private static final String RUN_PATH = "/v1/runs/([\\w-]+)";
 
   private final TableAccessPolicy tablePolicy;
-  private final RunSummaries summaries = new RunSummaries();
-  private final RunForecasts forecasts = new RunForecasts(summaries);
+  private final RunSummaries summaries;
+  private final RunForecasts forecasts;
 
-  RunRoutes(TableAccessPolicy tablePolicy) {
+  RunRoutes(TableAccessPolicy tablePolicy, RunSummaries summaries) {
+    this.summaries = summaries;
+    forecasts = new RunForecasts(summaries);
     this.tablePolicy = tablePolicy;
   }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param resultRetention finished queries are deleted after this long, or never if null
  * @param maxLaunchBytes the size limit of one launch message
  * @param workerLifetime the expected time until a worker is lost, or null to use only observations
+ * @param scaleUpTime how long runs wait for the workers of an empty cluster
  */
 public record SchedulerOptions(
     int maxRunningQueries,
@@ -26,7 +27,8 @@ public record SchedulerOptions(
     Duration workerTimeout,
     @Nullable Duration resultRetention,
     int maxLaunchBytes,
-    @Nullable Duration workerLifetime) {
+    @Nullable Duration workerLifetime,
+    Duration scaleUpTime) {
   public static final SchedulerOptions DEFAULTS =
       new SchedulerOptions(32, 10_000, 1000, 25, Duration.ofSeconds(10), null, 4 << 20);
 
@@ -65,7 +67,8 @@ public record SchedulerOptions(
         workerTimeout,
         resultRetention,
         maxLaunchBytes,
-        null);
+        null,
+        Duration.ZERO);
   }
 
   public SchedulerOptions withWorkerLifetime(@Nullable Duration lifetime) {
@@ -77,7 +80,21 @@ public record SchedulerOptions(
         workerTimeout,
         resultRetention,
         maxLaunchBytes,
-        lifetime);
+        lifetime,
+        scaleUpTime);
+  }
+
+  public SchedulerOptions withScaleUpTime(Duration time) {
+    return new SchedulerOptions(
+        maxRunningQueries,
+        maxQueuedQueries,
+        historySize,
+        fairSharePercent,
+        workerTimeout,
+        resultRetention,
+        maxLaunchBytes,
+        workerLifetime,
+        time);
   }
 
   /** Returns the defaults with the options that operators usually set. */

@@ -61,6 +61,7 @@ public final class QueryManager {
   private final Set<ActiveQuery> admittedQueries = new LinkedHashSet<>();
 
   private final QueryTimeouts timeouts;
+  private final ScaleUpGate scaleUpGate;
   private final QueryCompleter completer;
   private final ResultVerifier resultVerifier;
 
@@ -81,7 +82,9 @@ public final class QueryManager {
     resultVerifier = new ResultVerifier(context);
     completer = new QueryCompleter(context, this, resultVerifier);
     commits = new TableCommits(context, this);
-    var runner = new QueryManagerRunner(context, this, history, workers, stages);
+    scaleUpGate = new ScaleUpGate(context.options.scaleUpTime());
+    scaleUpGate.recordCluster(workers.getWorkers().size(), false, context.getTickMillis());
+    var runner = new QueryManagerRunner(context, this, history, workers, stages, scaleUpGate);
     runs = new RunManager(context.runContext, runner);
     runRequests =
         new RunRequests(context.runContext, runner, runs, context.options.maxQueuedQueries());
@@ -208,6 +211,8 @@ public final class QueryManager {
 
   public void enforceTimeouts() {
     timeouts.enforceTimeouts(queries.values());
+    scaleUpGate.recordCluster(
+        workers.getWorkers().size(), runs.hasUnfinishedRun(), context.getTickMillis());
     resultVerifier.repeatFailedListings();
   }
 

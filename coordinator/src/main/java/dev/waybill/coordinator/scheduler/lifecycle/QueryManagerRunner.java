@@ -25,7 +25,8 @@ record QueryManagerRunner(
     QueryManager queries,
     QueryHistory history,
     WorkerRegistry workers,
-    StageScheduler stages)
+    StageScheduler stages,
+    ScaleUpGate scaleUpGate)
     implements QueryRunner {
   @Override
   public void submitQuery(Submission submission) {
@@ -70,6 +71,11 @@ record QueryManagerRunner(
   @Override
   public ClusterShape getClusterShape() {
     return workers.getClusterShape();
+  }
+
+  @Override
+  public boolean isScalingUp() {
+    return scaleUpGate.isClosed(context.getTickMillis());
   }
 
   @Override

@@ -249,6 +249,7 @@ public final class WorkerState {
         attemptCount,
         registration.getMemoryBytes(),
         heartbeat.getReservedMemoryBytes(),
-        heartbeat.getDiskBytes());
+        heartbeat.getDiskBytes(),
+        heartbeat.getDiskStatus().getUnevictableBytes());
   }
 }
