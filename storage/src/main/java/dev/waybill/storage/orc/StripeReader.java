@@ -105,10 +105,7 @@ final class StripeReader implements RowBlockReader.BlockSource {
         return builder.build();
       };
     }
-    ColumnDecoder values =
-        path.isEmpty()
-            ? openValues(id, type)
-            : openColumn(types.findField(id, path.getFirst()), path.subList(1, path.size()), type);
+    ColumnDecoder values = openValues(id, path, type);
     if (!stripe.hasStream(id, Kind.PRESENT)) {
       return values;
     }
@@ -123,9 +120,14 @@ final class StripeReader implements RowBlockReader.BlockSource {
     };
   }
 
-  private ColumnDecoder openValues(int id, Type type) throws IOException {
+  private ColumnDecoder openValues(int id, List<String> path, Type type) throws IOException {
     OrcProto.Type node = types.nodes().get(id);
-    if (type instanceof StructType struct) {
+    if (node.getKind() == OrcProto.Type.Kind.LIST) {
+      return openLists(
+          id, type, openColumn(node.getSubtypes(0), path, ListType.getElementType(type)));
+    } else if (!path.isEmpty()) {
+      return openColumn(types.findField(id, path.getFirst()), path.subList(1, path.size()), type);
+    } else if (type instanceof StructType struct) {
       List<ColumnDecoder> members = new ArrayList<>();
       for (Field field : struct.fields()) {
         members.add(openColumn(types.findField(id, field.name()), List.of(), field.type()));
@@ -141,9 +143,6 @@ final class StripeReader implements RowBlockReader.BlockSource {
               List.of(
                   openColumn(node.getSubtypes(0), List.of(), entryTypes.getFirst()),
                   openColumn(node.getSubtypes(1), List.of(), entryTypes.getLast()))));
-    } else if (type instanceof ListType) {
-      return openLists(
-          id, type, openColumn(node.getSubtypes(0), List.of(), ListType.getElementType(type)));
     }
     return ScalarDecoders.openDecoder(stripe, id, node.getKind(), type);
   }
