@@ -88,6 +88,10 @@ public final class EmbeddedCluster implements AutoCloseable {
     return coordinator.getQueryService();
   }
 
+  public synchronized List<WorkerServer> getWorkers() {
+    return List.copyOf(workers);
+  }
+
   /** Starts a worker and waits for its registration. */
   public WorkerServer addWorker(int threadCount, long memoryBytes) {
     long operatorBytes = new WorkerMemory(memoryBytes, threadCount).getOperatorBytes();

@@ -285,7 +285,8 @@ final class TaskAttempt implements TaskContext {
   private long produceOutput(Stage plan) {
 
     if (plan.output() instanceof StageOutput.Cache output) {
-      new BucketLoader(this, environment.cache(), environment.shuffle(), output, assignment.input())
+      new BucketLoader(
+              this, environment.heldEntries(), environment.shuffle(), output, assignment.input())
           .loadBuckets(
               plan.root(),
               (stageId, types, partitionIndex, sink) ->

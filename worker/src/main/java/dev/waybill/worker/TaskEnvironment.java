@@ -6,6 +6,7 @@ import dev.waybill.shuffle.ShuffleService;
 import dev.waybill.storage.cache.ContentCache;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.worker.bucket.FrameCache;
+import dev.waybill.worker.bucket.HeldEntries;
 import dev.waybill.worker.upload.StoreUploader;
 
 /** The services that all tasks of a worker use. */
@@ -15,6 +16,7 @@ record TaskEnvironment(
     ShuffleService shuffle,
     DataDirectories directories,
     ContentCache cache,
+    HeldEntries heldEntries,
     FrameCache frameCache,
     MemoryPool memoryPool,
     long resultBufferBytes,

@@ -30,7 +30,6 @@ import dev.waybill.shuffle.output.OutputSet;
 import dev.waybill.storage.store.MountGuard;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.table.MetadataRequests;
-import dev.waybill.worker.bucket.Bucket;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -68,6 +67,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
   private final ShuffleService shuffle;
   private final int threadCount;
   private final TaskThreads threads;
+
   private final OutcomeBatcher outcomes = new OutcomeBatcher();
   private final ThreadCpuMeter cpuMeter = new ThreadCpuMeter();
   private final Map<StageId, RunningStage> stages = new ConcurrentHashMap<>();
@@ -81,6 +81,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
     this.environment = environment;
     this.threadCount = threadCount;
     this.shuffle = environment.shuffle();
+
     MemoryPool pool = environment.memoryPool();
     this.threads =
         new TaskThreads(
@@ -218,17 +219,20 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
 
   @Override
   public DiskStatus getDiskStatus() {
-    return environment.directories().describeSpace(environment.cache());
+    return environment.directories().describeSpace(environment.cache()).toBuilder()
+        .setUploadedBytes(environment.heldEntries().getUploadedBytes())
+        .setDownloadedBytes(environment.heldEntries().getDownloadedBytes())
+        .build();
   }
 
   @Override
   public void pinHeldBuckets(HeldBuckets held) {
-    Bucket.pinHeldEntries(environment.cache(), held);
+    environment.heldEntries().holdEntries(held);
   }
 
   @Override
   public void pinLayouts(Set<String> layoutIds) {
-    environment.cache().pinLayouts(layoutIds);
+    environment.heldEntries().pinLayouts(layoutIds);
   }
 
   @Override

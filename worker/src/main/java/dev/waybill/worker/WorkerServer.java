@@ -13,6 +13,7 @@ import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.worker.bucket.EntryCopier;
 import dev.waybill.worker.bucket.FrameCache;
+import dev.waybill.worker.bucket.HeldEntries;
 import dev.waybill.worker.upload.StoreUploader;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -51,6 +52,7 @@ public final class WorkerServer implements AutoCloseable {
               shuffle,
               directories,
               cache,
+              new HeldEntries(cache, store, uploader),
               new FrameCache(memory.getFrameCacheBytes()),
               operatorPool,
               memory.getWriterBufferBytes(),

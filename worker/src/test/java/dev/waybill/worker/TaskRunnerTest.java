@@ -33,6 +33,7 @@ import dev.waybill.storage.scan.ParquetFiles;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.worker.bucket.FrameCache;
+import dev.waybill.worker.bucket.HeldEntries;
 import dev.waybill.worker.upload.StoreUploader;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -82,15 +83,18 @@ class TaskRunnerTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 new ChannelSecurity(_ -> {}, _ -> {}),
                 resources.addResource(new FetchLog(root.resolve("fetches.log")))));
+    StoreUploader uploader = resources.addResource(new StoreUploader(1));
+    var cache = new ContentCache(directories.getCacheDirectory(), "", 0, _ -> 0);
     runner =
         resources.addResource(
             new TaskRunner(
                 new TaskEnvironment(
                     store,
-                    resources.addResource(new StoreUploader(1)),
+                    uploader,
                     shuffle,
                     directories,
-                    new ContentCache(directories.getCacheDirectory(), "", 0, _ -> 0),
+                    cache,
+                    new HeldEntries(cache, store, uploader),
                     new FrameCache(0),
                     new MemoryPool(16 << 20, 1),
                     1 << 20,

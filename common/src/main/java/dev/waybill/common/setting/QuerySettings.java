@@ -58,6 +58,12 @@ public record QuerySettings(Map<String, String> overrides) {
           "auto",
           Policy::parsePolicy,
           "Whether the queries of a run share one shuffle of a table; `auto` decides by cost");
+  public static final Setting<Policy> REUSE_STORE_BUCKETS =
+      define(
+          "reuse.store_buckets",
+          "auto",
+          Policy::parsePolicy,
+          "Whether shared shuffles are copied to the store; `auto` does so on S3 if workers are lost");
   public static final Setting<Boolean> JOIN_BROADCAST =
       defineSwitch("join.broadcast", "`false` shuffles both inputs of every equi-join");
   public static final Setting<Integer> MAX_ITERATIONS =

@@ -24,6 +24,8 @@ public enum Metric {
   WORKERS_QUARANTINED(true, "Exclusions of a worker as unreachable or slow"),
   STAGES_REUSED(true, "Queries that read only buckets that other queries had filled"),
   BUCKETS_RECOMPUTED(true, "Lost buckets that were built again, counted once per wave"),
+  BUCKET_DOWNLOADED_BYTES(true, "Bytes of buckets that workers read from the store"),
+  BUCKET_UPLOADED_BYTES(true, "Bytes of buckets that workers copied to the store"),
   STAGES_WIDENED(true, "Slow stages that were restarted with more tasks"),
   DISK_WAITS(true, "Times that a query began to wait for disk space, keeping its outputs"),
   OFFLOADED_BYTES(true, "Bytes of shuffle files that a full worker moved to the store"),

@@ -58,12 +58,16 @@ public final class WavePlans {
         slotCount);
   }
 
-  /** Returns a plan that copies the entries of {@code target} from their holders. */
-  public static ExecutablePlan createCopyPlan(StageOutput.Cache target) {
+  /**
+   * Returns a plan that copies the entries of {@code target} from their holders, and otherwise from
+   * the store if {@code isStored}.
+   */
+  public static ExecutablePlan createCopyPlan(StageOutput.Cache target, boolean isStored) {
     return ExecutablePlan.create(
         new QueryPlan(List.of(FillStages.createCopyStage(target))),
         Map.of(),
-        new QuerySettings(Map.of()),
+        new QuerySettings(
+            Map.of(QuerySettings.REUSE_STORE_BUCKETS.key(), Boolean.toString(isStored))),
         1);
   }
 

@@ -9,6 +9,7 @@ import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.plan.node.BucketSource;
 import dev.waybill.sql.bucket.BucketOffer;
+import dev.waybill.sql.rewrite.Lists;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -55,12 +57,22 @@ final class BucketOffers {
             .toList());
   }
 
-  /** Returns an offer of each planned, running or cached layout. */
+  /** Returns an offer of each layout that is planned, being read or on the workers' disks. */
   List<BucketOffer> listOffers() {
+    return listOffers(
+        layout -> context.state().getBuckets().isOnWorkers(layout, queries.getBuildId()));
+  }
+
+  /** Also offers the layouts that only the store has, for a choice that plans their disk space. */
+  List<BucketOffer> listOffersWithStored() {
+    return listOffers(_ -> true);
+  }
+
+  private List<BucketOffer> listOffers(Predicate<BucketLayout> isOffered) {
     return Stream.of(
             requiredGroups.keySet(),
             queries.getReadGroupIds().keySet(),
-            context.state().getBuckets().listLayouts(queries.getBuildId()))
+            Lists.filter(context.state().getBuckets().listLayouts(queries.getBuildId()), isOffered))
         .flatMap(Collection::stream)
         .distinct()
         .filter(layout -> !failedLayouts.contains(layout))
@@ -86,7 +98,7 @@ final class BucketOffers {
         plan.stages().stream().flatMap(stage -> stage.bucketSources().stream()).toList()) {
       if (failedLayouts.add(source.layout()) && error.getCode() == ErrorCode.BUCKET_LOST) {
         context.appendRecord(
-            LoggedBuckets.createRecord(source.layout(), Map.of(), queries.getBuildId()), () -> {});
+            LoggedBuckets.createRemoval(source.layout(), queries.getBuildId()), () -> {});
       }
     }
     return true;

@@ -180,7 +180,7 @@ final class SharingPlanner {
     heldDemands.clear();
     demands.keySet().forEach(statement -> states.put(statement, State.SELECTING));
     isSelecting = true;
-    List<BucketOffer> offers = run.planner.offers.listOffers();
+    List<BucketOffer> offers = run.planner.offers.listOffersWithStored();
     ClusterShape shape = queries.getClusterShape();
     // An evicted layout is chosen again only if that is worth another fill.
     LayoutSelection current =

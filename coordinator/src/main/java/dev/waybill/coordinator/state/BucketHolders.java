@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -17,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The cache id of each bucket, as ranges of adjacent buckets. Immutable. */
 public final class BucketHolders {
+  /** The cache id of the buckets that only the store holds. Those of workers are positive. */
+  public static final long STORE_ID = -1;
+
   private final int[] rangeEnds;
   private final long[] cacheIds;
   private final int hashCode;
@@ -109,8 +111,16 @@ public final class BucketHolders {
     return of(cacheIdsByBucket);
   }
 
-  public BucketHolders withoutCaches(Set<Long> removedIds) {
-    return of(Arrays.stream(toArray()).map(id -> removedIds.contains(id) ? 0 : id).toArray());
+  /** Returns a copy in which the buckets {@code bucketIndexes} have {@code cacheId}. */
+  public BucketHolders withCacheId(BitSet bucketIndexes, long cacheId) {
+    long[] cacheIdsByBucket = toArray();
+    bucketIndexes.stream().forEach(index -> cacheIdsByBucket[index] = cacheId);
+    return of(cacheIdsByBucket);
+  }
+
+  /** Returns whether some bucket is in the cache of a worker, which may have ended. */
+  public boolean hasWorkerCache() {
+    return Arrays.stream(cacheIds).anyMatch(cacheId -> cacheId > 0);
   }
 
   /** Returns the cache ids of the ranges that overlap {@code range}. */

@@ -1,5 +1,6 @@
 package dev.waybill.coordinator.state;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import dev.waybill.coordinator.record.CachedBuckets;
 import dev.waybill.coordinator.record.LogRecord;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,27 +22,51 @@ import org.jspecify.annotations.Nullable;
 public final class LoggedBuckets {
   private record Entry(
       CachedBuckets record,
+      Supplier<BucketLayout> layout,
       List<BucketHolders> distinctHolders,
       Map<String, BucketHolders> holdersByGroupId) {}
 
   /** The most recently changed layout is first. */
   private final SequencedMap<String, Entry> entriesByLayoutId = new LinkedHashMap<>();
 
-  /**
-   * Returns the record that replaces the cached groups of {@code layout}, or removes the layout.
-   */
-  public static LogRecord.Builder createRecord(
+  /** Returns the record that removes {@code layout}. */
+  public static LogRecord.Builder createRemoval(BucketLayout layout, String buildId) {
+    return LogRecord.newBuilder()
+        .setCachedBuckets(CachedBuckets.newBuilder().setLayoutId(layout.id()).setBuildId(buildId));
+  }
+
+  /** Returns the record that replaces the cached groups of {@code layout}. */
+  public LogRecord.Builder createRecord(
       BucketLayout layout, Map<String, BucketHolders> holdersByGroupId, String buildId) {
     var record =
         CachedBuckets.newBuilder()
             .setLayoutId(layout.id())
             .setBuildId(buildId)
-            .setLayout(ByteString.copyFrom(PlanCodec.encodeLayout(layout)));
+            .setLayout(ByteString.copyFrom(PlanCodec.encodeLayout(layout)))
+            .setIsStored(isStored(layout, buildId))
+            .setReadTimeMillis(getReadTimeMillis(layout, buildId));
     List<BucketHolders> distinctHolders = holdersByGroupId.values().stream().distinct().toList();
     distinctHolders.forEach(holders -> record.addHolders(holders.encodeRecord()));
     holdersByGroupId.forEach((groupId, holders) ->
         record.addGroupIds(groupId).addHoldersIndexes(distinctHolders.indexOf(holders)));
     return LogRecord.newBuilder().setCachedBuckets(record);
+  }
+
+  /** Returns whether the holders of {@code layout} upload its entries to the store. */
+  public boolean isStored(BucketLayout layout, String buildId) {
+    Entry entry = findEntry(layout, buildId);
+    return entry != null && entry.record().getIsStored();
+  }
+
+  /** Returns whether some bucket of {@code layout} is in the cache of a worker. */
+  public boolean isOnWorkers(BucketLayout layout, String buildId) {
+    return getDistinctHolders(layout, buildId).stream().anyMatch(BucketHolders::hasWorkerCache);
+  }
+
+  /** Returns when a query last read {@code layout}, or 0 if that is unknown. */
+  public long getReadTimeMillis(BucketLayout layout, String buildId) {
+    Entry entry = findEntry(layout, buildId);
+    return entry == null ? 0 : entry.record().getReadTimeMillis();
   }
 
   /** Returns the holders of each cached group of {@code layout}, the most recent group first. */
@@ -63,9 +89,8 @@ public final class LoggedBuckets {
   /** Returns the cached layouts, the most recently changed one first. */
   public List<BucketLayout> listLayouts(String buildId) {
     return entriesByLayoutId.values().stream()
-        .map(Entry::record)
-        .filter(cached -> cached.getBuildId().equals(buildId))
-        .map(cached -> PlanCodec.decodeLayout(cached.getLayout().toByteArray()))
+        .filter(entry -> entry.record().getBuildId().equals(buildId))
+        .map(entry -> entry.layout().get())
         .toList();
   }
 
@@ -87,7 +112,11 @@ public final class LoggedBuckets {
     }
     entriesByLayoutId.putFirst(
         cached.getLayoutId(),
-        new Entry(cached, distinctHolders, Collections.unmodifiableMap(holdersByGroupId)));
+        new Entry(
+            cached,
+            Suppliers.memoize(() -> PlanCodec.decodeLayout(cached.getLayout().toByteArray())),
+            distinctHolders,
+            Collections.unmodifiableMap(holdersByGroupId)));
   }
 
   void addRecords(StateSnapshot.Builder snapshot) {

@@ -25,7 +25,8 @@ final class RandomFaults {
   enum Sharing {
     NONE,
     STAGES,
-    BUCKETS
+    BUCKETS,
+    STORED_BUCKETS
   }
 
   private enum Fault {
@@ -85,9 +86,14 @@ final class RandomFaults {
                     case NONE -> SyntheticQuery.createRandom(events.random);
                     case STAGES -> SyntheticQuery.createOverlapping(seed, events.random);
                     case BUCKETS -> SyntheticQuery.createBucketReader(seed, events.random);
+                    case STORED_BUCKETS ->
+                        SyntheticQuery.createBucketReader(seed, events.random).storeBuckets();
                   }));
     }
-    if (sharing == Sharing.BUCKETS) {
+    if (sharing == Sharing.STORED_BUCKETS) {
+      events.schedule(random.nextInt(2 * FAULT_PERIOD_MILLIS), cluster.storedBuckets::clear);
+    }
+    if (sharing == Sharing.BUCKETS || sharing == Sharing.STORED_BUCKETS) {
       events.schedule(
           random.nextInt(FAULT_PERIOD_MILLIS),
           () -> events.drawElement(cluster.getWorkers()).cachedBuckets.clear());

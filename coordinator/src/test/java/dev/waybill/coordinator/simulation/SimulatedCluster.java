@@ -2,6 +2,8 @@ package dev.waybill.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.waybill.coordinator.cluster.ClusterStatus;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.cluster.WorkerInfo;
@@ -64,6 +66,11 @@ final class SimulatedCluster {
 
   /** Whether workers that start from now on have a cache id. */
   boolean hasTableCaches;
+
+  /** The indexes of the buckets in the store, by the key of their file group. */
+  final SetMultimap<String, Integer> storedBuckets = HashMultimap.create();
+
+  long uploadDelayMillis = 300;
 
   ToLongFunction<SimulatedWorker.Task> taskDurationMillis = _ -> 100;
 

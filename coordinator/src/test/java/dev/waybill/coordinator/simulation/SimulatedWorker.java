@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
+import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.thread.TaskTimes;
 import dev.waybill.metadata.FetchActivity;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.OutputSource;
 import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
+import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.BucketRange;
 import dev.waybill.plan.bucket.FileGroup;
@@ -23,6 +25,7 @@ import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.protocol.AttemptId;
 import dev.waybill.protocol.StoreKeys;
 import dev.waybill.protocol.TaskInput;
+import dev.waybill.protocol.message.HeldBuckets;
 import dev.waybill.protocol.worker.PartitionTotals;
 import dev.waybill.protocol.worker.ResourceUsage;
 import dev.waybill.protocol.worker.StageContext;
@@ -31,6 +34,7 @@ import dev.waybill.protocol.worker.TaskOutcome;
 import dev.waybill.protocol.worker.WorkerBackend;
 import dev.waybill.protocol.worker.WorkerProperties;
 import dev.waybill.protocol.worker.WorkerSession;
+import dev.waybill.sql.rewrite.Lists;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
@@ -332,6 +336,22 @@ final class SimulatedWorker implements WorkerBackend {
     computeTask(task);
   }
 
+  @Override
+  public void pinHeldBuckets(HeldBuckets held) {
+    BucketLayout layout = PlanCodec.decodeLayout(held.getLayout().toByteArray());
+    for (HeldBuckets.Range range :
+        Lists.filter(held.getRangesList(), HeldBuckets.Range::getIsStored)) {
+      for (String key : Lists.map(range.getGroupIdsList(), layout::getGroupKey)) {
+        process.schedule(
+            cluster.uploadDelayMillis,
+            () ->
+                IntStream.range(range.getStart(), range.getEnd())
+                    .filter(cachedBuckets.get(key)::contains)
+                    .forEach(index -> cluster.storedBuckets.put(key, index)));
+      }
+    }
+  }
+
   private void computeTask(Task task) {
     List<String> missingGroupKeys = copyBuckets(task);
     if (!missingGroupKeys.isEmpty()) {
@@ -475,6 +495,13 @@ final class SimulatedWorker implements WorkerBackend {
                 key,
                 bucketIndexes.stream().filter(peer.cachedBuckets.get(key)::contains).toList()));
       }
+    }
+    if (task.context().stage().output() instanceof StageOutput.Cache
+        && task.context().settings().get(QuerySettings.REUSE_STORE_BUCKETS)
+            == QuerySettings.Policy.ALWAYS) {
+      groupKeys.forEach(key ->
+          cachedBuckets.putAll(
+              key, Lists.filter(bucketIndexes, cluster.storedBuckets.get(key)::contains)));
     }
     return groupKeys.stream()
         .filter(key -> !cachedBuckets.get(key).containsAll(bucketIndexes))

@@ -159,6 +159,11 @@ final class SyntheticQuery {
     return query;
   }
 
+  SyntheticQuery storeBuckets() {
+    settings.put("reuse.store_buckets", "true");
+    return this;
+  }
+
   /** Returns a stage that reads the buckets of {@code fileCount} files. */
   static SyntheticQuery createBucketReader(int fileCount, int bucketCount, Volume volume) {
     return createBucketReader(fileCount, 1, fileCount, bucketCount, volume);

@@ -47,6 +47,7 @@ public final class ContentCache {
   private static final int FILE_SYSTEM_BLOCK_BYTES = 4096;
 
   private final CacheDirectory directory;
+  private final String namespace;
   private final CacheSpace space;
   private final int maxEntryCount;
   private final CachePolicy policy;
@@ -83,6 +84,7 @@ public final class ContentCache {
    * @param indexBytes the heap memory that the index may use, which bounds the number of entries
    */
   public ContentCache(Path root, String namespace, long indexBytes, CacheSpace space) {
+    this.namespace = namespace;
     this.space = space;
     directory = new CacheDirectory(root, namespace);
     maxEntryCount = Math.clamp(indexBytes / INDEX_BYTES_PER_ENTRY, 1, Integer.MAX_VALUE);
@@ -99,6 +101,10 @@ public final class ContentCache {
   /** Returns a positive random id that lasts as long as the directory. */
   public long getCacheId() {
     return cacheId;
+  }
+
+  public String getNamespace() {
+    return namespace;
   }
 
   public long getUsedBytes() {
@@ -226,6 +232,21 @@ public final class ContentCache {
     } catch (IOException e) {
       discardEntry(key, e);
       return null;
+    }
+  }
+
+  /** Returns whether the entry of {@code key} is intact. Discards a damaged one. */
+  public boolean verifyEntry(CacheKey key) {
+    try (EntryReader entry = openEntry(key)) {
+      return entry != null && entry.verifyFrames();
+    }
+  }
+
+  /** Returns the {@link CacheKey#sourceUri} with which the entry of {@code key} was built. */
+  public String readSourceUri(CacheKey key) throws IOException {
+    Path path = getEntryPath(key);
+    try (var entry = new EntryReader(this, key, path, Files.size(path))) {
+      return entry.readSourceUri();
     }
   }
 

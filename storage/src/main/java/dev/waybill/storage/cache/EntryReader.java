@@ -100,7 +100,7 @@ public final class EntryReader implements AutoCloseable {
   }
 
   /** Reads all frames. Returns false, and discards the entry, if one of them is damaged. */
-  public boolean verifyFrames() {
+  boolean verifyFrames() {
     byte[] buffer =
         new byte[IntStream.range(0, getFrameCount()).map(this::getFrameLength).max().orElse(0)];
     try {

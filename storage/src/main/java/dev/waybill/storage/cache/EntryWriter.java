@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.thread.TaskState;
 import dev.waybill.common.thread.TaskTimer;
@@ -91,10 +93,12 @@ public final class EntryWriter implements AutoCloseable {
     writeBytes(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
   }
 
-  /** Publishes the copied file, or returns false if it does not fit or the disk has failed. */
-  public boolean commitCopy() {
+  /** Publishes the copied file. Throws DISK_FULL if it does not fit or the disk has failed. */
+  public void commitCopy() {
     finishWrite();
-    return !hasFailed;
+    if (hasFailed) {
+      throw new WaybillException(ErrorCode.DISK_FULL, "The cache cannot store the entry " + key);
+    }
   }
 
   /** Discards the entry unless it was committed. */

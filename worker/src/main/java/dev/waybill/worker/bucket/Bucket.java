@@ -1,14 +1,10 @@
 package dev.waybill.worker.bucket;
 
-import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.FileGroup;
-import dev.waybill.protocol.message.HeldBuckets;
 import dev.waybill.storage.cache.CacheKey;
 import dev.waybill.storage.cache.ContentCache;
-import dev.waybill.storage.cache.EntryReader;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.function.IntFunction;
 
 /**
  * One bucket of a layout. Its rows of each file group are one cache entry.
@@ -18,17 +14,9 @@ import java.util.Set;
  * all columns.
  */
 public record Bucket(BucketLayout layout, int index) {
-  /** Makes the entries of a layout evictable, except those of {@code held}. */
-  public static void pinHeldEntries(ContentCache cache, HeldBuckets held) {
-    BucketLayout layout = PlanCodec.decodeLayout(held.getLayout().toByteArray());
-    Set<CacheKey> keys = new HashSet<>();
-    for (HeldBuckets.Range range : held.getRangesList()) {
-      for (int index = range.getStart(); index < range.getEnd(); index++) {
-        var bucket = new Bucket(layout, index);
-        range.getGroupIdsList().forEach(id -> keys.add(bucket.computeKey(FileGroup.ofId(id))));
-      }
-    }
-    cache.pinOnly(layout.id(), keys);
+  /** Returns a function from the index of a bucket to the key of its entry of {@code group}. */
+  static IntFunction<CacheKey> createKeyFunction(BucketLayout layout, FileGroup group) {
+    return index -> new Bucket(layout, index).computeKey(group);
   }
 
   CacheKey computeKey(FileGroup group) {
@@ -39,9 +27,7 @@ public record Bucket(BucketLayout layout, int index) {
 
   /** Returns whether {@code cache} has an intact entry of {@code group}. Discards a damaged one. */
   boolean verifyEntry(ContentCache cache, FileGroup group) {
-    try (EntryReader entry = cache.openEntry(computeKey(group))) {
-      return entry != null && entry.verifyFrames();
-    }
+    return cache.verifyEntry(computeKey(group));
   }
 
   int getFramesPerPart() {

@@ -3,6 +3,7 @@ package dev.waybill.worker.bucket;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.memory.MemoryReservation;
+import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.TaskContext;
@@ -35,6 +36,7 @@ public final class BucketLoader {
 
   private final TaskContext context;
   private final ContentCache cache;
+  private final HeldEntries heldEntries;
   private final ShuffleService shuffle;
   private final StageOutput.Cache output;
   private final TaskInput input;
@@ -43,12 +45,13 @@ public final class BucketLoader {
 
   public BucketLoader(
       TaskContext context,
-      ContentCache cache,
+      HeldEntries heldEntries,
       ShuffleService shuffle,
       StageOutput.Cache output,
       TaskInput input) {
     this.context = context;
-    this.cache = cache;
+    this.heldEntries = heldEntries;
+    cache = heldEntries.cache;
     this.shuffle = shuffle;
     this.output = output;
     this.input = input;
@@ -60,25 +63,34 @@ public final class BucketLoader {
   }
 
   /**
-   * Builds the entries from the shuffle that {@code root} reads, or copies them if it reads none.
+   * Builds the entries from the shuffle that {@code root} reads, or copies them from their holders
+   * or the store if it reads none.
    */
   public void loadBuckets(PlanNode root, PartitionFetcher fetcher) {
     listKeys(output.groups()).forEach(key -> cache.setPinned(key, true));
     if (root instanceof ShuffleRead read) {
       buildEntries(read, fetcher);
+      heldEntries.recordBuild(output.layout(), output.groups(), range);
     } else {
       copyEntries();
     }
   }
 
   private void copyEntries() {
+    output.groups().forEach(group -> buckets.forEach(bucket -> bucket.verifyEntry(cache, group)));
     var copier = new EntryCopier(cache, shuffle);
     buckets.forEach(bucket ->
         copier.copyBucket(input.bucketPeers(), bucket, output.groups(), context::checkCanceled));
+    List<FileGroup> missingGroups = listIncompleteGroups();
+    if (context.getSettings().get(QuerySettings.REUSE_STORE_BUCKETS)
+        == QuerySettings.Policy.ALWAYS) {
+      List<FileGroup> absentGroups =
+          new EntryDownloader(context, heldEntries, output.layout(), range)
+              .downloadGroups(missingGroups);
+      missingGroups = absentGroups.isEmpty() ? listIncompleteGroups() : absentGroups;
+    }
     List<String> groupKeys =
-        listIncompleteGroups().stream()
-            .map(group -> output.layout().getGroupKey(group.id()))
-            .toList();
+        missingGroups.stream().map(group -> output.layout().getGroupKey(group.id())).toList();
     if (!groupKeys.isEmpty()) {
       throw new MissingBucketException(
           "Cannot copy %d file groups of %s".formatted(groupKeys.size(), range), groupKeys);

@@ -4,8 +4,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.waybill.common.error.ErrorCode;
-import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.thread.TaskState;
 import dev.waybill.common.thread.TaskTimer;
 import dev.waybill.metadata.WorkerEntry;
@@ -75,10 +73,7 @@ public record EntryCopier(ContentCache cache, ShuffleService shuffle) {
         try (EntryWriter writer = cache.createPlannedEntry(batch.get(index))) {
           if (writer != null
               && downloads.get(index).tryReadBytes(writer::appendCopiedBytes, cancellationCheck)) {
-            if (!writer.commitCopy()) {
-              throw new WaybillException(
-                  ErrorCode.DISK_FULL, "The cache cannot store the entry " + batch.get(index));
-            }
+            writer.commitCopy();
           }
         }
       }

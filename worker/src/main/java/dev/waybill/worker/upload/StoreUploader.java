@@ -2,6 +2,7 @@ package dev.waybill.worker.upload;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.thread.ThreadPools;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,7 +14,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +29,6 @@ public final class StoreUploader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreUploader.class);
   private static final int MAX_THREAD_COUNT = 8;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
-  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
   private record Upload(
       double value, long sequenceNumber, Runnable writer, CompletableFuture<Void> result) {}
@@ -90,19 +89,12 @@ public final class StoreUploader implements AutoCloseable {
   /** Cancels all uploads, and interrupts the running ones. */
   @Override
   public void close() {
-    threads.shutdownNow();
+    ThreadPools.stopPools(threads);
     List<Upload> uploads;
     synchronized (this) {
       uploads = List.copyOf(unfinishedUploads);
     }
     uploads.forEach(upload -> upload.result().cancel(false));
-    try {
-      if (!threads.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        LOGGER.warn("An upload did not stop within {} s", SHUTDOWN_TIMEOUT_SECONDS);
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
   }
 
   private void runUploads() {

@@ -2,7 +2,7 @@ package dev.waybill.coordinator.scheduler.execution;
 
 import dev.waybill.coordinator.planning.InputTable;
 import dev.waybill.coordinator.planning.PlannedStage;
-import dev.waybill.coordinator.scheduler.context.SchedulerContext;
+import dev.waybill.coordinator.planning.TaskLayout;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.stage.StageState;
 import dev.waybill.coordinator.scheduler.worker.BucketPlacement;
@@ -39,13 +39,14 @@ final class BucketDemands {
   /** The ids of the groups in the queries' plans, including those of finished stages. */
   final Map<BucketLayout, Set<String>> readGroupIds = new LinkedHashMap<>();
 
-  private final SchedulerContext context;
+  private final LayoutLog log;
   private final BucketPlacement placement;
   private final Map<BucketHolders, BitSet> lostBuckets = new HashMap<>();
+  private final Map<BucketHolders, BitSet> storedBuckets = new HashMap<>();
   private final Map<BucketHolders, BitSet> unavailableBuckets = new HashMap<>();
 
-  BucketDemands(SchedulerContext context, BucketPlacement placement) {
-    this.context = context;
+  BucketDemands(LayoutLog log, BucketPlacement placement) {
+    this.log = log;
     this.placement = placement;
   }
 
@@ -73,7 +74,28 @@ final class BucketDemands {
     stage.tasks.getPendingTasks().setBlockedTasks(blockedTasks);
   }
 
-  BitSet getLostBuckets(BucketLayout layout, FileGroup group) {
+  /**
+   * Returns the lost buckets that {@code source} supplies. Those of a stored layout are expected in
+   * the store, until a download has missed them.
+   */
+  BitSet selectLostBuckets(BucketLayout layout, FileGroup group, Wave.Source source) {
+    var bucketIndexes = new BitSet();
+    if (log.isStored(layout)) {
+      bucketIndexes =
+          storedBuckets.computeIfAbsent(
+              getHolders(layout, group),
+              holders ->
+                  holders.selectBuckets(
+                      id -> id != TaskLayout.NO_CACHE_ID && placement.isLost(id)));
+    }
+    var selectedIndexes = (BitSet) bucketIndexes.clone();
+    if (source == Wave.Source.TABLE) {
+      selectedIndexes.xor(getLostBuckets(layout, group));
+    }
+    return selectedIndexes;
+  }
+
+  private BitSet getLostBuckets(BucketLayout layout, FileGroup group) {
     return lostBuckets.computeIfAbsent(
         getHolders(layout, group), holders -> holders.selectBuckets(placement::isLost));
   }
@@ -102,13 +124,9 @@ final class BucketDemands {
     demands.add(new Demand(query, scan, source, lostGroups));
   }
 
-  private BucketHolders getHolders(BucketLayout layout, FileGroup group) {
+  BucketHolders getHolders(BucketLayout layout, FileGroup group) {
     return Objects.requireNonNullElseGet(
-        context
-            .state
-            .getBuckets()
-            .getHolders(layout, context.environment.buildId())
-            .get(group.id()),
+        log.getHolders(layout).get(group.id()),
         () -> BucketHolders.createEmpty(layout.bucketCount()));
   }
 }

@@ -2,29 +2,36 @@ package dev.waybill.coordinator.scheduler.execution;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.setting.QuerySettings.Policy;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.coordinator.planning.TaskLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.execution.BucketDemands.Demand;
+import dev.waybill.coordinator.scheduler.execution.Wave.Source;
 import dev.waybill.coordinator.scheduler.stage.Attempt;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
 import dev.waybill.coordinator.scheduler.worker.BucketPlacement;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.coordinator.state.BucketHolders;
-import dev.waybill.coordinator.state.LoggedBuckets;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.BucketRange;
 import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.plan.bucket.PlacedRange;
 import dev.waybill.plan.node.BucketSource;
 import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.storage.store.ObjectStores;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -32,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -44,15 +52,19 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings the buckets that running queries read into their owners' caches.
  *
- * <p>The log names the holder of each bucket of each file group. A {@link Wave} builds the buckets
- * that have no live holder from the table's files, whether they were never built or have been lost.
- * Other waves copy buckets from their holders to their owners. Tasks wait for their own buckets,
- * and a query starts again only if a wave that it waits for fails.
+ * <p>The log names the holder of each bucket of each file group. A {@link Wave} supplies the
+ * buckets that have no live holder: from the store if their layout is stored, and from the table's
+ * files if it is not, if they were never built, or if a download has missed them. Other waves copy
+ * buckets from their holders to their owners. Tasks wait for their own buckets, and a query starts
+ * again only if a wave that it waits for fails.
  */
 public final class BucketFills {
   private static final Logger LOGGER = LoggerFactory.getLogger(BucketFills.class);
 
-  private static final int MAX_UNREAD_LAYOUT_COUNT = 64;
+  /** How long queries are assumed to go on reading a layout. */
+  private static final double LAYOUT_LIFETIME_SECONDS = 1800;
+
+  private static final long READ_TIME_PRECISION_MILLIS = TimeUnit.HOURS.toMillis(1);
 
   /** A cache that loses a group more often than this does not keep its entries. */
   private static final int MAX_LOSS_COUNT = 2;
@@ -82,8 +94,9 @@ public final class BucketFills {
   private final List<Wave> waves = new ArrayList<>();
   private final Table<BucketLayout, String, GroupHistory> histories = HashBasedTable.create();
 
-  /** The layouts whose holders have changed since the workers were told. */
-  private final Set<BucketLayout> changedLayouts = new LinkedHashSet<>();
+  private final LayoutLog log;
+  private final BucketPins pins;
+  private final LayoutSweeper sweeper;
 
   private BucketDemands demands;
   private boolean isPlanningDue;
@@ -98,7 +111,10 @@ public final class BucketFills {
     this.workers = workers;
     this.placement = placement;
     this.stages = stages;
-    demands = new BucketDemands(context, placement);
+    log = new LayoutLog(context);
+    pins = new BucketPins(log, workers);
+    sweeper = new LayoutSweeper(context);
+    demands = new BucketDemands(log, placement);
   }
 
   /** Advances the waves, and starts further ones if queries, workers or holders have changed. */
@@ -144,15 +160,11 @@ public final class BucketFills {
     int taskIndex = attempt.getTaskIndex();
     boolean hasFailedRepeatedly =
         stage.tasks.getAttemptCount(taskIndex) >= CONCLUSIVE_ATTEMPT_COUNT;
-    if (stage.plan.stage().output() instanceof StageOutput.Cache output && hasFailedRepeatedly) {
-      BucketRange range = output.ranges().get(taskIndex).range();
-      removeHolders(
-          output.layout(), selectGroups(output.layout(), output.groups(), groupKeys), range);
-      waves.stream()
-          .filter(wave -> attempt.consumer().query.equals(wave.findExecution()))
-          .findAny()
-          .ifPresent(this::stopWave);
-      return;
+    for (Wave wave : waves) {
+      if (attempt.consumer().query.equals(wave.findExecution())
+          && tryStopCopy(wave, taskIndex, groupKeys, hasFailedRepeatedly)) {
+        return;
+      }
     }
     for (BucketSource source : stage.plan.bucketSources()) {
       BucketLayout layout = source.layout();
@@ -188,38 +200,79 @@ public final class BucketFills {
     return stage.bucketSources().stream()
         .allMatch(source ->
             source.groups().stream()
-                .allMatch(group -> getHolders(source.layout()).containsKey(group.id())));
+                .allMatch(group -> log.getHolders(source.layout()).containsKey(group.id())));
   }
 
   void blockTasks(StageExecution stage) {
-    new BucketDemands(context, placement).blockTasks(stage);
+    new BucketDemands(log, placement).blockTasks(stage);
+  }
+
+  /**
+   * Stops a download or copy of which a task has missed {@code groupKeys}, unless their holders may
+   * yet supply them. The lost buckets of those groups are then known not to be in the store.
+   */
+  private boolean tryStopCopy(
+      Wave wave, int taskIndex, Set<String> groupKeys, boolean hasFailedRepeatedly) {
+    BucketLayout layout = wave.target.layout();
+    BucketRange range = wave.target.ranges().get(taskIndex).range();
+    List<FileGroup> groups = selectGroups(layout, wave.target.groups(), groupKeys);
+    List<FileGroup> lostGroups =
+        Lists.filter(
+            groups,
+            group ->
+                demands
+                    .getHolders(layout, group)
+                    .streamCacheIds(range)
+                    .anyMatch(placement::isLost));
+    if (!lostGroups.isEmpty()) {
+      BitSet bucketIndexes = wave.collectBuckets();
+      logHolders(
+          layout,
+          Lists.filter(lostGroups, group -> log.getHolders(layout).containsKey(group.id())),
+          holders -> {
+            BitSet lostIndexes = holders.selectBuckets(placement::isLost);
+            lostIndexes.and(bucketIndexes);
+            return holders.withCacheId(lostIndexes, TaskLayout.NO_CACHE_ID);
+          },
+          _ -> true);
+    } else if (hasFailedRepeatedly) {
+      removeHolders(layout, groups, range);
+    } else {
+      return false;
+    }
+    stopWave(wave);
+    return true;
   }
 
   private void planWaves() {
     List<QueryExecution> readers = stages.listBucketReaders();
-    Set<BucketLayout> layouts = new LinkedHashSet<>();
-    readers.forEach(query ->
-        query
-            .getPlan()
-            .stages()
-            .forEach(
-                stage -> stage.bucketSources().forEach(source -> layouts.add(source.layout()))));
+    SetMultimap<BucketLayout, Policy> policies = LinkedHashMultimap.create();
+    for (QueryExecution query : readers) {
+      Policy policy = query.getPlan().settings().get(QuerySettings.REUSE_STORE_BUCKETS);
+      for (PlannedStage stage : query.getPlan().stages()) {
+        stage.bucketSources().forEach(source -> policies.put(source.layout(), policy));
+      }
+    }
+    Set<BucketLayout> layouts = new LinkedHashSet<>(policies.keySet());
     placement.updateWorkers();
+    layouts.forEach(layout -> recordRead(layout, policies.get(layout)));
+    sweeper.sweepLayouts(policies.keySet());
     if (workers.getWorkers().stream()
         .anyMatch(worker -> placement.isDraining(worker.getCacheId()))) {
       layouts.addAll(listLayoutsHeldBy(placement::isDraining));
     }
     placement.updateOwners(
         layouts.stream().map(BucketLayout::bucketCount).collect(Collectors.toSet()),
-        stages.disks.getLayoutBytes());
+        stages.disks.getLayoutBytes(),
+        layouts.stream().allMatch(log::isStored));
     histories.rowKeySet().retainAll(layouts);
-    demands = new BucketDemands(context, placement);
+    demands = new BucketDemands(log, placement);
     readers.forEach(demands::addQuery);
     stages.getStages().stream()
         .filter(stage -> stage.plan.readsBuckets())
         .forEach(demands::blockTasks);
     List.copyOf(waves).stream()
-        .filter(wave -> !wave.isCopy() && listWaitingQueries(wave).isEmpty())
+        .filter(wave -> wave.source != Source.HOLDERS && listWaitingQueries(wave).isEmpty())
         .forEach(this::stopWave);
     if (placement.hasEligibleCache()) {
       var planner =
@@ -228,30 +281,49 @@ public final class BucketFills {
       if (context.getTickMillis() >= nextCopyMillis) {
         layouts.forEach(planner::startCopies);
       }
-      sendChangedHolders();
     } else if (placement.hasEligibleWorker()) {
       var error =
           new WaybillException(
               ErrorCode.SHARED_SHUFFLE_FAILED, "No worker has a cache for buckets");
       demands.demands.forEach(demand -> demand.query().fail(error));
     }
+    pins.sendHeldBuckets(waves);
   }
 
-  private void sendChangedHolders() {
-    for (BucketLayout layout : List.copyOf(changedLayouts)) {
-      if (waves.stream().noneMatch(wave -> wave.target.layout().equals(layout))) {
-        changedLayouts.remove(layout);
-        BucketPins.sendHeldBuckets(layout, getHolders(layout), workers.getWorkers());
-      }
+  /** Decides whether to store {@code layout}, whose readers have {@code policies}. */
+  private void recordRead(BucketLayout layout, Set<Policy> policies) {
+    if (log.getHolders(layout).isEmpty()) {
+      return;
     }
+    if (!log.isStored(layout)
+        && (policies.contains(Policy.ALWAYS)
+            || (policies.contains(Policy.AUTO) && isWorthStoring(layout)))) {
+      LOGGER.info("Copying the buckets of {} to the store", layout.tableUri());
+      log.recordRead(layout, /* isStored= */ true);
+      pins.markChanged(layout);
+    } else if (context.getWallClockMillis() - log.getReadTimeMillis(layout)
+        > READ_TIME_PRECISION_MILLIS) {
+      log.recordRead(layout, log.isStored(layout));
+    }
+  }
+
+  /**
+   * An upload costs about as much as the scan after one loss (journal/stored-buckets.md). A
+   * directory is often on the workers' own disks, and ends with them.
+   */
+  private boolean isWorthStoring(BucketLayout layout) {
+    return ObjectStores.isRemote(context.environment.store().getUri())
+        && (workers.getLossesPerSecond() * LAYOUT_LIFETIME_SECONDS >= 1
+            || isHeldBy(
+                layout, id -> id > 0 && (placement.isLost(id) || placement.isDraining(id))));
   }
 
   private void finishWave(Wave wave) {
     StageOutput.Cache target = wave.target;
     WaybillException failure = wave.findFailure();
     if (failure == null) {
-      if (!wave.isCopy()
-          && getHolders(target.layout()).containsKey(target.groups().getFirst().id())) {
+      if (wave.source == Source.TABLE
+          && log.getHolders(target.layout()).containsKey(target.groups().getFirst().id())) {
         LOGGER.info(
             "Recomputed {} buckets of {} file groups of {}",
             target.countBuckets(),
@@ -273,7 +345,7 @@ public final class BucketFills {
     } else {
       LOGGER.warn(
           "Cannot cache buckets of {}: {}", target.layout().tableUri(), failure.getMessage());
-      if (wave.isCopy()) {
+      if (wave.source == Source.HOLDERS) {
         nextCopyMillis = context.getTickMillis() + COPY_RETRY_DELAY_MILLIS;
       } else {
         // The wave also reads files and columns that a query may not select.
@@ -326,7 +398,7 @@ public final class BucketFills {
     int maxLossCount = 0;
     List<FileGroup> heldGroups = new ArrayList<>();
     for (FileGroup group : groups) {
-      BucketHolders holders = getHolders(layout).get(group.id());
+      BucketHolders holders = log.getHolders(layout).get(group.id());
       for (long cacheId : holders == null ? Set.<Long>of() : findLiveHolders(holders, range)) {
         maxLossCount =
             Math.max(maxLossCount, getHistory(layout, group).losingCacheIds.add(cacheId, 1) + 1);
@@ -337,14 +409,17 @@ public final class BucketFills {
       logHolders(
           layout,
           heldGroups,
-          holders -> holders.withoutCaches(findLiveHolders(holders, range)),
+          holders ->
+              holders.withCacheId(
+                  holders.selectBuckets(findLiveHolders(holders, range)::contains),
+                  log.isStored(layout) ? BucketHolders.STORE_ID : TaskLayout.NO_CACHE_ID),
           _ -> true);
     }
     return maxLossCount;
   }
 
   private boolean isHolder(Attempt attempt, BucketLayout layout, FileGroup group) {
-    BucketHolders holders = getHolders(layout).get(group.id());
+    BucketHolders holders = log.getHolders(layout).get(group.id());
     return holders != null
         && holders.getCacheId(attempt.getTaskIndex()) == attempt.worker().getCacheId();
   }
@@ -363,8 +438,8 @@ public final class BucketFills {
       List<FileGroup> groups,
       UnaryOperator<BucketHolders> change,
       Predicate<String> isCurrentGroup) {
-    changedLayouts.add(layout);
-    Map<String, BucketHolders> previous = getHolders(layout);
+    pins.markChanged(layout);
+    Map<String, BucketHolders> previous = log.getHolders(layout);
     BucketHolders noHolders = BucketHolders.createEmpty(layout.bucketCount());
     Map<BucketHolders, BucketHolders> changedHolders = new HashMap<>();
     Map<String, BucketHolders> holdersByGroupId = new LinkedHashMap<>();
@@ -379,27 +454,21 @@ public final class BucketFills {
         holdersByGroupId.putIfAbsent(groupId, holders);
       }
     });
-    String buildId = context.environment.buildId();
-    context.appendRecord(LoggedBuckets.createRecord(layout, holdersByGroupId, buildId));
-    context.state.getBuckets().listLayouts(buildId).stream()
-        .filter(other -> !demands.readGroupIds.containsKey(other))
-        .skip(MAX_UNREAD_LAYOUT_COUNT)
-        .forEach(
-            other -> context.appendRecord(LoggedBuckets.createRecord(other, Map.of(), buildId)));
+    log.replaceHolders(layout, holdersByGroupId);
   }
 
+  /** The uploads of a stored layout that no query reads replace the copies. */
   private List<BucketLayout> listLayoutsHeldBy(LongPredicate isSelectedCache) {
-    LoggedBuckets logged = context.state.getBuckets();
-    String buildId = context.environment.buildId();
-    return logged.listLayouts(buildId).stream()
-        .filter(layout ->
-            logged.getDistinctHolders(layout, buildId).stream()
-                .anyMatch(holders -> !holders.selectBuckets(isSelectedCache).isEmpty()))
-        .toList();
+    return Lists.filter(
+        log.listLayouts(),
+        layout ->
+            (!log.isStored(layout) || demands.readGroupIds.containsKey(layout))
+                && isHeldBy(layout, isSelectedCache));
   }
 
-  private Map<String, BucketHolders> getHolders(BucketLayout layout) {
-    return context.state.getBuckets().getHolders(layout, context.environment.buildId());
+  private boolean isHeldBy(BucketLayout layout, LongPredicate isSelectedCache) {
+    return log.getDistinctHolders(layout).stream()
+        .anyMatch(holders -> !holders.selectBuckets(isSelectedCache).isEmpty());
   }
 
   private GroupHistory getHistory(BucketLayout layout, FileGroup group) {

@@ -60,9 +60,16 @@ public final class DiskLedger {
 
   private static final Map<Metric, ToLongFunction<DiskStatus>> WORKER_COUNTERS =
       Map.of(
-          Metric.OFFLOADED_BYTES, DiskStatus::getOffloadedBytes,
-          Metric.CACHE_EVICTED_BYTES, DiskStatus::getEvictedBytes,
-          Metric.CACHE_BYPASSED_BYTES, DiskStatus::getBypassedBytes);
+          Metric.OFFLOADED_BYTES,
+          DiskStatus::getOffloadedBytes,
+          Metric.BUCKET_UPLOADED_BYTES,
+          DiskStatus::getUploadedBytes,
+          Metric.BUCKET_DOWNLOADED_BYTES,
+          DiskStatus::getDownloadedBytes,
+          Metric.CACHE_EVICTED_BYTES,
+          DiskStatus::getEvictedBytes,
+          Metric.CACHE_BYPASSED_BYTES,
+          DiskStatus::getBypassedBytes);
 
   private final SchedulerContext context;
   private final WorkerRegistry workers;
@@ -98,7 +105,7 @@ public final class DiskLedger {
     this.workers = workers;
     this.launcher = launcher;
     this.stages = stages;
-    layouts = new LayoutReservations(context);
+    layouts = new LayoutReservations(context, launcher.placement);
   }
 
   /** Returns the space of all workers that stay, as of the last tick. */

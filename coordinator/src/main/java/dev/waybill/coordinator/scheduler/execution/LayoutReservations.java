@@ -6,9 +6,10 @@ import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.InputTable;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.stage.StageExecution;
+import dev.waybill.coordinator.scheduler.worker.BucketPlacement;
 import dev.waybill.coordinator.scheduler.worker.WorkerChannel;
 import dev.waybill.coordinator.scheduler.worker.WorkerDisk;
-import dev.waybill.coordinator.state.LoggedBuckets;
+import dev.waybill.coordinator.state.BucketHolders;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.plan.node.BucketSource;
@@ -28,7 +29,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -43,9 +43,6 @@ import org.slf4j.LoggerFactory;
 final class LayoutReservations {
   private static final Logger LOGGER = LoggerFactory.getLogger(LayoutReservations.class);
 
-  /** Long enough for the next run of a daily batch. */
-  private static final long MAX_IDLE_MILLIS = TimeUnit.HOURS.toMillis(36);
-
   /** Heartbeats show the effect of one eviction before the next. */
   private static final long EVICTION_INTERVAL_MILLIS = 1000;
 
@@ -57,19 +54,24 @@ final class LayoutReservations {
   /** Fewer full workers than one in this many move files to the store instead. */
   private static final int WORKERS_PER_FULL_WORKER = 10;
 
-  /** The groups of one layout that queries read and that are not cached. */
+  /** The groups of one layout that queries read and that no live worker holds completely. */
   private record Reservation(Set<FileGroup> missingGroups, double estimatedRowBytes) {}
 
   private final SchedulerContext context;
+  private final LayoutLog log;
+  private final BucketPlacement placement;
   private final Map<BucketLayout, Reservation> reservations = new LinkedHashMap<>();
+  private final Map<BucketHolders, Double> missingSharesByHolders = new HashMap<>();
   private final Map<String, Long> cachedBytesByLayoutId = new HashMap<>();
   private final Map<String, Double> measuredRowBytesByLayoutId = new HashMap<>();
   private final Map<String, Long> lastUseMillisByLayoutId = new HashMap<>();
   private final Map<WorkerChannel, Set<String>> sentLayoutIds = new WeakHashMap<>();
   private long nextEvictionMillis;
 
-  LayoutReservations(SchedulerContext context) {
+  LayoutReservations(SchedulerContext context, BucketPlacement placement) {
     this.context = context;
+    this.placement = placement;
+    log = new LayoutLog(context);
   }
 
   /**
@@ -84,6 +86,7 @@ final class LayoutReservations {
       long shuffleBytes) {
     Set<BucketLayout> previousLayouts = Set.copyOf(reservations.keySet());
     reservations.clear();
+    missingSharesByHolders.clear();
     queries.forEach(query ->
         addReservations(query.listUnfinishedBucketSources(), query.getPlan(), reservations));
     for (QueryExecution query : queries) {
@@ -107,7 +110,7 @@ final class LayoutReservations {
       }
     }
     List<BucketLayout> idleLayouts =
-        new ArrayList<>(context.state.getBuckets().listLayouts(context.environment.buildId()));
+        new ArrayList<>(Lists.filter(log.listLayouts(), log::isOnWorkers));
     idleLayouts.removeAll(reservations.keySet());
     reservations
         .keySet()
@@ -166,18 +169,14 @@ final class LayoutReservations {
   private void addReservations(
       List<BucketSource> sources, ExecutablePlan plan, Map<BucketLayout, Reservation> target) {
     for (BucketSource source : sources) {
-      Set<String> cachedIds =
-          Set.copyOf(
-              context
-                  .state
-                  .getBuckets()
-                  .getCachedGroupIds(source.layout(), context.environment.buildId()));
       target
           .computeIfAbsent(
               source.layout(),
               layout -> new Reservation(new HashSet<>(), estimateRowBytes(layout, plan)))
           .missingGroups()
-          .addAll(Lists.filter(source.groups(), group -> !cachedIds.contains(group.id())));
+          .addAll(
+              Lists.filter(
+                  source.groups(), group -> computeMissingShare(source.layout(), group) > 0));
     }
   }
 
@@ -201,10 +200,24 @@ final class LayoutReservations {
     return (long)
         source.entrySet().stream()
             .mapToDouble(entry ->
-                (double) FileGroup.sumRowCounts(entry.getValue().missingGroups())
+                entry.getValue().missingGroups().stream()
+                        .mapToDouble(group ->
+                            (double) group.rowCount() * computeMissingShare(entry.getKey(), group))
+                        .sum()
                     * measuredRowBytesByLayoutId.getOrDefault(
                         entry.getKey().id(), entry.getValue().estimatedRowBytes()))
             .sum();
+  }
+
+  private double computeMissingShare(BucketLayout layout, FileGroup group) {
+    BucketHolders holders = log.getHolders(layout).get(group.id());
+    return holders == null
+        ? 1
+        : missingSharesByHolders.computeIfAbsent(
+            holders,
+            _ ->
+                (double) holders.selectBuckets(placement::isLost).cardinality()
+                    / layout.bucketCount());
   }
 
   private long getCachedBytes(BucketLayout layout) {
@@ -222,11 +235,10 @@ final class LayoutReservations {
     if (victim == null || nowMillis < nextEvictionMillis) {
       return;
     }
-    if (lacksSpace(disks, shuffleBytes) || nowMillis - getLastUseMillis(victim) > MAX_IDLE_MILLIS) {
+    if (lacksSpace(disks, shuffleBytes)) {
       LOGGER.info(
           "Deleting {} bytes of unused buckets of {}", getCachedBytes(victim), victim.tableUri());
-      context.appendRecord(
-          LoggedBuckets.createRecord(victim, Map.of(), context.environment.buildId()));
+      log.evictLayout(victim);
       context.addToCounter(Metric.LAYOUTS_EVICTED, 1);
       idleLayouts.remove(victim);
       nextEvictionMillis = nowMillis + EVICTION_INTERVAL_MILLIS;

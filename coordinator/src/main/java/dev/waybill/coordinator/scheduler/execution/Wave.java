@@ -12,12 +12,13 @@ import dev.waybill.metadata.LocationTable;
 import dev.waybill.plan.bucket.PlacedRange;
 import dev.waybill.plan.stage.StageOutput;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,15 @@ import org.jspecify.annotations.Nullable;
  * the same buckets missing, and its tasks skip the entries that exist.
  */
 final class Wave {
+  /** Where the entries come from. */
+  enum Source {
+    TABLE,
+    STORE,
+    HOLDERS
+  }
+
+  final Source source;
+
   /** The buckets, and the workers that are to hold them. */
   final StageOutput.Cache target;
 
@@ -41,7 +51,12 @@ final class Wave {
   /** The ids of all groups of the scanned snapshot. */
   private Set<String> snapshotGroupIds = Set.of();
 
-  Wave(StageOutput.Cache target, @Nullable QueryExecution requester, double shuffleBytes) {
+  Wave(
+      Source source,
+      StageOutput.Cache target,
+      @Nullable QueryExecution requester,
+      double shuffleBytes) {
+    this.source = source;
     this.target = target;
     this.requester = requester;
     this.shuffleBytes = shuffleBytes;
@@ -64,17 +79,41 @@ final class Wave {
         error -> planningFailure = error);
   }
 
-  boolean isCopy() {
-    return requester == null;
-  }
-
   /** Returns false if the wave has scanned a snapshot without the group {@code groupId}. */
   boolean isInSnapshot(String groupId) {
-    return isCopy() || snapshotGroupIds.contains(groupId);
+    return source != Source.TABLE || snapshotGroupIds.contains(groupId);
   }
 
-  Stream<String> streamGroupKeys() {
-    return target.groups().stream().map(group -> target.layout().getGroupKey(group.id()));
+  BitSet collectBuckets() {
+    var bucketIndexes = new BitSet();
+    target
+        .ranges()
+        .forEach(placed -> bucketIndexes.set(placed.range().start(), placed.range().end()));
+    return bucketIndexes;
+  }
+
+  /** Returns the ranges that some of {@code workers} are writing or have written. */
+  List<PlacedRange> listWriters(List<WorkerState> workers) {
+    StageExecution stage =
+        execution == null
+            ? null
+            : execution.findStage(execution.getPlan().stages().getLast().getId());
+    if (stage == null) {
+      return List.of();
+    }
+    List<PlacedRange> ranges = ((StageOutput.Cache) stage.plan.stage().output()).ranges();
+    List<PlacedRange> writers = new ArrayList<>();
+    ObjIntConsumer<WorkerState> addWriter =
+        (worker, taskIndex) ->
+            writers.add(new PlacedRange(ranges.get(taskIndex).range(), worker.getCacheId()));
+    stage
+        .tasks
+        .getAttempts()
+        .forEach(attempt -> addWriter.accept(attempt.worker(), attempt.getTaskIndex()));
+    for (WorkerState worker : workers) {
+      stage.outputs.findOutputsOn(worker.getId()).forEach(index -> addWriter.accept(worker, index));
+    }
+    return writers;
   }
 
   /** Returns null during planning. */

@@ -94,6 +94,7 @@ public final class BucketPlacement {
   /** Returns whether no worker has {@code cacheId}, or is expected to return with it. */
   public boolean isLost(long cacheId) {
     return cacheId == TaskLayout.NO_CACHE_ID
+        || cacheId == BucketHolders.STORE_ID
         || (findHolder(cacheId) == null
             && !lossDeadlinesMillis.containsKey(cacheId)
             && context.getTickMillis() >= attachmentDeadlineMillis);
@@ -172,18 +173,21 @@ public final class BucketPlacement {
    * Moves the buckets of {@code bucketCounts} that require a new owner, and forgets other counts.
    *
    * @param layoutBytes the final size of the layouts that queries read
+   * @param areStored whether they are in the store, whose download is faster than a restart
    */
-  public void updateOwners(Set<Integer> bucketCounts, long layoutBytes) {
+  public void updateOwners(Set<Integer> bucketCounts, long layoutBytes, boolean areStored) {
     if (!bucketCounts.isEmpty()) {
       speeds.reviseSpeeds(context.getTickMillis());
       readDisks(layoutBytes);
       restartTimeoutMillis =
-          Math.clamp(
-              layoutBytes
-                  / workers.getClusterShape().slotCount()
-                  / LAYOUT_BYTES_PER_SLOT_MILLISECOND,
-              RESTART_TIMEOUT_MILLIS,
-              MAX_RESTART_TIMEOUT_MILLIS);
+          areStored
+              ? 0
+              : Math.clamp(
+                  layoutBytes
+                      / workers.getClusterShape().slotCount()
+                      / LAYOUT_BYTES_PER_SLOT_MILLISECOND,
+                  RESTART_TIMEOUT_MILLIS,
+                  MAX_RESTART_TIMEOUT_MILLIS);
     }
     ownersByBucketCount.keySet().retainAll(bucketCounts);
     ownersByBucketCount.replaceAll((_, owners) -> assignOwners(owners));

@@ -1,0 +1,313 @@
+package dev.waybill.storage.bucket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Closer;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.math.ContentDigest;
+import dev.waybill.storage.cache.CacheKey;
+import dev.waybill.storage.cache.ContentCache;
+import dev.waybill.storage.cache.EntryWriter;
+import dev.waybill.storage.store.ObjectInfo;
+import dev.waybill.storage.store.ObjectReader;
+import dev.waybill.storage.store.ObjectStore;
+import dev.waybill.storage.store.ObjectWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+
+/**
+ * The copies in the store of the cache entries of one file group of a layout.
+ *
+ * <p>The object {@code buckets/NAME/BLOCK/START-END} has the entries of adjacent buckets. Its
+ * header has the format version, the length and CRC-32C of the group's source, and the size of each
+ * entry. The source and the entries' files follow. Each file names its key and has its own
+ * checksums, so any worker may write any range, and a damaged object is never used.
+ *
+ * @param name a digest of everything that the entries depend on, which also spreads the requests
+ *     over the partitions of an S3 bucket
+ */
+public record StoredGroup(ObjectStore store, String name) {
+  public static final String DIRECTORY = "buckets";
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int FIXED_HEADER_BYTES = 3 * Integer.BYTES;
+
+  /** No object spans two blocks, so a listing has few keys whatever the number of workers. */
+  private static final int BUCKETS_PER_BLOCK = 256;
+
+  private static final int MAX_REQUEST_BYTES = 4 << 20;
+  private static final int MAX_SOURCE_BYTES = 16 << 20;
+  private static final int FILE_BUFFER_BYTES = 256 << 10;
+  private static final Pattern OBJECT_NAME = Pattern.compile(".*/(\\d{1,9})-(\\d{1,9})");
+
+  /** The object with the buckets from {@code start} to {@code end} (exclusive). */
+  public record StoredRange(ObjectInfo object, int start, int end) {}
+
+  /** Entry {@code i} of an object is at {@code [offsets[i], offsets[i + 1])}. */
+  private record Header(int sourceLength, int sourceChecksum, long[] offsets) {}
+
+  /** {@code namespace} is that of the caches. */
+  public static StoredGroup of(
+      ObjectStore store, String namespace, String layoutId, String groupId) {
+    return new StoredGroup(
+        store,
+        ContentDigest.computeId(Integer.toString(FORMAT_VERSION), namespace, layoutId, groupId));
+  }
+
+  public static List<StoredGroup> listGroups(ObjectStore store) {
+    return store.listChildren(DIRECTORY).stream()
+        .filter(name -> name.matches("[0-9a-f]{32}/"))
+        .map(name -> new StoredGroup(store, name.replace("/", "")))
+        .toList();
+  }
+
+  /** Returns the buckets of {@code [start, end)} that none of {@code ranges} has. */
+  public static BitSet findMissingBuckets(List<StoredRange> ranges, int start, int end) {
+    var bucketIndexes = new BitSet();
+    bucketIndexes.set(start, end);
+    ranges.forEach(range -> bucketIndexes.clear(range.start(), range.end()));
+    return bucketIndexes;
+  }
+
+  /** Returns the objects that have some of the buckets {@code [start, end)}. */
+  public List<StoredRange> listRanges(int start, int end) {
+    return IntStream.rangeClosed(start / BUCKETS_PER_BLOCK, (end - 1) / BUCKETS_PER_BLOCK)
+        .mapToObj(blockIndex -> listRanges(getDirectory() + "/" + blockIndex))
+        .flatMap(List::stream)
+        .filter(range -> range.start() < end && range.end() > start)
+        .toList();
+  }
+
+  /**
+   * Uploads the entries of {@code [start, end)} that {@code cache} has and {@code ranges} lack, and
+   * returns their size.
+   */
+  public long uploadEntries(
+      ContentCache cache,
+      List<StoredRange> ranges,
+      int start,
+      int end,
+      IntFunction<CacheKey> keys) {
+    BitSet bucketIndexes = findMissingBuckets(ranges, start, end);
+    IntStream.range(start, end)
+        .filter(index -> !cache.containsEntry(keys.apply(index)))
+        .forEach(bucketIndexes::clear);
+    long byteCount = 0;
+    for (int index = bucketIndexes.nextSetBit(0); index >= 0; ) {
+      int blockIndex = index / BUCKETS_PER_BLOCK;
+      int endIndex =
+          Math.min(bucketIndexes.nextClearBit(index), (blockIndex + 1) * BUCKETS_PER_BLOCK);
+      String key = "%s/%d/%d-%d".formatted(getDirectory(), blockIndex, index, endIndex);
+      try {
+        byteCount +=
+            writeObject(key, cache, IntStream.range(index, endIndex).mapToObj(keys).toList());
+      } catch (IOException e) {
+        throw WaybillException.fromIoFailure("Cannot read the cache entries for " + key, e);
+      }
+      index = bucketIndexes.nextSetBit(endIndex);
+    }
+    return byteCount;
+  }
+
+  /**
+   * Copies the entries of {@code [start, end)} that {@code range} has and {@code cache} lacks. It
+   * deletes a damaged object, so that the next holder of its buckets uploads them again.
+   *
+   * @param progressListener receives the size of each request, and may throw to cancel
+   */
+  public void downloadEntries(
+      StoredRange range,
+      ContentCache cache,
+      int start,
+      int end,
+      IntFunction<CacheKey> keys,
+      IntConsumer progressListener) {
+    int[] bucketIndexes =
+        IntStream.range(Math.max(start, range.start()), Math.min(end, range.end()))
+            .filter(index -> !cache.containsEntry(keys.apply(index)))
+            .toArray();
+    if (bucketIndexes.length == 0) {
+      return;
+    }
+    try (ObjectReader reader = store.openReader(range.object())) {
+      long[] offsets = readHeader(reader, range).offsets();
+      long endOffset = offsets[bucketIndexes[bucketIndexes.length - 1] - range.start() + 1];
+      var window = new Window(reader, endOffset, progressListener);
+      for (int index : bucketIndexes) {
+        int position = index - range.start();
+        copyEntry(window, offsets[position], offsets[position + 1], cache, keys.apply(index));
+      }
+    } catch (DamagedObjectException e) {
+      store.deleteObject(range.object().key());
+      throw new WaybillException(
+          ErrorCode.CORRUPT_FILE,
+          "%s was damaged: %s".formatted(store.resolveUri(range.object().key()), e.getMessage()),
+          e);
+    }
+  }
+
+  /** Returns the {@code GroupSources} description of the files, if an intact object has it. */
+  public Optional<String> readSource() {
+    for (StoredRange range : listRanges(getDirectory())) {
+      try (ObjectReader reader = store.openReader(range.object())) {
+        Header header = readHeader(reader, range);
+        byte[] source = new byte[header.sourceLength()];
+        reader.readFully(header.offsets()[0] - source.length, source, 0, source.length);
+        if (computeChecksum(source) == header.sourceChecksum()) {
+          return Optional.of(new String(source, UTF_8));
+        }
+      } catch (DamagedObjectException _) {
+        // Every object of the group has the source.
+      }
+    }
+    return Optional.empty();
+  }
+
+  public void deleteObjects() {
+    store.deleteDirectory(getDirectory());
+  }
+
+  private String getDirectory() {
+    return DIRECTORY + "/" + name;
+  }
+
+  private List<StoredRange> listRanges(String directory) {
+    List<StoredRange> ranges = new ArrayList<>();
+    for (ObjectInfo object : store.listObjects(directory)) {
+      Matcher matcher = OBJECT_NAME.matcher(object.key());
+      if (matcher.matches()) {
+        int start = Integer.parseInt(matcher.group(1));
+        int end = Integer.parseInt(matcher.group(2));
+        if (start < end && end - start <= BUCKETS_PER_BLOCK) {
+          ranges.add(new StoredRange(object, start, end));
+        }
+      }
+    }
+    return ranges;
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // Both buffers are allocated here.
+  private long writeObject(String objectKey, ContentCache cache, List<CacheKey> keys)
+      throws IOException {
+    try (Closer closer = Closer.create();
+        ObjectWriter writer = store.createObject(objectKey)) {
+      byte[] source = cache.readSourceUri(keys.getFirst()).getBytes(UTF_8);
+      ByteBuffer header = ByteBuffer.allocate(FIXED_HEADER_BYTES + Long.BYTES * keys.size());
+      header.putInt(FORMAT_VERSION).putInt(source.length).putInt(computeChecksum(source));
+      List<FileChannel> files = new ArrayList<>();
+      for (CacheKey key : keys) {
+        files.add(closer.register(cache.openEntryFile(key)));
+        header.putLong(files.getLast().size());
+      }
+      writer.write(header.array());
+      writer.write(source);
+      ByteBuffer buffer = ByteBuffer.allocate(FILE_BUFFER_BYTES);
+      for (FileChannel file : files) {
+        while (file.read(buffer.clear()) >= 0) {
+          writer.write(buffer.array(), 0, buffer.position());
+        }
+      }
+      return writer.commit().size();
+    }
+  }
+
+  private static Header readHeader(ObjectReader reader, StoredRange range)
+      throws DamagedObjectException {
+    long[] offsets = new long[range.end() - range.start() + 1];
+    byte[] bytes = new byte[FIXED_HEADER_BYTES + Long.BYTES * (offsets.length - 1)];
+    if (range.object().size() < bytes.length) {
+      throw new DamagedObjectException("Its header is truncated");
+    }
+    reader.readFully(0, bytes, 0, bytes.length);
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    int version = input.getInt();
+    var header = new Header(input.getInt(), input.getInt(), offsets);
+    boolean isValid =
+        version == FORMAT_VERSION
+            && header.sourceLength() > 0
+            && header.sourceLength() <= MAX_SOURCE_BYTES;
+    offsets[0] = bytes.length + (long) header.sourceLength();
+    for (int index = 1; index < offsets.length; index++) {
+      offsets[index] = offsets[index - 1] + input.getLong();
+      isValid &= offsets[index] > offsets[index - 1];
+    }
+    if (!isValid || offsets[offsets.length - 1] != range.object().size()) {
+      throw new DamagedObjectException("Its header is invalid");
+    }
+    return header;
+  }
+
+  private static void copyEntry(
+      Window window, long offset, long endOffset, ContentCache cache, CacheKey key)
+      throws DamagedObjectException {
+    try (EntryWriter writer = cache.createPlannedEntry(key)) {
+      if (writer == null) {
+        return;
+      }
+      window.readBytes(offset, endOffset, writer::appendCopiedBytes);
+      writer.commitCopy();
+    }
+    if (!cache.verifyEntry(key)) {
+      throw new DamagedObjectException("The entry " + key + " has a wrong key or checksum");
+    }
+  }
+
+  private static int computeChecksum(byte[] data) {
+    var checksum = new CRC32C();
+    checksum.update(data);
+    return (int) checksum.getValue();
+  }
+
+  /** Reads ascending ranges of an object with requests that span several entries. */
+  private static final class Window {
+    private final ObjectReader reader;
+    private final long limit;
+    private final IntConsumer progressListener;
+    private byte[] buffer = {};
+    private long bufferStart;
+    private long bufferEnd;
+
+    Window(ObjectReader reader, long limit, IntConsumer progressListener) {
+      this.reader = reader;
+      this.limit = limit;
+      this.progressListener = progressListener;
+    }
+
+    void readBytes(long startOffset, long endOffset, Consumer<ByteBuffer> sink) {
+      for (long offset = startOffset; offset < endOffset; ) {
+        if (offset >= bufferEnd) {
+          int length = (int) Math.min(MAX_REQUEST_BYTES, limit - offset);
+          progressListener.accept(length);
+          buffer = length > buffer.length ? new byte[length] : buffer;
+          reader.readFully(offset, buffer, 0, length);
+          bufferStart = offset;
+          bufferEnd = offset + length;
+        }
+        int count = (int) (Math.min(endOffset, bufferEnd) - offset);
+        sink.accept(ByteBuffer.wrap(buffer, (int) (offset - bufferStart), count));
+        offset += count;
+      }
+    }
+  }
+
+  private static final class DamagedObjectException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    DamagedObjectException(String message) {
+      super(message);
+    }
+  }
+}
