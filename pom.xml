@@ -14,6 +14,7 @@
 
   <modules>
     <module>common</module>
+    <module>arrow</module>
     <module>plan</module>
     <module>storage</module>
     <module>metadata</module>
@@ -81,6 +82,11 @@
       <dependency>
         <groupId>dev.waybill</groupId>
         <artifactId>waybill-common</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.waybill</groupId>
+        <artifactId>waybill-arrow</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

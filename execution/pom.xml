@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.waybill</groupId>
+      <artifactId>waybill-arrow</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.waybill</groupId>
       <artifactId>waybill-function</artifactId>
     </dependency>
     <dependency>

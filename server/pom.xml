@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.waybill</groupId>
+      <artifactId>waybill-arrow</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.waybill</groupId>
       <artifactId>waybill-coordinator</artifactId>
     </dependency>
     <dependency>
@@ -46,12 +50,6 @@
           <artifactId>arrow-memory-netty</artifactId>
         </exclusion>
       </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.arrow</groupId>
-      <artifactId>arrow-memory-unsafe</artifactId>
-      <version>19.0.0</version>
-      <scope>runtime</scope>
     </dependency>
   </dependencies>
 </project>

@@ -29,6 +29,7 @@ wait $! || [ "${CI-}" != true ]
 start_job cluster-tests run_tests $(((processor_count * 3 + 3) / 4)) testing 'dev/waybill/testing/**/*Test'
 start_job coordinator-tests run_tests $(((processor_count + 7) / 8)) coordinator 'dev/waybill/coordinator/**/*Test'
 start_job unit-tests run_tests 1 '!testing' '**/*Test,!dev/waybill/coordinator/**'
+[ ! -d .tools/ruff ] || start_job python-checks testing/check-python.sh
 start_job static-checks "${maven[@]}" -T4 -Doutput.directory=target/checks test-compile
 
 exit_status=0

@@ -1,7 +1,7 @@
 """Binds Arrow values to prepared statements, and filters metadata. Arguments: URI SECRET_FILE."""
 
 import sys
-from datetime import date, datetime, time, timedelta, timezone
+from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from pathlib import Path
 from unittest import TestCase

@@ -19,6 +19,27 @@ from pyspark.errors import AnalysisException, ParseException, PySparkException, 
 from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
 
+VALUES_BY_TYPE = {
+    "boolean": True,
+    "tinyint": -128,
+    "smallint": 300,
+    "int": -(2**31),
+    "bigint": -(2**63),
+    "float": 0.25,
+    "double": float("-inf"),
+    "decimal(38,10)": decimal.Decimal("-1234567890123456789012345678.0123456789"),
+    "string": "'; DROP TABLE t -- \\ ${x}\r\n\0 \U0001f69a `",
+    "binary": b"\x00\xff",
+    "date": datetime.date(1, 1, 1),
+    "timestamp": datetime.datetime(2026, 3, 1, 8, 30, 0, 1),
+    "timestamp_ntz": datetime.datetime(9999, 12, 31, 23, 59),
+    "interval day to second": datetime.timedelta(days=-3, microseconds=7),
+    "array<array<int>>": [[], None, [1, None]],
+    "map<int,string>": {1: "a", 2: None},
+    "struct<`a b`:int>": (None,),
+    "void": None,
+}
+
 # The finalizer of a session waits for the client's threads, and can deadlock if the collector runs it in one of them.
 RETAINED_SESSIONS = []
 
@@ -46,26 +67,7 @@ class SessionTestCase(unittest.TestCase):
 
 class ValuesTest(SessionTestCase):
     def test_returns_each_type_unchanged(self):
-        values = {
-            "boolean": True,
-            "tinyint": -128,
-            "smallint": 300,
-            "int": -(2**31),
-            "bigint": -(2**63),
-            "float": 0.25,
-            "double": float("-inf"),
-            "decimal(38,10)": decimal.Decimal("-1234567890123456789012345678.0123456789"),
-            "string": "'; DROP TABLE t -- \\ ${x}\r\n\0 \U0001f69a `",
-            "binary": b"\x00\xff",
-            "date": datetime.date(1, 1, 1),
-            "timestamp": datetime.datetime(2026, 3, 1, 8, 30, 0, 1),  # noqa: DTZ001
-            "timestamp_ntz": datetime.datetime(9999, 12, 31, 23, 59),  # noqa: DTZ001
-            "interval day to second": datetime.timedelta(days=-3, microseconds=7),
-            "array<array<int>>": [[], None, [1, None]],
-            "map<int,string>": {1: "a", 2: None},
-            "struct<`a b`:int>": (None,),
-            "void": None,
-        }
+        values = VALUES_BY_TYPE
         schema = ", ".join(f"c{index} {name}" for index, name in enumerate(values))
         rows = [tuple(values.values()), (None,) * len(values)]
 

@@ -11,10 +11,11 @@ import org.apache.spark.connect.proto.AddArtifactsRequest;
 import org.apache.spark.connect.proto.AddArtifactsResponse;
 import org.jspecify.annotations.Nullable;
 
-/** Stores the chunks of large local DataFrames, which a client uploads as artifacts. */
+/** Stores the artifacts of a client: the chunks of large local DataFrames, and Python modules. */
 final class ArtifactReceiver implements StreamObserver<byte[]> {
   static final String CACHE_PREFIX = "cache/";
 
+  private static final String PYTHON_PREFIX = "pyfiles/";
   private static final int MAX_ARTIFACT_BYTES = 16 << 20;
 
   private final Function<AddArtifactsRequest, Session> sessionOpener;
@@ -73,7 +74,7 @@ final class ArtifactReceiver implements StreamObserver<byte[]> {
   }
 
   private void startArtifact(String artifactName, long chunkCount) {
-    if (!artifactName.startsWith(CACHE_PREFIX)) {
+    if (!artifactName.startsWith(CACHE_PREFIX) && !artifactName.startsWith(PYTHON_PREFIX)) {
       throw Refusals.createUnsupported("Adding the artifact " + artifactName);
     }
     name = artifactName;
@@ -81,10 +82,7 @@ final class ArtifactReceiver implements StreamObserver<byte[]> {
     content.reset();
   }
 
-  /**
-   * The name of an artifact is the digest of its content, which makes the chunks' checksums
-   * redundant.
-   */
+  /** The name of a DataFrame's chunk is the digest of its content, which replaces its checksum. */
   private void receiveChunk(Session target, AddArtifactsRequest.ArtifactChunk chunk) {
     SqlLimits.checkLimit(
         "size of the artifact " + name,
@@ -93,10 +91,14 @@ final class ArtifactReceiver implements StreamObserver<byte[]> {
     content.write(chunk.getData().toByteArray(), 0, chunk.getData().size());
     if (--remainingChunkCount == 0) {
       String objectId = target.putObject(content.toByteString().toByteArray());
+      boolean isModule = name.startsWith(PYTHON_PREFIX);
+      if (isModule) {
+        target.updateRecord(record -> record.putPythonFileIds(name, objectId));
+      }
       response
           .addArtifactsBuilder()
           .setName(name)
-          .setIsCrcSuccessful(name.equals(CACHE_PREFIX + objectId));
+          .setIsCrcSuccessful(isModule || name.equals(CACHE_PREFIX + objectId));
     }
   }
 }

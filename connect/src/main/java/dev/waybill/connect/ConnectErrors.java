@@ -1,6 +1,5 @@
 package dev.waybill.connect;
 
-import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.gson.JsonParseException;
 import com.google.protobuf.Any;
@@ -57,7 +56,7 @@ final class ConnectErrors {
       LOGGER.error("A Spark Connect request failed", failure);
     }
     String message =
-        code == ErrorCode.SYNTAX_ERROR
+        code == ErrorCode.SYNTAX_ERROR || code == ErrorCode.PYTHON_ERROR
             ? error.getMessage()
             : Translation.cleanMessage(error.getMessage());
     Matcher named = ERROR_CLASS.matcher(message);
@@ -73,13 +72,18 @@ final class ConnectErrors {
     return StatusProto.toStatusRuntimeException(
         com.google.rpc.Status.newBuilder()
             .setCode(getStatusCode(code).value())
-            .setMessage(
-                Ascii.truncate(
-                    hasClass ? message : "[" + errorClass + "] " + message,
-                    MAX_MESSAGE_LENGTH,
-                    "..."))
+            .setMessage(abbreviateMessage(hasClass ? message : "[" + errorClass + "] " + message))
             .addDetails(Any.pack(info))
             .build());
+  }
+
+  /** Keeps both ends, because a Python traceback ends with its exception. */
+  private static String abbreviateMessage(String message) {
+    return message.length() <= MAX_MESSAGE_LENGTH
+        ? message
+        : message.substring(0, MAX_MESSAGE_LENGTH / 2)
+            + " ... "
+            + message.substring(message.length() - MAX_MESSAGE_LENGTH / 2);
   }
 
   /** A client repeats a call that is UNAVAILABLE. */
@@ -114,6 +118,7 @@ final class ConnectErrors {
       case UNSUPPORTED_FEATURE -> "java.lang.UnsupportedOperationException";
       case INVALID_ARGUMENT -> "java.lang.IllegalArgumentException";
       case INVALID_SETTING -> "org.apache.spark.SparkNoSuchElementException";
+      case PYTHON_ERROR -> "org.apache.spark.api.python.PythonException";
       case INVALID_CAST -> "java.lang.NumberFormatException";
       case NUMERIC_OVERFLOW -> "java.lang.ArithmeticException";
       case USER_ERROR, CARDINALITY_VIOLATION -> "org.apache.spark.SparkRuntimeException";

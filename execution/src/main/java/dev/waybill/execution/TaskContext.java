@@ -5,6 +5,7 @@ import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
+import dev.waybill.execution.python.PythonTask;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.storage.cache.ContentCache;
@@ -69,6 +70,11 @@ public interface TaskContext {
   /** Hands over the result of {@code ScanSource.prefetchScan} for {@code scan}, if there is one. */
   default @Nullable TableReader takePrefetchedScan(Scan scan) {
     return null;
+  }
+
+  /** Returns the attempt's connection to Python. */
+  default PythonTask getPythonTask() {
+    throw new UnsupportedOperationException("This context cannot run Python");
   }
 
   /** Returns the id of the query that started the stage, or an empty string. */

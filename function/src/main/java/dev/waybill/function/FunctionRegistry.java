@@ -13,6 +13,7 @@ import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.FunctionHandle;
 import dev.waybill.plan.expression.FunctionId;
 import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.expression.PythonFunction;
 import dev.waybill.plan.expression.SpecialForm;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,9 @@ public final class FunctionRegistry {
   public static ScalarFunction getFunction(FunctionHandle handle) {
     ScalarFunction function = FUNCTIONS_BY_HANDLE.get(handle);
     if (function == null) {
+      if (handle instanceof PythonFunction python) {
+        throw python.createRefusal("a lambda, a constant or this clause");
+      }
       function = getLibrary(handle.id().library()).findImplementation(handle.id());
       if (function == null) {
         throw new IllegalArgumentException("Unregistered function: " + handle.id());
@@ -115,6 +119,7 @@ public final class FunctionRegistry {
     }
     return switch (expression) {
       case Call call when call.function() instanceof Closure closure -> closure.canFail();
+      case Call call when call.function() instanceof PythonFunction _ -> true;
       case Call call -> call.function().canFail() && getFunction(call.function()).canFail(call);
       case SpecialForm cast when cast.form() == SpecialForm.Form.CAST ->
           canCastFail(cast.arguments().getFirst().type(), cast.type());

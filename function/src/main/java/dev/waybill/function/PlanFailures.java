@@ -17,6 +17,7 @@ import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.PythonCall;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RecursiveUnion;
 import dev.waybill.plan.node.RuntimeFilter;
@@ -68,7 +69,7 @@ public final class PlanFailures {
                   .anyMatch(call -> canAggregateFail(call.function(), call.argumentTypes()));
       case Window window ->
           window.calls().stream().anyMatch(call -> canWindowCallFail(call, window.input()));
-      case RecursiveUnion _ -> true;
+      case RecursiveUnion _, PythonCall _ -> true;
       case Scan _,
           WorkingTable _,
           With _,

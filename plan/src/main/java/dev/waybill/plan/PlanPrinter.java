@@ -19,6 +19,7 @@ import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.PythonCall;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RecursiveUnion;
 import dev.waybill.plan.node.RuntimeFilter;
@@ -151,6 +152,8 @@ public final class PlanPrinter {
               + aggregate.keys()
               + " "
               + formatList(aggregate.calls(), PlanPrinter::formatAggregateCall);
+      case PythonCall call ->
+          "%s := %s%s".formatted(call.result(), call.function().displayName(), call.arguments());
       case Unnest unnest ->
           (unnest.isOuter() ? "OUTER " : "")
               + unnest.elements()

@@ -12,6 +12,7 @@ import dev.waybill.sql.cost.CostModel;
 import dev.waybill.sql.frontend.AnalyzedStatement;
 import dev.waybill.sql.optimizer.LogicalOptimizer;
 import dev.waybill.sql.rewrite.PlanningBudget;
+import dev.waybill.sql.rewrite.PythonCalls;
 import dev.waybill.sql.stage.BucketAssigner;
 import dev.waybill.sql.stage.StagePlanner;
 import java.util.List;
@@ -41,12 +42,15 @@ public final class QueryPlanner {
       LogicalOptimizer.OptimizedPlan optimized =
           LogicalOptimizer.optimizePlan(
               query.root(), query.tables(), settings, costModel, buckets::findOfferedKeys);
-      return new StagePlanner(optimized.tables(), settings, costModel)
-          .planStages(
-              optimized.root(),
-              output,
-              buckets,
-              new BucketCosts(settings, shape, offers.stream().allMatch(BucketOffer::isForPass)));
+      QueryPlan plan =
+          new StagePlanner(optimized.tables(), settings, costModel)
+              .planStages(
+                  optimized.root(),
+                  output,
+                  buckets,
+                  new BucketCosts(
+                      settings, shape, offers.stream().allMatch(BucketOffer::isForPass)));
+      return PythonCalls.verifyNoCopies(plan, optimized.root());
     });
   }
 
@@ -65,7 +69,9 @@ public final class QueryPlanner {
       return plan;
     }
     var planner = new StagePlanner(plan.tables(), settings, new CostModel(settings, shape));
-    return PlanningBudget.runWithBudget(
-        () -> planner.replanStages(plan, startedStageIds, sealedStages));
+    return PythonCalls.verifyNoCopies(
+        PlanningBudget.runWithBudget(
+            () -> planner.replanStages(plan, startedStageIds, sealedStages)),
+        plan.logicalPlan().root());
   }
 }

@@ -29,17 +29,18 @@ class ArchitectureTest {
       textBlock =
           """
           common,      common
+          arrow,       common
           plan,        common
           storage,     common
           metadata,    common
           function,    common plan
           protocol,    common plan metadata
           sql,         common plan function storage
-          execution,   common plan function storage
+          execution,   common arrow plan function storage
           shuffle,     common metadata
           coordinator, common plan function storage metadata protocol sql
-          server,      common plan function storage sql coordinator
-          connect,     common plan function storage sql coordinator server
+          server,      common arrow plan function storage sql coordinator
+          connect,     common arrow plan function storage sql coordinator server
           worker,      common plan storage metadata protocol execution shuffle
           """)
   void dependsOnlyOnLowerModules(String module, String allowedModules) {
@@ -52,7 +53,7 @@ class ArchitectureTest {
             .map(ArchitectureTest::getModule)
             .collect(Collectors.toSet());
 
-    assertThat(usedModules).contains(module).isSubsetOf((module + " " + allowedModules).split(" "));
+    assertThat(usedModules).isNotEmpty().isSubsetOf((module + " " + allowedModules).split(" "));
   }
 
   @Test

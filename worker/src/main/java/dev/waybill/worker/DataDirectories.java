@@ -56,6 +56,10 @@ final class DataDirectories implements AutoCloseable {
     return firstRoot.resolve("cache");
   }
 
+  Path getPythonDirectory() {
+    return firstRoot.resolve("python-processes");
+  }
+
   /** Returns the free space of the disk that holds the cache. */
   long readCacheDiskFreeBytes() {
     return firstRoot.toFile().getUsableSpace();

@@ -17,6 +17,7 @@ import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.OperatorProfile;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.filter.ScanSource;
+import dev.waybill.execution.python.PythonTask;
 import dev.waybill.execution.task.TaskExecutor;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.Scan;
@@ -68,6 +69,7 @@ final class TaskAttempt implements TaskContext {
   private final Map<Scan, TableReader> prefetchedScans = new HashMap<>();
   private @Nullable OutputWriter shuffleWriter;
   private @Nullable ResultFileWriter resultWriter;
+  private @Nullable PythonTask pythonTask;
   private long outputRowCount;
   private volatile boolean isCanceled;
   private volatile boolean isPreempted;
@@ -227,6 +229,19 @@ final class TaskAttempt implements TaskContext {
   }
 
   @Override
+  public PythonTask getPythonTask() {
+    if (pythonTask == null) {
+      pythonTask =
+          resources.addResource(
+              new PythonTask(
+                  environment.python(),
+                  getSettings().get(QuerySettings.PYTHON_TIMEOUT),
+                  () -> isCanceled));
+    }
+    return pythonTask;
+  }
+
+  @Override
   public String getQueryId() {
     return stage.getContext().queryId();
   }
@@ -301,6 +316,10 @@ final class TaskAttempt implements TaskContext {
 
   private long commitShuffleOutput() {
     AttemptId id = assignment.id();
+    if (pythonTask != null) {
+      pythonTask.verifyAttempt(
+          getQueryId() + "-" + stage.getContext().stage().id() + "-" + id.taskIndex());
+    }
     if (shuffleWriter != null) {
       return shuffleWriter.commitOutput(id.taskIndex(), id.attempt());
     }

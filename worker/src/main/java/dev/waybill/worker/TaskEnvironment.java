@@ -2,6 +2,7 @@ package dev.waybill.worker;
 
 import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.common.thread.SlotClock;
+import dev.waybill.execution.python.PythonRuntime;
 import dev.waybill.shuffle.ShuffleService;
 import dev.waybill.storage.cache.ContentCache;
 import dev.waybill.storage.store.ObjectStore;
@@ -20,4 +21,5 @@ record TaskEnvironment(
     FrameCache frameCache,
     MemoryPool memoryPool,
     long resultBufferBytes,
-    SlotClock slotClock) {}
+    SlotClock slotClock,
+    PythonRuntime python) {}

@@ -2,6 +2,8 @@ package dev.waybill.worker;
 
 import dev.waybill.common.memory.MemoryPool;
 import dev.waybill.common.thread.SlotClock;
+import dev.waybill.execution.python.PythonOptions;
+import dev.waybill.execution.python.PythonRuntime;
 import dev.waybill.protocol.transport.TransportSecurity;
 import dev.waybill.protocol.worker.CoordinatorClient;
 import dev.waybill.protocol.worker.WorkerProperties;
@@ -59,7 +61,14 @@ public final class WorkerServer implements AutoCloseable {
               new SlotClock(
                   config.threadCount(),
                   System::nanoTime,
-                  ManagementFactory.getThreadMXBean()::getThreadCpuTime));
+                  ManagementFactory.getThreadMXBean()::getThreadCpuTime),
+              resources.addResource(
+                  new PythonRuntime(
+                      store,
+                      PythonOptions.parseEnvironment(
+                          System.getenv(), config.memoryBytes() / config.threadCount()),
+                      directories.getPythonDirectory(),
+                      config.threadCount())));
 
       TaskRunner runner = resources.addResource(new TaskRunner(environment, config.threadCount()));
       var properties =

@@ -10,6 +10,8 @@ import dev.waybill.common.thread.SlotClock;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.LongVector;
+import dev.waybill.execution.python.PythonOptions;
+import dev.waybill.execution.python.PythonRuntime;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
@@ -98,7 +100,12 @@ class TaskRunnerTest {
                     new FrameCache(0),
                     new MemoryPool(16 << 20, 1),
                     1 << 20,
-                    new SlotClock(1, System::nanoTime, _ -> 0)),
+                    new SlotClock(1, System::nanoTime, _ -> 0),
+                    new PythonRuntime(
+                        store,
+                        PythonOptions.parseEnvironment(Map.of(), 0),
+                        directories.getPythonDirectory(),
+                        0)),
                 1));
   }
 

@@ -119,7 +119,6 @@ public final class JvmOptions {
                 "-Xmn" + Math.min(heapBytes / 4, 64 * MIB),
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:CICompilerCount=2",
-                "--add-opens=java.base/java.nio=ALL-UNNAMED",
                 "-XX:TrimNativeHeapInterval=5000"));
     // Only C2 has the AES intrinsics that TLS requires (journal/jvm.md).
     options.addAll(COMPILATION_THRESHOLDS);
@@ -175,6 +174,7 @@ public final class JvmOptions {
     options.addAll(
         List.of(
             "-XX:-UsePerfData",
+            "--add-opens=java.base/java.nio=ALL-UNNAMED",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow"));
     options.addAll(AotCache.getJvmOptions(role));

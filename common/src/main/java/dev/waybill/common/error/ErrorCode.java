@@ -21,6 +21,7 @@ public enum ErrorCode {
   NUMERIC_OVERFLOW(false),
   CARDINALITY_VIOLATION(false),
   USER_ERROR(false),
+  PYTHON_ERROR(false),
   SCHEMA_CONFLICT(false),
   CORRUPT_FILE(false),
   LIMIT_EXCEEDED(false),
@@ -36,6 +37,8 @@ public enum ErrorCode {
   QUERY_TIMEOUT(true),
   QUEUE_FULL(true),
   INPUT_CHANGED(true),
+  /** Two attempts of a task received different results from a Python function. */
+  PYTHON_RESULT_CHANGED(true),
   /** A cached bucket is missing. The coordinator builds it again, so no client sees this. */
   BUCKET_LOST(true),
   /** A shared shuffle or the caching of its buckets failed. The query then runs without it. */

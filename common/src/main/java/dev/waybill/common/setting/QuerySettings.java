@@ -78,6 +78,12 @@ public record QuerySettings(Map<String, String> overrides) {
           "24h",
           SettingParsers::parseDuration,
           "The query fails this long after its submission");
+  public static final Setting<Duration> PYTHON_TIMEOUT =
+      define(
+          "python.timeout",
+          "1h",
+          SettingParsers::parseDuration,
+          "The query fails if a Python function takes longer for one batch of rows or groups");
 
   public static final Setting<Deadline> RUN_DEADLINE =
       define(

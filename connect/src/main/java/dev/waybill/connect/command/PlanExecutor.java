@@ -2,6 +2,7 @@ package dev.waybill.connect.command;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.connect.relation.Frame;
+import dev.waybill.connect.relation.PythonTranslator;
 import dev.waybill.connect.relation.Translation;
 import dev.waybill.connect.result.LocalTable;
 import dev.waybill.connect.result.ResponseStream;
@@ -93,6 +94,8 @@ public record PlanExecutor(
                 view.getReplace(),
                 /* isSql= */ false);
       }
+      case REGISTER_FUNCTION ->
+          PythonTranslator.registerFunction(runner, command.getRegisterFunction());
       case CHECKPOINT_COMMAND -> {
         var translation = Translation.forAction(runner);
         Relation relation =
@@ -134,7 +137,6 @@ public record PlanExecutor(
           "Structured Streaming";
       case ML_COMMAND -> "Spark ML";
       case PIPELINE_COMMAND -> "Spark Declarative Pipelines";
-      case REGISTER_FUNCTION -> "Registering a user-defined function";
       case REGISTER_TABLE_FUNCTION -> "A user-defined table function";
       case REGISTER_DATA_SOURCE -> "A Python data source";
       default -> "The command " + kind;

@@ -12,6 +12,7 @@ import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -48,7 +49,14 @@ final class CallTranslator {
   }
 
   Term translateCall() {
-    if (!SparkVocabulary.isAggregate(name)) {
+    var python = new PythonTranslator(expressions.translation());
+    Optional<Term> pythonCall =
+        python
+            .findFunction(name)
+            .map(function -> python.translateCall(expressions, function, arguments));
+    if (pythonCall.isPresent()) {
+      return pythonCall.get();
+    } else if (!SparkVocabulary.isAggregate(name)) {
       return translateFunction();
     }
     return expressions

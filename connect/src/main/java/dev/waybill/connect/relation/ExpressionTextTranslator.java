@@ -106,21 +106,32 @@ final class ExpressionTextTranslator {
       }
       case ArgumentContext argument when argument.ARGUMENT_STAR() != null ->
           Optional.of(String.join(", ", Lists.map(expandStar(argument.name()), this::formatField)));
-      case FunctionCallContext call
-          when call.over() == null && SparkVocabulary.isAggregate(getName(call)) -> {
+      case FunctionCallContext call when call.over() == null && isAggregate(call) -> {
         Optional<Term> added =
             expressions.addAggregate(
                 inner -> new ExpressionTextTranslator(inner).translateTerm(call));
         hasAggregate |= added.isEmpty();
-        yield added.map(this::addOperand);
+        yield added.map(this::addOperand).or(() -> replacePythonCall(call));
       }
       case FunctionCallContext call -> {
         operands.addAll(expressions.listImplicitOperands(getName(call)));
-        yield Optional.empty();
+        yield replacePythonCall(call);
       }
       case QueryContext query -> Optional.of(translateSubquery(query));
       default -> Optional.empty();
     };
+  }
+
+  private boolean isAggregate(FunctionCallContext call) {
+    return new PythonTranslator(expressions.translation())
+        .findFunction(getName(call))
+        .map(PythonTranslator::isAggregate)
+        .orElseGet(() -> SparkVocabulary.isAggregate(getName(call)));
+  }
+
+  private Optional<String> replacePythonCall(FunctionCallContext call) {
+    return new PythonTranslator(expressions.translation())
+        .replaceCall(call, argument -> SqlText.replaceNodes(argument, this::replaceNode));
   }
 
   /** A qualified name refers to the DataFrame if the subquery has no other use of its qualifier. */

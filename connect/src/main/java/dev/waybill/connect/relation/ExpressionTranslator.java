@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.spark.connect.proto.CallFunction;
+import org.apache.spark.connect.proto.CommonInlineUserDefinedFunction;
 import org.apache.spark.connect.proto.Expression;
 import org.apache.spark.connect.proto.SubqueryExpression;
 import org.jspecify.annotations.Nullable;
@@ -109,11 +110,15 @@ record ExpressionTranslator(Translation translation, Scope scope) {
             List.of(value));
       }
       case SUBQUERY_EXPRESSION -> translateSubquery(expression.getSubqueryExpression());
-      case COMMON_INLINE_USER_DEFINED_FUNCTION, TYPED_AGGREGATE_EXPRESSION ->
-          throw Refusals.createUnsupported(
-              "The user-defined function "
-                  + expression.getCommonInlineUserDefinedFunction().getFunctionName());
-      case MERGE_ACTION, DIRECT_SHUFFLE_PARTITION_ID, EXTENSION, EXPRTYPE_NOT_SET ->
+      case COMMON_INLINE_USER_DEFINED_FUNCTION -> {
+        CommonInlineUserDefinedFunction call = expression.getCommonInlineUserDefinedFunction();
+        yield new PythonTranslator(translation).translateCall(this, call, call.getArgumentsList());
+      }
+      case TYPED_AGGREGATE_EXPRESSION,
+          MERGE_ACTION,
+          DIRECT_SHUFFLE_PARTITION_ID,
+          EXTENSION,
+          EXPRTYPE_NOT_SET ->
           throw Refusals.createUnsupported("The expression " + expression.getExprTypeCase());
     };
   }

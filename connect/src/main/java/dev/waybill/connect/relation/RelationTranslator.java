@@ -93,6 +93,11 @@ record RelationTranslator(Translation translation) {
       case APPROX_QUANTILE -> statistics.translateQuantiles(relation.getApproxQuantile());
       case CROSSTAB -> statistics.translateCrosstab(relation.getCrosstab());
       case SAMPLE_BY -> statistics.translateStratifiedSample(relation.getSampleBy());
+      case MAP_PARTITIONS ->
+          new PythonTranslator(translation).translateMap(relation.getMapPartitions());
+      case GROUP_MAP -> new PythonTranslator(translation).translateGroupMap(relation.getGroupMap());
+      case CO_GROUP_MAP ->
+          new PythonTranslator(translation).translateCoGroupMap(relation.getCoGroupMap());
       case HINT -> skipOperator(relation.getHint().getInput());
       case REPARTITION -> skipOperator(relation.getRepartition().getInput());
       case REPARTITION_BY_EXPRESSION -> {
@@ -110,8 +115,6 @@ record RelationTranslator(Translation translation) {
     return switch (kind) {
       case WITH_WATERMARK, APPLY_IN_PANDAS_WITH_STATE -> "Structured Streaming";
       case ML_RELATION -> "Spark ML";
-      case MAP_PARTITIONS -> "mapInPandas or mapInArrow";
-      case GROUP_MAP, CO_GROUP_MAP -> "applyInPandas or applyInArrow";
       case COMMON_INLINE_USER_DEFINED_TABLE_FUNCTION -> "A user-defined table function";
       case COMMON_INLINE_USER_DEFINED_DATA_SOURCE -> "A Python data source";
       case COLLECT_METRICS -> "DataFrame.observe";

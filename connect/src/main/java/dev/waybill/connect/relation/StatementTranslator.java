@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SqlText;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
+import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
 import dev.waybill.sql.frontend.parser.SqlParser.InlineRowsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ModificationContext;
 import dev.waybill.sql.frontend.parser.SqlParser.NameContext;
@@ -62,6 +63,9 @@ public final class StatementTranslator {
 
   Optional<String> replaceNode(ParserRuleContext node) {
     return switch (node) {
+      case FunctionCallContext call ->
+          new PythonTranslator(translation)
+              .replaceCall(call, argument -> SqlText.replaceNodes(argument, this::replaceNode));
       case ParameterContext parameter ->
           Optional.of(
               translation

@@ -7,6 +7,7 @@ import dev.waybill.common.setting.DialectOptions;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.MapType;
 import dev.waybill.common.type.Type;
+import dev.waybill.connect.session.Session;
 import dev.waybill.connect.session.StatementRunner;
 import dev.waybill.sql.frontend.parser.SqlException;
 import dev.waybill.sql.frontend.parser.SqlLimits;
@@ -43,6 +44,7 @@ public final class Translation {
   private final Map<Column, Type> knownTypes = new HashMap<>();
   private final Map<Long, Relation> referencedPlans = new HashMap<>();
   private final SequencedMap<String, Term> arraysByVariable = new LinkedHashMap<>();
+  private final Set<String> definitionIds = new HashSet<>();
   private final ViewResolver views;
   private final CacheTranslator caches;
   private final boolean isAction;
@@ -165,6 +167,21 @@ public final class Translation {
             .matcher(name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH)))
             .replaceAll("_");
     return new Column("`" + prefix + "#" + nameCount + "`");
+  }
+
+  /** Returns a suffix that makes a name unique, and that error messages omit. */
+  String createSuffix() {
+    return "#" + ++nameCount;
+  }
+
+  /** Stores the definition of a Python function, and returns its key. */
+  String putDefinition(byte[] content) {
+    Session session = runner.getSession();
+    String objectId = Session.computeObjectId(content);
+    if (definitionIds.add(objectId) && !session.hasObject(objectId)) {
+      var _ = session.putObject(content);
+    }
+    return session.getObjectKey(objectId);
   }
 
   Attribute createAttribute(String name) {

@@ -47,6 +47,11 @@ public final class ViewResolver {
     return expandedIds;
   }
 
+  /** Makes the caches that are being translated depend on the object {@code objectId}. */
+  void addDependency(String objectId) {
+    expandedIds.add(objectId);
+  }
+
   public boolean isView(List<String> nameParts) {
     return visibleIds.containsKey(getKey(nameParts));
   }

@@ -11,6 +11,9 @@ import org.apache.spark.connect.proto.Expression;
 /** Translates {@code function.over(window)}. */
 record WindowTranslator(ExpressionTranslator expressions) {
   Term translateWindow(Expression.Window window) {
+    if (window.getWindowFunction().hasCommonInlineUserDefinedFunction()) {
+      throw Refusals.createUnsupported("A Python function over a window");
+    }
     Expression.UnresolvedFunction call = window.getWindowFunction().getUnresolvedFunction();
     Term function =
         window.getWindowFunction().hasUnresolvedFunction()

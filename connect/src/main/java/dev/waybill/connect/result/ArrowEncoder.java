@@ -1,10 +1,10 @@
 package dev.waybill.connect.result;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.waybill.arrow.ArrowBatchWriter;
+import dev.waybill.arrow.ArrowTypes;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.vector.Batch;
-import dev.waybill.connect.type.ArrowValues;
-import dev.waybill.server.arrow.ArrowBatchWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,7 +22,7 @@ final class ArrowEncoder implements AutoCloseable {
   private long usedBytes;
 
   ArrowEncoder(List<Field> fields, BufferAllocator allocator) {
-    root = VectorSchemaRoot.create(ArrowValues.createSchema(fields), allocator);
+    root = VectorSchemaRoot.create(ArrowTypes.createSparkSchema(fields), allocator);
     writer = new ArrowBatchWriter(fields, root);
   }
 

@@ -1,6 +1,7 @@
 package dev.waybill.connect.result;
 
 import com.google.common.collect.Streams;
+import dev.waybill.arrow.ArrowBatchWriter;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.QueryId;
@@ -11,7 +12,6 @@ import dev.waybill.connect.session.StatementRunner;
 import dev.waybill.coordinator.query.QueryResult;
 import dev.waybill.coordinator.query.ResultFile;
 import dev.waybill.server.ClientGateway;
-import dev.waybill.server.arrow.ArrowBatchWriter;
 import dev.waybill.server.arrow.StreamMemoryLimiter;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.storage.scan.ParquetFiles;

@@ -66,7 +66,7 @@ public final class Session {
 
   /** Stores an immutable object, and returns its id: the hexadecimal SHA-256 of {@code content}. */
   public String putObject(byte[] content) {
-    String objectId = Hashing.sha256().hashBytes(content).toString();
+    String objectId = computeObjectId(content);
     store.putObject(getObjectKey(objectId), content);
     return objectId;
   }
@@ -110,7 +110,11 @@ public final class Session {
                 ErrorCode.INVALID_ARGUMENT, "The session has no object " + objectId));
   }
 
-  private String getObjectKey(String objectId) {
+  public static String computeObjectId(byte[] content) {
+    return Hashing.sha256().hashBytes(content).toString();
+  }
+
+  public String getObjectKey(String objectId) {
     if (!objectId.matches("[0-9a-f]{64}")) {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT, "Expected a SHA-256 digest, but found " + objectId);

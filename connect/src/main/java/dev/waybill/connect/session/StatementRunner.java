@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -38,6 +39,7 @@ import java.util.stream.IntStream;
  */
 public final class StatementRunner {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int MAX_RESTART_COUNT = 5;
   private static final int MAX_FETCHED_BYTES = 16 << 20;
   private static final int MAX_FETCHED_VALUE_COUNT = 1_000_000;
 
@@ -99,10 +101,11 @@ public final class StatementRunner {
 
   /** Returns the outcome of the main statement, if an earlier attempt has submitted it. */
   public Optional<QueryInfo> findMainStatement() {
-    QueryId queryId =
-        RunRecords.deriveQueryId(RunRecords.encodeQuery(createRequest("", ""), principal), 0);
     try {
-      return Optional.of(awaitQuery(queryId));
+      return Optional.of(
+          runWithRestarts(
+              createRequest("", ""),
+              request -> RunRecords.deriveQueryId(RunRecords.encodeQuery(request, principal), 0)));
     } catch (WaybillException e) {
       if (e.getCode() != ErrorCode.QUERY_NOT_FOUND) {
         throw e;
@@ -171,8 +174,32 @@ public final class StatementRunner {
   }
 
   private QueryInfo runStatement(QueryRequest request) {
-    checkNotCanceled();
-    return awaitQuery(service.submitQuery(request).queryId());
+    return runWithRestarts(
+        request,
+        next -> {
+          checkNotCanceled();
+          return service.submitQuery(next).queryId();
+        });
+  }
+
+  /**
+   * A query that could have mixed two evaluations of a Python function has failed without an
+   * effect. It starts again under the next of a fixed sequence of request ids.
+   */
+  private QueryInfo runWithRestarts(QueryRequest request, Function<QueryRequest, QueryId> starter) {
+    QueryRequest next = request;
+    for (int restartCount = 0; ; restartCount++) {
+      try {
+        return awaitQuery(starter.apply(next));
+      } catch (WaybillException e) {
+        if (e.getCode() != ErrorCode.PYTHON_RESULT_CHANGED || restartCount == MAX_RESTART_COUNT) {
+          throw e;
+        }
+        next =
+            createRequestWithId(IdDigests.deriveId(List.of(next.requestId())), request.sql())
+                .withSettings(request.settings());
+      }
+    }
   }
 
   private QueryInfo awaitQuery(QueryId queryId) {

@@ -1,5 +1,6 @@
 package dev.waybill.connect.type;
 
+import dev.waybill.arrow.ArrowTypes;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.IntervalType;
@@ -8,7 +9,6 @@ import dev.waybill.common.type.MapType;
 import dev.waybill.common.type.StructType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Values;
-import dev.waybill.server.arrow.ArrowTypes;
 import dev.waybill.sql.rewrite.Lists;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -30,19 +30,12 @@ import org.apache.arrow.vector.complex.ListVector;
 import org.apache.arrow.vector.complex.StructVector;
 import org.apache.arrow.vector.types.IntervalUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
-import org.apache.arrow.vector.types.pojo.FieldType;
-import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.arrow.vector.util.Text;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between the engine's types and values and Spark's representation in Arrow. */
 public final class ArrowValues {
   private ArrowValues() {}
-
-  public static Schema createSchema(List<Field> fields) {
-    return new Schema(
-        Lists.map(fields, field -> ArrowTypes.createField(field, ArrowValues::createFieldType)));
-  }
 
   public static Field decodeField(org.apache.arrow.vector.types.pojo.Field field) {
     List<Field> children = Lists.map(field.getChildren(), ArrowValues::decodeField);
@@ -98,18 +91,5 @@ public final class ArrowValues {
                 throw Refusals.createUnsupported("The Arrow type " + vector.getField().getType());
           };
     };
-  }
-
-  private static FieldType createFieldType(Type type, boolean isNullable) {
-    ArrowType arrowType;
-    if (type instanceof IntervalType interval) {
-      arrowType =
-          interval.isYearMonth()
-              ? new ArrowType.Interval(IntervalUnit.YEAR_MONTH)
-              : new ArrowType.Duration(org.apache.arrow.vector.types.TimeUnit.MICROSECOND);
-    } else {
-      arrowType = type.equals(Type.VOID) ? ArrowType.Null.INSTANCE : ArrowTypes.toArrowType(type);
-    }
-    return new FieldType(isNullable, arrowType, null);
   }
 }

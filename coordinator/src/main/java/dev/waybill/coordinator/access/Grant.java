@@ -12,6 +12,9 @@ import java.util.Objects;
  * user may add tables. The target is compared literally; see {@link #normalizeTarget}.
  */
 public record Grant(Privilege privilege, String target) {
+  /** The target that allows Python functions. Of the patterns, only an administrator's has it. */
+  public static final String PYTHON = "language:python";
+
   static final String ALL_TABLES = "*";
   private static final String DEFAULT_SCHEMA_TABLES = "main.*";
 
@@ -55,6 +58,8 @@ public record Grant(Privilege privilege, String target) {
   boolean coversName(String name) {
     if (isLocation(target)) {
       return false;
+    } else if (name.equals(PYTHON)) {
+      return target.equals(PYTHON) || (target.equals(ALL_TABLES) && privilege == Privilege.ADMIN);
     }
     return target.equals(ALL_TABLES)
         || target.equals(name)

@@ -2,6 +2,7 @@ package dev.waybill.coordinator.planning;
 
 import com.google.common.collect.Maps;
 import dev.waybill.common.type.TableDefinition;
+import dev.waybill.coordinator.access.Grant;
 import dev.waybill.coordinator.access.Privilege;
 import dev.waybill.coordinator.access.Rights;
 import dev.waybill.coordinator.record.Submission;
@@ -96,6 +97,14 @@ record AuthorizedCatalog(
     return submission.getTemporaryNamesMap().containsValue(name)
         || SessionNames.isOwner(rights.principal(), name)
         || (privilege == Privilege.READ && QueryRecords.isAddedTable(submission, name));
+  }
+
+  @Override
+  public void authorizePythonFunction(String definitionKey) {
+    rights.checkPrivilege(Privilege.READ, Grant.PYTHON);
+    if (!SessionNames.isOwnObject(rights.principal(), definitionKey)) {
+      throw rights.createDenial("cannot use the Python function of another user");
+    }
   }
 
   /** A repeated run has the seed of its first submission. */

@@ -59,6 +59,13 @@ public final class SessionNames {
         && name.startsWith(TABLE_PREFIX + getOwnerId(principal) + "$");
   }
 
+  /** Returns whether {@code key} names an immutable object of a session of {@code principal}. */
+  public static boolean isOwnObject(Principal principal, String key) {
+    return key.matches(
+        "%s/%s-\\p{XDigit}+%s/\\p{XDigit}+"
+            .formatted(ROOT_DIRECTORY, getOwnerId(principal), OBJECT_DIRECTORY));
+  }
+
   private static String getOwnerId(Principal owner) {
     return owner.deriveId("sessions");
   }

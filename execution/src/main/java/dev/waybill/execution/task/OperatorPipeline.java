@@ -39,6 +39,7 @@ import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.PythonCall;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RecursiveUnion;
 import dev.waybill.plan.node.RuntimeFilter;
@@ -130,6 +131,8 @@ final class OperatorPipeline implements AutoCloseable {
       case Join join -> compactBatches(join.outputs(), output, sink -> createJoin(join, sink));
 
       case Aggregate aggregate -> createAggregate(aggregate, output);
+      case PythonCall call ->
+          connectOperator(call.input(), new PythonOperator(call, context, output), false);
       case Unnest unnest ->
           createSource(unnest.input(), new UnnestOperator(unnest, context, output));
       case Expand expand -> createExpand(expand, output);

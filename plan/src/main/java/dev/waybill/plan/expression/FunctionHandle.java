@@ -10,7 +10,7 @@ package dev.waybill.plan.expression;
  * select the overload.
  */
 public sealed interface FunctionHandle
-    permits ComparisonOperator, CoreFunction, LibraryFunction, Closure {
+    permits ComparisonOperator, CoreFunction, LibraryFunction, Closure, PythonFunction {
   /** Returns the key of the implementation, which no SQL name or alias affects. */
   FunctionId id();
 

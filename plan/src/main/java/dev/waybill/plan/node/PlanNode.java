@@ -16,6 +16,7 @@ public sealed interface PlanNode
         Aggregate,
         Expand,
         Unnest,
+        PythonCall,
         Window,
         Sort,
         GroupTopN,

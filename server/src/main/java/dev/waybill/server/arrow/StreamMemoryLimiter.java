@@ -1,5 +1,6 @@
 package dev.waybill.server.arrow;
 
+import dev.waybill.arrow.ArrowBatchWriter;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.Principal;

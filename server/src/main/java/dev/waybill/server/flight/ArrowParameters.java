@@ -1,5 +1,6 @@
 package dev.waybill.server.flight;
 
+import dev.waybill.arrow.ArrowTypes;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Interval;
@@ -7,7 +8,6 @@ import dev.waybill.common.type.ParameterValue;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Values;
 import dev.waybill.function.kernel.ValueFormatter;
-import dev.waybill.server.arrow.ArrowTypes;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;

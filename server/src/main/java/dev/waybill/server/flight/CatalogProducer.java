@@ -11,7 +11,6 @@ import dev.waybill.coordinator.StatementService;
 import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.TableInfo;
 import dev.waybill.server.api.TableQueries;
-import dev.waybill.server.arrow.ArrowTypes;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -174,7 +173,7 @@ abstract class CatalogProducer extends BasicFlightSqlProducer {
                 "table_type",
                 getTableType(table)));
     if (includesSchema) {
-      row.put("table_schema", ArrowTypes.createSchema(readFields(table)).serializeAsMessage());
+      row.put("table_schema", FlightSchemas.createSchema(readFields(table)).serializeAsMessage());
     }
     return row;
   }

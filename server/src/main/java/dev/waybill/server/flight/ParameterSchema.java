@@ -1,10 +1,10 @@
 package dev.waybill.server.flight;
 
+import dev.waybill.arrow.ArrowTypes;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.ParameterValue;
 import dev.waybill.common.type.Type;
-import dev.waybill.server.arrow.ArrowTypes;
 import dev.waybill.sql.frontend.StatementDescription;
 import java.math.BigDecimal;
 import java.util.Map;
@@ -57,7 +57,7 @@ final class ParameterSchema {
 
   static Schema createSchema(StatementDescription statement, @Nullable String userAgent) {
     if (userAgent != null && !JDBC_USER_AGENT.matcher(userAgent).find()) {
-      return ArrowTypes.createSchema(statement.parameters());
+      return FlightSchemas.createSchema(statement.parameters());
     }
     return new Schema(
         statement.parameters().stream()

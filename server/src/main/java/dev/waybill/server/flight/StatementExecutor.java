@@ -1,5 +1,6 @@
 package dev.waybill.server.flight;
 
+import dev.waybill.arrow.ArrowBatchWriter;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.Principal;
 import dev.waybill.common.id.QueryId;
@@ -11,8 +12,6 @@ import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.QueryResult;
 import dev.waybill.coordinator.query.ResultFile;
 import dev.waybill.server.SavedResults;
-import dev.waybill.server.arrow.ArrowBatchWriter;
-import dev.waybill.server.arrow.ArrowTypes;
 import dev.waybill.server.arrow.StreamMemoryLimiter;
 import dev.waybill.storage.scan.ParquetFiles;
 import dev.waybill.storage.store.ObjectStore;
@@ -77,7 +76,8 @@ final class StatementExecutor {
 
     Principal user = service.getPrincipal();
     SavedResults.checkFilesExist(store, query, result.files());
-    try (var root = VectorSchemaRoot.create(ArrowTypes.createSchema(result.fields()), allocator)) {
+    try (var root =
+        VectorSchemaRoot.create(FlightSchemas.createSchema(result.fields()), allocator)) {
       listener.start(root);
       for (ResultFile file : result.files()) {
         memoryLimiter.runWithMemory(

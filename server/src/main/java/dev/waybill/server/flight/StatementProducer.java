@@ -17,7 +17,6 @@ import dev.waybill.coordinator.query.QueryRequest;
 import dev.waybill.coordinator.query.QueryResult;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.server.api.ApiJson;
-import dev.waybill.server.arrow.ArrowTypes;
 import dev.waybill.server.arrow.StreamMemoryLimiter;
 import dev.waybill.sql.frontend.StatementDescription;
 import dev.waybill.storage.store.ObjectStore;
@@ -112,7 +111,7 @@ final class StatementProducer extends CatalogProducer {
         findStatement(descriptor)
             .map(statement ->
                 new SchemaResult(
-                    ArrowTypes.createSchema(
+                    FlightSchemas.createSchema(
                         service.describeStatement(statement.createRequest()).resultFields())))
             .orElseGet(() -> super.getSchema(context, descriptor)));
   }
@@ -198,7 +197,7 @@ final class StatementProducer extends CatalogProducer {
                     FlightSql.ActionCreatePreparedStatementResult.newBuilder()
                         .setPreparedStatementHandle(statement.toHandle())
                         .setDatasetSchema(
-                            serializeSchema(ArrowTypes.createSchema(description.resultFields())))
+                            serializeSchema(FlightSchemas.createSchema(description.resultFields())))
                         .setParameterSchema(
                             serializeSchema(
                                 ParameterSchema.createSchema(
@@ -327,7 +326,7 @@ final class StatementProducer extends CatalogProducer {
   private FlightInfo describeQuery(
       QueryInfo query, List<Field> fields, FlightDescriptor descriptor) {
     QueryResult result = query.result();
-    Schema schema = ArrowTypes.createSchema(fields);
+    Schema schema = FlightSchemas.createSchema(fields);
     var ticket =
         FlightSql.TicketStatementQuery.newBuilder()
             .setStatementHandle(ByteString.copyFromUtf8(query.queryId().value()))

@@ -21,6 +21,7 @@ import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.PythonCall;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RecursiveUnion;
 import dev.waybill.plan.node.RuntimeFilter;
@@ -124,6 +125,7 @@ public final class Estimator {
       case Project project ->
           estimateProjections(
               estimateNode(project.input()), List.of(project.expressions()), project.outputs());
+      case PythonCall call -> estimatePythonCall(call);
       case Unnest unnest -> UnnestEstimator.estimateUnnest(unnest, estimateNode(unnest.input()));
       case Expand expand ->
           estimateProjections(estimateNode(expand.input()), expand.projections(), expand.outputs());
@@ -303,6 +305,25 @@ public final class Estimator {
     }
     return new Estimate(
         input.rowCount() * projections.size(), input.maxRowCount() * projections.size(), columns);
+  }
+
+  private Estimate estimatePythonCall(PythonCall call) {
+    Estimate input = estimateNode(call.input());
+    // A function over groups receives their rows in lists, and is assumed to return as many.
+    double rowCount =
+        call.function().isRowWise()
+            ? input.rowCount()
+            : Math.max(
+                input.rowCount(),
+                input.getByteCount()
+                    / (Long.BYTES * Math.max(1, call.result().type().getChildTypes().size())));
+    Map<Column, ColumnEstimate> columns =
+        new LinkedHashMap<>(input.selectColumns(call.retained()).columns());
+    columns.put(call.result(), ExpressionEstimator.createUnknown(call.result().type(), rowCount));
+    return new Estimate(
+        rowCount,
+        input.maxRowCount() * (call.function().isRowWise() ? 1 : Integer.MAX_VALUE),
+        columns);
   }
 
   private Estimate estimateRuntimeFilter(RuntimeFilter filter) {

@@ -11,6 +11,7 @@ import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.PythonCall;
 import dev.waybill.plan.node.Union;
 import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.node.Window;
@@ -52,6 +53,8 @@ final class FilterPushdown {
       case Union union -> pushIntoUnion(union, conjuncts);
       case Project project -> pushThrough(node, conjuncts, PlanNodes.getAssignments(project));
       case Expand expand -> pushThrough(node, conjuncts, PlanNodes.getUniformAssignments(expand));
+      case PythonCall call ->
+          pushThrough(node, conjuncts, Lists.zipToMap(call.retained(), call.retained()));
       case Unnest unnest ->
           pushThrough(node, conjuncts, Lists.zipToMap(unnest.retained(), unnest.retained()));
       case Aggregate aggregate -> pushThroughKeys(node, conjuncts, aggregate.keys());

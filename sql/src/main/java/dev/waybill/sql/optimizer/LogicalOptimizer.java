@@ -66,11 +66,13 @@ public final class LogicalOptimizer {
     }
     List<TableEstimate> tables = TableEstimator.estimateTables(optimizer.plan, snapshots);
     var estimator = new Estimator(tables, costModel);
+    optimizer.plan = PythonCallIsolator.defineCalls(optimizer.plan, optimizer.definitions);
     optimizer.definitions.registerWith(estimator);
     optimizer.applyCostBasedRules(
         new OptimizerContext(
             optimizer.allocator, optimizer.definitions, estimator, costModel, bucketKeysOfScan));
-    return new OptimizedPlan(optimizer.definitions.completePlan(optimizer.plan), tables);
+    return new OptimizedPlan(
+        PythonCallIsolator.inlineCalls(optimizer.definitions.completePlan(optimizer.plan)), tables);
   }
 
   /** Returns {@code root} with its filters pushed down, and none that derives from statistics. */
@@ -83,6 +85,7 @@ public final class LogicalOptimizer {
 
   /** Applies the rules that no setting or estimate affects, and that fix ties and errors. */
   private void normalizePlan(Map<String, TableSnapshot> snapshots) {
+    plan = PythonCallExtractor.extractCalls(plan, allocator);
     plan = StructKeySplitter.splitKeys(FieldPushdown.pushFields(plan, allocator), allocator);
     plan = NestedKeyRewriter.normalizeKeys(plan, allocator);
     plan = AggregateTieBreaker.breakTies(plan, allocator);

@@ -22,6 +22,7 @@ import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.PythonCall;
 import dev.waybill.plan.node.RecursiveUnion;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.Union;
@@ -221,6 +222,7 @@ final class OverflowAnalyzer {
           getMaxMagnitude(Lists.map(constant.rows(), row -> row.get(index)), node);
       case Project project -> getMagnitude(project.expressions().get(index), node);
       case RecursiveUnion _, WorkingTable _ -> Double.POSITIVE_INFINITY;
+      case PythonCall call when call.result().equals(output) -> Double.POSITIVE_INFINITY;
       case Unnest unnest when index >= unnest.retained().size() -> Double.POSITIVE_INFINITY;
       case Expand expand ->
           getMaxMagnitude(Lists.map(expand.projections(), row -> row.get(index)), node);

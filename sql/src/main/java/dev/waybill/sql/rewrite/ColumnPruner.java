@@ -11,6 +11,7 @@ import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.PythonCall;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RecursiveUnion;
 import dev.waybill.plan.node.RuntimeFilter;
@@ -59,7 +60,10 @@ public final class ColumnPruner {
 
   private static PlanNode pruneNode(PlanNode node, Set<Column> required) {
     PlanNode narrowed = removeOutputs(node, required);
-    if (hasNoEffect(narrowed)) {
+    if (hasNoEffect(narrowed)
+        || (node instanceof PythonCall call
+            && call.function().isRowWise()
+            && !required.contains(call.result()))) {
       return pruneNode(node.inputs().getFirst(), required);
     }
     List<List<Column>> inputColumns = findRequiredInputColumns(node, required);
@@ -107,6 +111,8 @@ public final class ColumnPruner {
       case Project project ->
           new Project(
               project.input(), selectByOutput(project.expressions(), node, required), outputs);
+      case PythonCall call ->
+          call.withInput(call.input(), Lists.filter(call.retained(), required::contains));
       case Unnest unnest -> removeUnnestOutputs(unnest, required);
       case Expand expand ->
           new Expand(

@@ -14,6 +14,7 @@ import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.PythonCall;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RecursiveUnion;
 import dev.waybill.plan.node.RuntimeFilter;
@@ -80,6 +81,13 @@ public final class ColumnRenamer {
               aggregate.step(),
               renameAll(aggregate.keys()),
               aggregate.calls().stream().map(this::renameAggregateCall).toList());
+      case PythonCall call ->
+          new PythonCall(
+              renameNode(call.input()),
+              renameAll(call.retained()),
+              call.function(),
+              renameAll(call.arguments()),
+              renameColumn(call.result()));
       case Unnest unnest ->
           new Unnest(
               renameNode(unnest.input()),

@@ -18,6 +18,7 @@ import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.PythonCall;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RecursiveUnion;
 import dev.waybill.plan.node.RuntimeFilter;
@@ -123,6 +124,7 @@ public final class PlanNodes {
           new RuntimeFilter(inputs.getFirst(), filter.key(), inputs.get(1));
       case Aggregate aggregate ->
           new Aggregate(inputs.getFirst(), aggregate.step(), aggregate.keys(), aggregate.calls());
+      case PythonCall call -> call.withInput(inputs.getFirst(), call.retained());
       case Unnest unnest -> unnest.withInput(inputs.getFirst(), unnest.retained());
       case Expand expand -> new Expand(inputs.getFirst(), expand.projections(), expand.outputs());
       case Window window ->
@@ -169,6 +171,7 @@ public final class PlanNodes {
         references.addAll(aggregate.keys());
         references.addAll(Aggregates.findArgumentColumns(aggregate.calls()));
       }
+      case PythonCall call -> references.addAll(call.arguments());
       case Unnest unnest -> references.addAll(unnest.lists());
       case Expand expand -> expand.projections().forEach(references::addAll);
       case Window window -> {

@@ -1,6 +1,7 @@
 package dev.waybill.sql.stage;
 
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.vector.Batch;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Literal;
@@ -14,6 +15,7 @@ import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.PythonCall;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RecursiveUnion;
 import dev.waybill.plan.node.RuntimeFilter;
@@ -122,6 +124,7 @@ final class FragmentPlanner {
       case Scan scan -> planScan(scan);
       case ConstantRows _ -> Fragment.of(node, Distribution.Basic.SINGLE);
       case ShuffleRead read -> exchanges.readStage(read);
+      case PythonCall call -> planPythonCall(call, preferredKeys);
       case Unnest unnest ->
           planNode(unnest.input(), Lists.filter(preferredKeys, unnest.retained()::contains))
               .append(node);
@@ -160,6 +163,16 @@ final class FragmentPlanner {
         .filter(Column.class::isInstance)
         .map(Column.class::cast)
         .toList();
+  }
+
+  /** Python costs far more per row than a shuffle, so more than a batch is worth several tasks. */
+  private Fragment planPythonCall(PythonCall call, List<Column> preferredKeys) {
+    Fragment input = planNode(call.input(), Lists.filter(preferredKeys, call.retained()::contains));
+    boolean isSpread =
+        input.isSingleTask()
+            && !input.isMaterialized()
+            && estimator.estimateNode(call.input()).rowCount() > Batch.MAX_ROW_COUNT;
+    return (isSpread ? exchanges.spread(input, input.getOutputs()) : input).append(call);
   }
 
   private Fragment planLimit(Limit limit) {

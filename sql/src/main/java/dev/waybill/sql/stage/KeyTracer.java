@@ -18,6 +18,7 @@ import dev.waybill.plan.node.Limit;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.Project;
+import dev.waybill.plan.node.PythonCall;
 import dev.waybill.plan.node.RangeIndex;
 import dev.waybill.plan.node.RecursiveUnion;
 import dev.waybill.plan.node.RuntimeFilter;
@@ -150,6 +151,7 @@ final class KeyTracer {
       case Unnest unnest -> unnest.retained().contains(column);
       case Scan _,
           ConstantRows _,
+          PythonCall _,
           Sort _,
           Limit _,
           RangeIndex _,

@@ -43,6 +43,9 @@ public interface TableCatalog {
     return "";
   }
 
+  /** Throws unless the statement may run the Python code that {@code definitionKey} names. */
+  default void authorizePythonFunction(String definitionKey) {}
+
   /** Returns the schemas that CREATE SCHEMA has declared. */
   default List<String> listSchemaNames() {
     return List.of();

@@ -4,18 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.cli.cluster.LocalClusterStatus;
 import dev.waybill.cli.support.LocalFiles;
-import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.ProcessCluster;
 import dev.waybill.testing.TestData;
 import dev.waybill.testing.TestTools;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -30,13 +26,7 @@ class SparkConnectTest {
   static void startCluster() {
     var _ = TestTools.requireProgram("pyspark");
     cluster = new ProcessCluster(directory, TestData.NIGHTLY.getDataDirectory(), 1);
-    String token =
-        CommandProcess.run("users", "add", "--cluster", directory, "analyst")
-            .assertSuccess()
-            .output()
-            .strip();
-    CommandProcess.run("users", "grant", "--cluster", directory, "analyst", "read", "granted")
-        .assertSuccess();
+    String token = PySpark.addUser(directory, "analyst", "read", "granted");
     LocalClusterStatus status = cluster.getStatus();
     int port = status.coordinators().getFirst().sparkConnectPort();
     urls =
@@ -56,15 +46,8 @@ class SparkConnectTest {
 
   @Test
   void servesTheStockClient() {
-    List<CompletableFuture<String>> suites =
-        Stream.of("ValuesTest", "SessionTest", "CacheTest", "WriterTest")
-            .map(name ->
-                CompletableFuture.supplyAsync(
-                    () -> PySpark.runPython(urls, "test_client.py", name),
-                    Thread::startVirtualThread))
-            .toList();
-
-    suites.forEach(CompletableFuture::join);
+    PySpark.runSuites(
+        urls, "test_client.py", "ValuesTest", "SessionTest", "CacheTest", "WriterTest");
   }
 
   @Test

@@ -26,6 +26,7 @@ import dev.waybill.sql.rewrite.ColumnRenamer;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
+import dev.waybill.sql.rewrite.PythonCalls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -142,6 +143,8 @@ public final class LogicalPlans {
 
   /** Returns {@code plan} with new columns, except for its references to an outer query. */
   public static PlanNode copyPlan(PlanNode plan, ColumnFactory columnFactory) {
+    PythonCalls.refuseCalls(
+        plan, "the input of this correlated subquery or FULL JOIN without cache()");
     Set<Column> freeColumns = Correlation.findFreeColumns(plan);
     return ColumnRenamer.renameColumns(
         plan,

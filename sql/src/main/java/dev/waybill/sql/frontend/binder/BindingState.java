@@ -92,6 +92,10 @@ final class BindingState {
         .asLong();
   }
 
+  void authorizePythonFunction(String definitionKey) {
+    tables.authorizePythonFunction(definitionKey);
+  }
+
   /** Returns the outputs of the windows that {@link RowIdentity} has added. */
   Set<Column> getOrdinalColumns() {
     return ordinalColumns;

@@ -148,6 +148,9 @@ record SparkCallBinder(ExpressionBinder binder, FunctionCallContext call) {
     Dialect dialect = binder.getState().getDialect();
     if (HigherOrderCall.NAMES.contains(name) && Syntax.getArguments(call.arguments()).size() > 1) {
       return bindHigherOrderCall(name);
+    } else if (name.equals(PythonCallBinder.ROW_WISE_NAME)
+        || name.equals(PythonCallBinder.STREAM_NAME)) {
+      return PythonCallBinder.bindCall(binder, call, name);
     }
     if (!name.equals("struct") && !UNIT_FUNCTIONS.containsKey(name) && !dialect.isFunction(name)) {
       throw SqlException.createUnsupported(call, "The function " + name);

@@ -1,4 +1,4 @@
-package dev.waybill.server.arrow;
+package dev.waybill.arrow;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;

@@ -1,4 +1,4 @@
-package dev.waybill.server.arrow;
+package dev.waybill.arrow;
 
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -14,7 +14,6 @@ import dev.waybill.common.type.Type;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
-import org.apache.arrow.flight.sql.FlightSqlColumnMetadata;
 import org.apache.arrow.vector.complex.MapVector;
 import org.apache.arrow.vector.types.DateUnit;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
@@ -31,9 +30,10 @@ public final class ArrowTypes {
 
   private ArrowTypes() {}
 
-  public static Schema createSchema(List<Field> fields) {
+  /** Returns the schema in which PySpark expects the columns {@code fields}. */
+  public static Schema createSparkSchema(List<Field> fields) {
     return new Schema(
-        fields.stream().map(field -> createField(field, ArrowTypes::createFieldType)).toList());
+        fields.stream().map(field -> createField(field, ArrowTypes::createSparkType)).toList());
   }
 
   /** {@code typeMapper} receives each type within the field, and whether it is nullable. */
@@ -119,14 +119,17 @@ public final class ArrowTypes {
     };
   }
 
-  /** The JDBC driver reads precision and scale only from the metadata. */
-  private static FieldType createFieldType(Type type, boolean isNullable) {
-    var metadata = new FlightSqlColumnMetadata.Builder();
-    if (type.isDecimal() || type.isInteger()) {
-      Type decimal = type.toDecimalType();
-      metadata.precision(decimal.precision()).scale(decimal.scale());
+  private static FieldType createSparkType(Type type, boolean isNullable) {
+    ArrowType arrowType;
+    if (type instanceof IntervalType interval) {
+      arrowType =
+          interval.isYearMonth()
+              ? new ArrowType.Interval(IntervalUnit.YEAR_MONTH)
+              : new ArrowType.Duration(TimeUnit.MICROSECOND);
+    } else {
+      arrowType = type.equals(Type.VOID) ? ArrowType.Null.INSTANCE : toArrowType(type);
     }
-    return new FieldType(isNullable, toArrowType(type), null, metadata.build().getMetadataMap());
+    return new FieldType(isNullable, arrowType, null);
   }
 
   public static ArrowType toArrowType(Type type) {
