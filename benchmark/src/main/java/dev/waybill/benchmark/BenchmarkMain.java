@@ -1,6 +1,8 @@
 package dev.waybill.benchmark;
 
 import dev.waybill.benchmark.fault.FaultCommand;
+import dev.waybill.benchmark.night.NightCommand;
+import dev.waybill.benchmark.s3.S3ModelCommand;
 import dev.waybill.benchmark.scale.ScaleCommand;
 import dev.waybill.benchmark.shuffle.ShuffleBenchmarkCommand;
 import picocli.CommandLine;
@@ -19,6 +21,8 @@ import picocli.CommandLine.ScopeType;
       VerifyCommand.class,
       ScaleCommand.class,
       LakeBenchmarkCommand.class,
+      NightCommand.class,
+      S3ModelCommand.class,
       FaultCommand.class
     })
 public final class BenchmarkMain {

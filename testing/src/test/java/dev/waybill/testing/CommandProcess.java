@@ -47,6 +47,20 @@ public final class CommandProcess implements AutoCloseable {
             copyAsync(process.getErrorStream(), errorOutput));
   }
 
+  /** Returns the command that stands for {@code bin/waybill}. */
+  public static List<String> listLauncherWords() {
+    return List.of(
+        JvmOptions.getJavaExecutable(),
+        "-XX:TieredStopAtLevel=1",
+        "-XX:+UseSerialGC",
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow",
+        "--add-opens=java.base/java.nio=ALL-UNNAMED",
+        "-cp",
+        System.getProperty("java.class.path"),
+        Main.class.getName());
+  }
+
   /** Starts {@code waybill}. An argument that is a list contributes each of its elements. */
   public static CommandProcess start(Object... arguments) {
     return startWithEnvironment(Map.of(), arguments);
@@ -55,18 +69,7 @@ public final class CommandProcess implements AutoCloseable {
   /** Like {@link #start}, with the additional variables {@code environment}. */
   public static CommandProcess startWithEnvironment(
       Map<String, String> environment, Object... arguments) {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                JvmOptions.getJavaExecutable(),
-                "-XX:TieredStopAtLevel=1",
-                "-XX:+UseSerialGC",
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "--add-opens=java.base/java.nio=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName()));
+    List<String> command = new ArrayList<>(listLauncherWords());
     Arrays.stream(arguments)
         .flatMap(argument -> argument instanceof List<?> list ? list.stream() : Stream.of(argument))
         .forEach(argument -> command.add(argument.toString()));

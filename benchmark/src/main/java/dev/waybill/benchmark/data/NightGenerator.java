@@ -9,8 +9,7 @@ import java.util.Map;
 
 /**
  * Runs the scripts in {@code benchmark/night}, which write a lake that changes every night and that
- * night's 300 queries. They use {@code $WAYBILL_PYTHON}, or the Python that {@code
- * testing/install-tools.sh} installs.
+ * night's 300 queries.
  */
 public record NightGenerator(double scale, long seed) {
   /** Updates both directories in place; files that {@code night} does not change stay untouched. */
@@ -22,9 +21,8 @@ public record NightGenerator(double scale, long seed) {
 
   private void runScript(String name, int night, String... arguments)
       throws IOException, InterruptedException {
-    Path defaultPython = Commands.getCheckout().resolve(".tools/python/bin/python");
     List<Object> command = new ArrayList<>();
-    command.add(System.getenv().getOrDefault("WAYBILL_PYTHON", defaultPython.toString()));
+    command.add(Commands.getPython());
     command.add(Commands.getCheckout().resolve("benchmark/night").resolve(name));
     command.addAll(List.of("--seed=" + seed, "--night=" + night));
     command.addAll(List.of(arguments));

@@ -13,6 +13,15 @@ public final class Commands {
     return Path.of(System.getProperty("waybill.checkout"));
   }
 
+  /**
+   * Returns {@code $WAYBILL_PYTHON}, or the Python that {@code testing/install-tools.sh} installs.
+   */
+  public static String getPython() {
+    return System.getenv()
+        .getOrDefault(
+            "WAYBILL_PYTHON", getCheckout().resolve(".tools/python/bin/python").toString());
+  }
+
   /** Runs {@code command} with this process's output and additional {@code environment} values. */
   public static void runCommand(List<?> command, Map<String, String> environment)
       throws IOException, InterruptedException {
