@@ -223,7 +223,7 @@ public final class ShuffleService implements AutoCloseable {
         cancellationCheck,
         (reader, storage) -> {
           try (var copier =
-              new RangeCopier(fetch, sliceWidth, writerFactory.withoutStringPacking(), storage)) {
+              new RangeCopier(fetch, sliceWidth, writerFactory.forLocalCopy(), storage)) {
             reader.copyPages(copier);
             return copier.finishRuns();
           }
@@ -249,7 +249,7 @@ public final class ShuffleService implements AutoCloseable {
         cancellationCheck,
         (reader, storage) ->
             writerFactory
-                .withoutStringPacking()
+                .forLocalCopy()
                 .writeRuns(
                     types,
                     partitionCount,

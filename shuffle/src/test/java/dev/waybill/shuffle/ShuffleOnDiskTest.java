@@ -115,7 +115,7 @@ class ShuffleOnDiskTest {
         .service
         .getStore()
         .openShuffle(SHUFFLE_ID, TestWorker.TYPES, PARTITION_COUNT, new PageGroups(ends));
-    int rowCount = 500_000;
+    int rowCount = 1_000_000;
     for (int mapIndex = 0; mapIndex < 2; mapIndex++) {
       source.writeOutput(
           mapIndex,
@@ -159,7 +159,7 @@ class ShuffleOnDiskTest {
                 .mapToObj(index -> Math.min(PARTITION_COUNT, index * groupWidth))
                 .toList());
     source.service.getStore().openShuffle(SHUFFLE_ID, TestWorker.TYPES, PARTITION_COUNT, groups);
-    int mapCount = 60;
+    int mapCount = 80;
     int mapRowCount = 7000;
     // The coordinator accepts only attempt 0, so the rows of attempt 1 must not be served.
     for (int mapIndex = 0; mapIndex < mapCount; mapIndex++) {

@@ -294,11 +294,11 @@ class ShuffleRoundTripTest {
   void streamsSkewedPartitionInBoundedChunks() {
     long byteCount =
         diskWorker.writeOutput(
-            0, 0, 1000, createIds(0, 600_000), id -> id % 10 == 0 ? hashId(id, 1000) : 3);
+            0, 0, 1000, createIds(0, 1_000_000), id -> id % 10 == 0 ? hashId(id, 1000) : 3);
 
     long[] actualIds = reader.readIds(createTable(1, 1000, diskWorker.getEntry()));
 
-    assertThat(actualIds).isEqualTo(createIds(0, 600_000));
+    assertThat(actualIds).isEqualTo(createIds(0, 1_000_000));
     assertThat(byteCount).isGreaterThan(4 * ON_DISK.fetchWindowBytes());
     assertThat(byteCount / diskWorker.servedChunkCount.get())
         .isLessThan(ON_DISK.fetchWindowBytes() / 2);

@@ -5,65 +5,67 @@ import dev.waybill.common.io.LittleEndian;
 import java.util.Arrays;
 
 /**
- * Frame-of-reference bit packing. A block is one width byte, a 64-bit base, and each value minus
- * the base in {@code width} bits, least significant bit first.
- *
- * <p>The width is rounded up until a group of 8, 4, 2 or 1 values fills whole bytes of one 64-bit
- * word. Each group then takes one load or store, and no group depends on the previous one.
+ * Frame-of-reference bit packing. A block is a width byte, a 64-bit base, and the differences from
+ * the base in that many bits each. One load or store moves as many values as fit in a word.
  *
  * <p>A block with a negated width has the value count and {@link BitPlanes} after the base instead.
  * Hundreds of its values are decoded twice as fast, but a few are slower (journal/worker-cpu.md).
+ * {@link BlockEncoder} also writes blocks that have a marker instead of a width.
  */
 public final class BitPacking {
-  private static final int HEADER_BYTES = 1 + Long.BYTES;
-  private static final int GROUP_SIZE = 8;
-
+  static final int HEADER_BYTES = 1 + Long.BYTES;
   private static final int PLANES_OFFSET = HEADER_BYTES + Integer.BYTES;
-  private static final int MIN_PLANE_VALUE_COUNT = 256;
+
+  /** A word holds this many bits after any bit offset within its first byte. */
+  private static final int MAX_UNALIGNED_BITS = 56;
 
   private BitPacking() {}
 
-  /** Appends a block with {@code values[start, start + count)} to {@code output}. */
+  /** Appends a block with {@code values[start, start + count)} that allows random access. */
   public static void packValues(long[] values, int start, int count, ByteOutput output) {
-    packValues(values, start, count, /* isReadWhole= */ false, output);
-  }
-
-  /**
-   * If {@code isReadWhole}, the block may have planes or {@link RunBlocks}, which {@link
-   * #gatherValues} and {@link #getValue} cannot read.
-   */
-  static void packValues(
-      long[] values, int start, int count, boolean isReadWhole, ByteOutput output) {
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
     for (int index = start; index < start + count; index++) {
       minimum = Math.min(minimum, values[index]);
       maximum = Math.max(maximum, values[index]);
     }
-    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
-    boolean isLarge = isReadWhole && count >= MIN_PLANE_VALUE_COUNT;
-    if (isReadWhole && RunBlocks.isBeneficial(values, start, count, bitCount)) {
-      RunBlocks.packValues(values, start, count, output);
+    packWords(values, start, count, minimum, getWidth(maximum - minimum), output);
+  }
+
+  /** The same for values whose differences from {@code base} have at most {@code bitCount} bits. */
+  static void packWords(
+      long[] values, int start, int count, long base, int bitCount, ByteOutput output) {
+    int width = bitCount > MAX_UNALIGNED_BITS ? Long.SIZE : bitCount;
+    int offset = startBlock(width, base, count, output) + HEADER_BYTES;
+    byte[] data = output.getArray();
+    int end = start + count;
+    if (width == 0) {
       return;
     }
-    int width = isLarge ? -BitPlanes.roundWidth(bitCount) : roundWidth(bitCount);
-    int blockBytes = getBlockBytes(width, count);
-    byte[] data = output.reserveBytes(blockBytes);
-    int offset = output.getSize();
-    output.setSize(offset + blockBytes);
-    data[offset] = (byte) width;
-    LittleEndian.putLong(data, offset + 1, minimum);
-    if (width < 0) {
+    if (fitsInWord(4, width)) {
+      int groupedCount = count & -8;
+      packFourPerWord(values, start, start + groupedCount, base, width, data, offset);
+      start += groupedCount;
+      offset += groupedCount / 8 * width;
+    } else if (fitsInWord(2, width)) {
+      int groupedCount = count & -8;
+      packTwoPerWord(values, start, start + groupedCount, base, width, data, offset);
+      start += groupedCount;
+      offset += groupedCount / 8 * width;
+    }
+    packOnePerWord(values, start, end, base, width, data, offset);
+  }
+
+  /** Like {@link #packWords}, but {@link #gatherValues} and {@link #getValue} cannot read it. */
+  static void packPlanes(
+      long[] values, int start, int count, long base, int bitCount, ByteOutput output) {
+    int width = BitPlanes.roundWidth(bitCount);
+    int offset = startBlock(-width, base, count, output);
+    if (width > 0) {
+      byte[] data = output.getArray();
       LittleEndian.putInt(data, offset + HEADER_BYTES, count);
-      BitPlanes.packValues(values, start, count, minimum, -width, data, offset + PLANES_OFFSET);
+      BitPlanes.packValues(values, start, count, base, width, data, offset + PLANES_OFFSET);
     }
-    if (width <= 0) {
-      return;
-    }
-    int groupedCount = count & -GROUP_SIZE;
-    packGroups(values, start, start + groupedCount, minimum, width, data, offset + HEADER_BYTES);
-    int tailOffset = offset + getBlockBytes(width, groupedCount);
-    packUngrouped(values, start + groupedCount, start + count, minimum, width, data, tailOffset);
   }
 
   /**
@@ -72,34 +74,24 @@ public final class BitPacking {
    */
   public static void unpackValues(
       byte[] data, int offset, int start, int count, long[] target, int targetOffset) {
-    int width = data[offset];
     if (count == 0) {
       return;
     }
-    if (width == RunBlocks.MARKER) {
-      RunBlocks.unpackValues(data, offset, start, count, target, targetOffset);
-      return;
+    switch (data[offset]) {
+      case RunBlocks.MARKER ->
+          RunBlocks.unpackValues(data, offset, start, count, target, targetOffset);
+      case PatchedBlocks.MARKER ->
+          PatchedBlocks.unpackValues(data, offset, start, count, target, targetOffset);
+      case DeltaBlocks.MARKER ->
+          DeltaBlocks.unpackValues(data, offset, start, count, target, targetOffset);
+      default -> {
+        if (data[offset] > 0) {
+          unpackWords(data, offset, start, count, target, targetOffset);
+        } else {
+          unpackPlanes(data, offset, start, count, target, targetOffset);
+        }
+      }
     }
-    long base = LittleEndian.getLong(data, offset + 1);
-    int targetEnd = targetOffset + count;
-    if (width <= 0) {
-      Arrays.fill(target, targetOffset, targetEnd, base);
-      int valueCount = LittleEndian.getInt(data, offset + HEADER_BYTES);
-      BitPlanes.addValues(
-          data, offset + PLANES_OFFSET, valueCount, -width, start, count, target, targetOffset);
-      return;
-    }
-    int headCount = Math.min(count, -start & (GROUP_SIZE - 1));
-    int groupedCount = (count - headCount) & -GROUP_SIZE;
-    int groupedStart = targetOffset + headCount;
-    int groupedEnd = groupedStart + groupedCount;
-    int valuesOffset = offset + HEADER_BYTES;
-    int groupedOffset = valuesOffset + ((start + headCount) >>> 3) * width;
-    int tailBitIndex = (start + headCount + groupedCount) * width;
-    unpackUngrouped(
-        data, valuesOffset, start * width, base, width, target, targetOffset, groupedStart);
-    unpackGroups(data, groupedOffset, base, width, target, groupedStart, groupedEnd);
-    unpackUngrouped(data, valuesOffset, tailBitIndex, base, width, target, groupedEnd, targetEnd);
   }
 
   /**
@@ -114,9 +106,9 @@ public final class BitPacking {
       Arrays.fill(target, 0, count, base);
       return;
     }
+    long mask = getMask(width);
     for (int index = 0; index < count; index++) {
-      target[index] =
-          base + extractBits(data, offset + HEADER_BYTES, indexes[index] * width, width);
+      target[index] = base + (loadBits(data, offset + HEADER_BYTES, indexes[index] * width) & mask);
     }
   }
 
@@ -126,14 +118,59 @@ public final class BitPacking {
     long base = LittleEndian.getLong(data, offset + 1);
     return width == 0
         ? base
-        : base + extractBits(data, offset + HEADER_BYTES, index * width, width);
+        : base + (loadBits(data, offset + HEADER_BYTES, index * width) & getMask(width));
   }
 
   /** Returns the offset after the block of {@code count} values that starts at {@code offset}. */
   public static int skipBlock(byte[] data, int offset, int count) {
-    return data[offset] == RunBlocks.MARKER
-        ? RunBlocks.skipBlock(data, offset)
-        : offset + getBlockBytes(data[offset], count);
+    return switch (data[offset]) {
+      case RunBlocks.MARKER -> RunBlocks.skipBlock(data, offset);
+      case PatchedBlocks.MARKER -> PatchedBlocks.skipBlock(data, offset);
+      case DeltaBlocks.MARKER -> DeltaBlocks.skipBlock(data, offset, count);
+      default -> offset + getBlockBytes(data[offset], count);
+    };
+  }
+
+  /** Returns the number of significant bits of an unsigned {@code value}. */
+  static int getWidth(long value) {
+    return Long.SIZE - Long.numberOfLeadingZeros(value);
+  }
+
+  /** Returns a mask of the lowest 1 to 64 bits. */
+  static long getMask(int width) {
+    return -1L >>> -width;
+  }
+
+  /** Returns the bits for {@code [start, end)} in the word of a bitmap at {@code firstIndex}. */
+  static long getRangeMask(int firstIndex, int start, int end) {
+    return (-1L << Math.max(0, start - firstIndex))
+        & (-1L >>> Math.max(0, firstIndex + Long.SIZE - end));
+  }
+
+  /** Returns at least the 56 bits that start {@code bitIndex} bits after {@code offset}. */
+  static long loadBits(byte[] data, int offset, int bitIndex) {
+    return LittleEndian.getLong(data, offset + (bitIndex >>> 3)) >>> (bitIndex & 7);
+  }
+
+  /** Returns the number of set bits among the first {@code count} of a bitmap. */
+  static int countBits(byte[] data, int bitmapOffset, int count) {
+    int setCount = 0;
+    for (int index = 0; index < count; index += Long.SIZE) {
+      long bits = LittleEndian.getLong(data, bitmapOffset + index / Byte.SIZE);
+      setCount += Long.bitCount(bits << Math.max(0, index + Long.SIZE - count));
+    }
+    return setCount;
+  }
+
+  /** Reserves a block, writes its header and returns its offset. */
+  private static int startBlock(int width, long base, int count, ByteOutput output) {
+    int blockBytes = getBlockBytes(width, count);
+    byte[] data = output.reserveBytes(blockBytes);
+    int offset = output.getSize();
+    output.setSize(offset + blockBytes);
+    data[offset] = (byte) width;
+    LittleEndian.putLong(data, offset + 1, base);
+    return offset;
   }
 
   private static int getBlockBytes(int width, int count) {
@@ -142,51 +179,37 @@ public final class BitPacking {
         : HEADER_BYTES + ((count * width + 7) >>> 3);
   }
 
-  private static int roundWidth(int width) {
-    int multiple = width <= 8 ? 1 : width <= 16 ? 2 : width <= 32 ? 4 : 8;
-    return (width + multiple - 1) & -multiple;
+  private static boolean fitsInWord(int valueCount, int width) {
+    return valueCount * width <= MAX_UNALIGNED_BITS || valueCount * width == Long.SIZE;
   }
 
-  private static void packGroups(
-      long[] values, int start, int end, long base, int width, byte[] data, int offset) {
-    if (width <= 8) {
-      packEightPerWord(values, start, end, base, width, data, offset);
-    } else if (width <= 16) {
-      packFourPerWord(values, start, end, base, width, data, offset);
-    } else if (width <= 32) {
-      packTwoPerWord(values, start, end, base, width, data, offset);
-    } else {
-      packOnePerWord(values, start, end, base, width, data, offset);
-    }
-  }
-
-  private static void packEightPerWord(
-      long[] values, int start, int end, long base, int width, byte[] data, int offset) {
-    for (int index = start; index < end; index += 8, offset += width) {
-      long low = combineFour(values, index, base, width);
-      long high = combineFour(values, index + 4, base, width);
-      LittleEndian.putLong(data, offset, low | (high << (4 * width)));
-    }
-  }
+  // Each store of the following methods repeats the bits of the last incomplete byte.
 
   private static void packFourPerWord(
       long[] values, int start, int end, long base, int width, byte[] data, int offset) {
-    for (int index = start; index < end; index += 4, offset += width >>> 1) {
-      LittleEndian.putLong(data, offset, combineFour(values, index, base, width));
+    long pendingBits = 0;
+    for (int index = start, bitIndex = 0; index < end; index += 4, bitIndex += 4 * width) {
+      long bits =
+          combineTwo(values, index, base, width)
+              | (combineTwo(values, index + 2, base, width) << (2 * width));
+      pendingBits = storeBits(data, offset, bitIndex, pendingBits, bits, 4 * width);
     }
   }
 
   private static void packTwoPerWord(
       long[] values, int start, int end, long base, int width, byte[] data, int offset) {
-    for (int index = start; index < end; index += 2, offset += width >>> 2) {
-      LittleEndian.putLong(data, offset, combineTwo(values, index, base, width));
+    long pendingBits = 0;
+    for (int index = start, bitIndex = 0; index < end; index += 2, bitIndex += 2 * width) {
+      long bits = combineTwo(values, index, base, width);
+      pendingBits = storeBits(data, offset, bitIndex, pendingBits, bits, 2 * width);
     }
   }
 
   private static void packOnePerWord(
       long[] values, int start, int end, long base, int width, byte[] data, int offset) {
-    for (int index = start; index < end; index++, offset += width >>> 3) {
-      LittleEndian.putLong(data, offset, values[index] - base);
+    long pendingBits = 0;
+    for (int index = start, bitIndex = 0; index < end; index++, bitIndex += width) {
+      pendingBits = storeBits(data, offset, bitIndex, pendingBits, values[index] - base, width);
     }
   }
 
@@ -194,79 +217,58 @@ public final class BitPacking {
     return (values[index] - base) | ((values[index + 1] - base) << width);
   }
 
-  private static long combineFour(long[] values, int index, long base, int width) {
-    return combineTwo(values, index, base, width)
-        | (combineTwo(values, index + 2, base, width) << (2 * width));
+  /** Returns the bits of the last incomplete byte. */
+  private static long storeBits(
+      byte[] data, int offset, int bitIndex, long pendingBits, long bits, int bitCount) {
+    long word = pendingBits | (bits << (bitIndex & 7));
+    LittleEndian.putLong(data, offset + (bitIndex >>> 3), word);
+    // Two shifts, because a shift by 64 bits has no effect.
+    int halfShift = (((bitIndex & 7) + bitCount) >>> 3) << 2;
+    return word >>> halfShift >>> halfShift;
   }
 
-  private static void packUngrouped(
-      long[] values, int start, int end, long base, int width, byte[] data, int offset) {
-    long pendingBits = 0;
-    int pendingCount = 0;
-    for (int index = start; index < end; index++) {
-      long word = pendingBits | ((values[index] - base) << pendingCount);
-      LittleEndian.putLong(data, offset, word);
-      int bitCount = pendingCount + width;
-      offset += bitCount >>> 3;
-      pendingCount = bitCount & 7;
-      pendingBits = (word >>> (bitCount - pendingCount)) & ((1L << pendingCount) - 1);
-    }
+  private static void unpackPlanes(
+      byte[] data, int offset, int start, int count, long[] target, int targetOffset) {
+    Arrays.fill(target, targetOffset, targetOffset + count, LittleEndian.getLong(data, offset + 1));
+    int valueCount = LittleEndian.getInt(data, offset + HEADER_BYTES);
+    BitPlanes.addValues(
+        data,
+        offset + PLANES_OFFSET,
+        valueCount,
+        -data[offset],
+        start,
+        count,
+        target,
+        targetOffset);
   }
 
-  private static void unpackGroups(
-      byte[] data, int offset, long base, int width, long[] target, int start, int end) {
-    if (width <= 8) {
-      unpackEightPerWord(data, offset, base, width, target, start, end);
-    } else if (width <= 16) {
-      unpackFourPerWord(data, offset, base, width, target, start, end);
-    } else if (width <= 32) {
-      unpackTwoPerWord(data, offset, base, width, target, start, end);
-    } else {
-      unpackOnePerWord(data, offset, base, width, target, start, end);
+  private static void unpackWords(
+      byte[] data, int offset, int start, int count, long[] target, int targetOffset) {
+    int width = data[offset];
+    long base = LittleEndian.getLong(data, offset + 1);
+    int valuesOffset = offset + HEADER_BYTES;
+    int groupedCount = 0;
+    if (fitsInWord(4, width)) {
+      groupedCount = count & -4;
+      unpackFourPerWord(
+          data, valuesOffset, start * width, base, width, target, targetOffset, groupedCount);
+    } else if (fitsInWord(2, width)) {
+      groupedCount = count & -2;
+      unpackTwoPerWord(
+          data, valuesOffset, start * width, base, width, target, targetOffset, groupedCount);
     }
-  }
-
-  private static void unpackEightPerWord(
-      byte[] data, int offset, long base, int width, long[] target, int start, int end) {
-    for (int index = start; index < end; index += 8, offset += width) {
-      long word = LittleEndian.getLong(data, offset);
-      splitFour(word, base, width, target, index);
-      splitFour(word >>> (4 * width), base, width, target, index + 4);
-    }
+    unpackOnePerWord(
+        data,
+        valuesOffset,
+        (start + groupedCount) * width,
+        base,
+        width,
+        target,
+        targetOffset + groupedCount,
+        count - groupedCount);
   }
 
   private static void unpackFourPerWord(
-      byte[] data, int offset, long base, int width, long[] target, int start, int end) {
-    for (int index = start; index < end; index += 4, offset += width >>> 1) {
-      splitFour(LittleEndian.getLong(data, offset), base, width, target, index);
-    }
-  }
-
-  private static void unpackTwoPerWord(
-      byte[] data, int offset, long base, int width, long[] target, int start, int end) {
-    for (int index = start; index < end; index += 2, offset += width >>> 2) {
-      splitTwo(LittleEndian.getLong(data, offset), base, width, target, index);
-    }
-  }
-
-  private static void unpackOnePerWord(
-      byte[] data, int offset, long base, int width, long[] target, int start, int end) {
-    for (int index = start; index < end; index++, offset += width >>> 3) {
-      target[index] = base + (LittleEndian.getLong(data, offset) & getMask(width));
-    }
-  }
-
-  private static void splitTwo(long word, long base, int width, long[] target, int index) {
-    target[index] = base + (word & getMask(width));
-    target[index + 1] = base + ((word >>> width) & getMask(width));
-  }
-
-  private static void splitFour(long word, long base, int width, long[] target, int index) {
-    splitTwo(word, base, width, target, index);
-    splitTwo(word >>> (2 * width), base, width, target, index + 2);
-  }
-
-  private static void unpackUngrouped(
       byte[] data,
       int offset,
       int bitIndex,
@@ -274,18 +276,48 @@ public final class BitPacking {
       int width,
       long[] target,
       int start,
-      int end) {
-    for (int index = start; index < end; index++, bitIndex += width) {
-      target[index] = base + extractBits(data, offset, bitIndex, width);
+      int count) {
+    long mask = getMask(width);
+    for (int index = start; index < start + count; index += 4, bitIndex += 4 * width) {
+      long word = loadBits(data, offset, bitIndex);
+      target[index] = base + (word & mask);
+      word >>>= width;
+      target[index + 1] = base + (word & mask);
+      word >>>= width;
+      target[index + 2] = base + (word & mask);
+      target[index + 3] = base + ((word >>> width) & mask);
     }
   }
 
-  private static long extractBits(byte[] data, int offset, int bitIndex, int width) {
-    return (LittleEndian.getLong(data, offset + (bitIndex >>> 3)) >>> (bitIndex & 7))
-        & getMask(width);
+  private static void unpackTwoPerWord(
+      byte[] data,
+      int offset,
+      int bitIndex,
+      long base,
+      int width,
+      long[] target,
+      int start,
+      int count) {
+    long mask = getMask(width);
+    for (int index = start; index < start + count; index += 2, bitIndex += 2 * width) {
+      long word = loadBits(data, offset, bitIndex);
+      target[index] = base + (word & mask);
+      target[index + 1] = base + ((word >>> width) & mask);
+    }
   }
 
-  private static long getMask(int width) {
-    return -1L >>> -width;
+  private static void unpackOnePerWord(
+      byte[] data,
+      int offset,
+      int bitIndex,
+      long base,
+      int width,
+      long[] target,
+      int start,
+      int count) {
+    long mask = getMask(width);
+    for (int index = start; index < start + count; index++, bitIndex += width) {
+      target[index] = base + (loadBits(data, offset, bitIndex) & mask);
+    }
   }
 }

@@ -16,6 +16,7 @@ abstract class ColumnDecoder {
   byte[] data = NO_DATA;
   int flags;
   int pageRowCount;
+  int nullsOffset;
   int valuesOffset;
   int endOffset;
 
@@ -23,7 +24,7 @@ abstract class ColumnDecoder {
   int stringBytes;
 
   private int capacity;
-  private int nullsOffset;
+
   private boolean[] nulls = {};
   private boolean hasNulls;
 
@@ -79,8 +80,7 @@ abstract class ColumnDecoder {
 
     for (int firstIndex = start & -Long.SIZE; firstIndex < end; firstIndex += Long.SIZE) {
       long word = LittleEndian.getLong(data, nullsOffset + (firstIndex >>> 3));
-      word &= -1L << Math.max(0, start - firstIndex);
-      word &= -1L >>> Math.max(0, firstIndex + Long.SIZE - end);
+      word &= BitPacking.getRangeMask(firstIndex, start, end);
       hasNulls |= word != 0;
       if (word == -1) {
         Arrays.fill(nulls, indexShift + firstIndex, indexShift + firstIndex + Long.SIZE, true);
@@ -102,6 +102,31 @@ abstract class ColumnDecoder {
 
     @Override
     void decodeValues(int start, int count, int targetIndex) {
+      if ((flags & ColumnFlags.OMITS_NULLS) == 0) {
+        decodeWords(start, count, targetIndex);
+        return;
+      }
+      int valueStart = start - BitPacking.countBits(data, nullsOffset, start);
+      int valueCount =
+          start + count - BitPacking.countBits(data, nullsOffset, start + count) - valueStart;
+      // A value is read before the expansion reaches it at the end of the target range.
+      int valueIndex = targetIndex + count - valueCount;
+      Arrays.fill(values, targetIndex, valueIndex, 0);
+      decodeWords(valueStart, valueCount, valueIndex);
+      for (int firstIndex = start & -Long.SIZE;
+          firstIndex < start + count;
+          firstIndex += Long.SIZE) {
+        long word =
+            ~LittleEndian.getLong(data, nullsOffset + (firstIndex >>> 3))
+                & BitPacking.getRangeMask(firstIndex, start, start + count);
+        for (; word != 0; word &= word - 1) {
+          values[targetIndex + firstIndex - start + Long.numberOfTrailingZeros(word)] =
+              values[valueIndex++];
+        }
+      }
+    }
+
+    private void decodeWords(int start, int count, int targetIndex) {
       BitPacking.unpackValues(data, valuesOffset, start, count, values, targetIndex);
       int scale = ColumnFlags.getScale(flags);
       if (scale != DecimalDoubles.NO_SCALE) {

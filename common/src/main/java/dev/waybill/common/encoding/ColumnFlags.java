@@ -8,6 +8,9 @@ final class ColumnFlags {
   /** A block of high words follows the low words of a 128-bit column. */
   static final int HAS_HIGH_WORDS = 2;
 
+  /** A 64-bit column has no values for its NULL rows. */
+  static final int OMITS_NULLS = 2;
+
   /** A string column is a block of ids, an entry count and the entries as plain strings. */
   static final int HAS_DICTIONARY = 4;
 

@@ -29,6 +29,10 @@ public final class PageEncoder {
   /** The same for 15,625, the odd factor of 1,000,000. */
   private static final long INVERSE_OF_15625 = 0x790FB65668C26139L;
 
+  /** A column omits the values of its NULLs if they exceed this fraction of its rows. */
+  private static final int MIN_OMITTED_NULLS_DIVISOR = 10;
+
+  private long[] nonNullValues = {};
   private final long[] scratchValues = new long[Batch.MAX_ROW_COUNT];
   private final StringPacking stringPacking = new StringPacking();
   private final int[] stringStarts = new int[Batch.MAX_ROW_COUNT];
@@ -37,16 +41,27 @@ public final class PageEncoder {
   /** The number of valid {@link #nullWords}, or 0 if the current column has no NULL. */
   private int nullWordCount;
 
+  private final BlockEncoder blocks = new BlockEncoder();
   private final boolean packsStrings;
-  private boolean isReadWhole;
+  private final BlockEncoder.Goal wholePageGoal;
 
-  public PageEncoder() {
-    this(/* packsStrings= */ true);
+  /** How often a page is decoded and how far it travels. */
+  public enum Use {
+    /** Decoded once by its writer. Strings are copied, which is faster than packing them. */
+    LOCAL_COPY,
+    /** Stored for many reads. */
+    STORAGE,
+    /** Sent to another host, which costs far more per byte than a further pass over the values. */
+    TRANSFER
   }
 
-  /** Unless {@code packsStrings}, strings with a regular form are copied, which is faster. */
-  public PageEncoder(boolean packsStrings) {
-    this.packsStrings = packsStrings;
+  public PageEncoder() {
+    this(Use.STORAGE);
+  }
+
+  public PageEncoder(Use use) {
+    packsStrings = use != Use.LOCAL_COPY;
+    wholePageGoal = use == Use.TRANSFER ? BlockEncoder.Goal.SIZE : BlockEncoder.Goal.SPEED;
   }
 
   /**
@@ -60,7 +75,7 @@ public final class PageEncoder {
   /** Unless {@code isReadWhole}, the page is encoded for decoding a few rows at a time. */
   public void encodePage(
       Vector[] columns, int start, int rowCount, boolean isReadWhole, ByteOutput output) {
-    this.isReadWhole = isReadWhole;
+    blocks.setGoal(isReadWhole ? wholePageGoal : BlockEncoder.Goal.RANDOM_ACCESS);
     Objects.checkIndex(rowCount - 1, Batch.MAX_ROW_COUNT);
     output.writeInt(rowCount);
     for (Vector column : columns) {
@@ -69,7 +84,7 @@ public final class PageEncoder {
       output.writeByte(0);
       int flags = encodeNulls(column.nulls(), start, rowCount, output);
       if (column instanceof LongVector longs) {
-        flags |= encodeInLargestUnit(longs.values(), start, rowCount, output);
+        flags |= encodeWords(longs.values(), start, rowCount, output);
       } else if (column instanceof Int128Vector words) {
         flags |= encodeInt128(words, start, rowCount, output);
       } else {
@@ -111,6 +126,32 @@ public final class PageEncoder {
     return word;
   }
 
+  /** Returns the flags of a 64-bit column. */
+  private int encodeWords(long[] values, int start, int count, ByteOutput output) {
+    int nullCount = 0;
+    for (int wordIndex = 0; wordIndex < nullWordCount; wordIndex++) {
+      nullCount += Long.bitCount(nullWords[wordIndex]);
+    }
+    if (blocks.getGoal() != BlockEncoder.Goal.SIZE
+        || nullCount < count / MIN_OMITTED_NULLS_DIVISOR + 1
+        || nullCount == count) {
+      return encodeInLargestUnit(values, start, count, output);
+    }
+    if (nonNullValues.length == 0) {
+      nonNullValues = new long[Batch.MAX_ROW_COUNT];
+    }
+    for (int wordIndex = 0, valueIndex = 0; valueIndex < count - nullCount; wordIndex++) {
+      int firstIndex = wordIndex * Long.SIZE;
+      long word = ~nullWords[wordIndex] & BitPacking.getRangeMask(firstIndex, 0, count);
+      for (; word != 0; word &= word - 1) {
+        nonNullValues[valueIndex++] = values[start + firstIndex + Long.numberOfTrailingZeros(word)];
+      }
+    }
+    nullWordCount = 0;
+    return ColumnFlags.OMITS_NULLS
+        | encodeInLargestUnit(nonNullValues, 0, count - nullCount, output);
+  }
+
   /**
    * Divides the values by a unit that two samples suggest, if that is lossless; returns its flag.
    */
@@ -123,7 +164,7 @@ public final class PageEncoder {
       replaceNullValues(sample);
       int scale = DecimalDoubles.tryScaleWords(scratchValues, count);
       if (scale != DecimalDoubles.NO_SCALE) {
-        BitPacking.packValues(scratchValues, 0, count, isReadWhole, output);
+        blocks.packValues(scratchValues, 0, count, output);
         return ColumnFlags.encodeScale(scale);
       }
     }
@@ -159,13 +200,13 @@ public final class PageEncoder {
 
   private void encodeLongs(long[] values, int start, int count, ByteOutput output) {
     if (nullWordCount == 0) {
-      BitPacking.packValues(values, start, count, isReadWhole, output);
+      blocks.packValues(values, start, count, output);
       return;
     }
     // The unspecified values of NULL rows must not widen the block.
     System.arraycopy(values, start, scratchValues, 0, count);
     replaceNullValues(scratchValues[Math.min(findFirstNonNull(), count - 1)]);
-    BitPacking.packValues(scratchValues, 0, count, isReadWhole, output);
+    blocks.packValues(scratchValues, 0, count, output);
   }
 
   private int findFirstNonNull() {
@@ -213,7 +254,7 @@ public final class PageEncoder {
     for (int index = 0; index < count; index++) {
       scratchValues[index] = ids[start + index];
     }
-    BitPacking.packValues(scratchValues, 0, count, isReadWhole, output);
+    blocks.packValues(scratchValues, 0, count, output);
     output.writeInt(encoded.entryCount());
     encodeContiguousStrings(encoded.dictionary(), 0, encoded.entryCount(), false, output);
     return ColumnFlags.HAS_DICTIONARY;
@@ -226,11 +267,11 @@ public final class PageEncoder {
       int length = offsets[start + index + 1] - offsets[start + index];
       scratchValues[index] = length;
     }
-    BitPacking.packValues(scratchValues, 0, count, isReadWhole, output);
+    blocks.packValues(scratchValues, 0, count, output);
     System.arraycopy(offsets, start, stringStarts, 0, count);
     if (allowsPacking
         && stringPacking.tryPackStrings(
-            vector.data(), stringStarts, scratchValues, count, isReadWhole, output)) {
+            vector.data(), stringStarts, scratchValues, count, blocks, output)) {
       return ColumnFlags.HAS_PACKED_STRINGS;
     }
     output.writeBytes(vector.data(), offsets[start], offsets[start + count] - offsets[start]);
@@ -250,10 +291,10 @@ public final class PageEncoder {
       maxByteCount += length;
     }
     replaceNullValues(0);
-    BitPacking.packValues(scratchValues, 0, count, isReadWhole, output);
+    blocks.packValues(scratchValues, 0, count, output);
     if (packsStrings
         && stringPacking.tryPackStrings(
-            vector.data(), stringStarts, scratchValues, count, isReadWhole, output)) {
+            vector.data(), stringStarts, scratchValues, count, blocks, output)) {
       return ColumnFlags.HAS_PACKED_STRINGS;
     }
     byte[] target = output.reserveBytes(maxByteCount);

@@ -13,34 +13,20 @@ final class RunBlocks {
   /** Replaces the width byte. */
   static final byte MARKER = Byte.MIN_VALUE;
 
-  /** Narrower values are decoded faster without runs, and save few bytes. */
-  private static final int MIN_WIDTH = 16;
-
-  private static final int SAMPLE_SIZE = 32;
-  private static final int RUN_COUNT_OFFSET = 1 + Integer.BYTES;
-  private static final int BITMAP_OFFSET = RUN_COUNT_OFFSET + Integer.BYTES;
+  private static final int RUN_COUNT_OFFSET = 1 + Short.BYTES;
+  private static final int BITMAP_OFFSET = RUN_COUNT_OFFSET + Short.BYTES;
 
   private RunBlocks() {}
 
-  /** Returns whether runs at least halve a sample of {@code count} values of {@code width} bits. */
-  static boolean isBeneficial(long[] values, int start, int count, int width) {
-    if (width < MIN_WIDTH || count < 2 * SAMPLE_SIZE) {
-      return false;
-    }
-    int stride = count / SAMPLE_SIZE;
-    int changeCount = 0;
-    for (int index = start; index < start + SAMPLE_SIZE * stride; index += stride) {
-      changeCount += Long.signum(values[index] ^ values[index + 1]) & 1;
-    }
-    return changeCount <= SAMPLE_SIZE / 2;
-  }
-
-  static void packValues(long[] values, int start, int count, ByteOutput output) {
+  /**
+   * Appends the header for {@code values[start, start + count)} and returns the number of runs. The
+   * caller appends the block of that many {@code runValues}.
+   */
+  static int startBlock(long[] values, int start, int count, long[] runValues, ByteOutput output) {
     int offset = output.getSize();
     output.writeByte(MARKER);
-    output.writeInt(count);
-    output.writeInt(0);
-    long[] runValues = new long[count];
+    output.writeShort(count);
+    output.writeShort(0);
     int runCount = 0;
     long previous = ~values[start];
     for (int firstIndex = 0; firstIndex < count; firstIndex += Long.SIZE) {
@@ -55,15 +41,16 @@ final class RunBlocks {
       }
       output.writeLong(bits);
     }
-    LittleEndian.putInt(output.getArray(), offset + RUN_COUNT_OFFSET, runCount);
-    BitPacking.packValues(runValues, 0, runCount, /* isReadWhole= */ true, output);
+    LittleEndian.putShort(output.getArray(), offset + RUN_COUNT_OFFSET, (short) runCount);
+    output.setSize(offset + BITMAP_OFFSET + Math.ceilDiv(count, Byte.SIZE));
+    return runCount;
   }
 
   static void unpackValues(
       byte[] data, int offset, int start, int count, long[] target, int targetOffset) {
     int bitmapOffset = offset + BITMAP_OFFSET;
-    int firstRun = countRuns(data, bitmapOffset, start + 1) - 1;
-    int runCount = countRuns(data, bitmapOffset, start + count) - firstRun;
+    int firstRun = BitPacking.countBits(data, bitmapOffset, start + 1) - 1;
+    int runCount = BitPacking.countBits(data, bitmapOffset, start + count) - firstRun;
     // A run's value is read before the expansion reaches it at the end of the target range.
     int runOffset = targetOffset + count - runCount;
     BitPacking.unpackValues(
@@ -81,7 +68,9 @@ final class RunBlocks {
 
   static int skipBlock(byte[] data, int offset) {
     return BitPacking.skipBlock(
-        data, getValuesOffset(data, offset), LittleEndian.getInt(data, offset + RUN_COUNT_OFFSET));
+        data,
+        getValuesOffset(data, offset),
+        LittleEndian.getShort(data, offset + RUN_COUNT_OFFSET));
   }
 
   private static int expandRuns(long bits, int runOffset, long[] values, int start, int end) {
@@ -92,18 +81,8 @@ final class RunBlocks {
     return runOffset;
   }
 
-  /** Returns the number of runs that start in the first {@code count} values. */
-  private static int countRuns(byte[] data, int bitmapOffset, int count) {
-    int runCount = 0;
-    for (int index = 0; index < count; index += Long.SIZE) {
-      long bits = LittleEndian.getLong(data, bitmapOffset + index / Byte.SIZE);
-      runCount += Long.bitCount(bits << Math.max(0, index + Long.SIZE - count));
-    }
-    return runCount;
-  }
-
   private static int getValuesOffset(byte[] data, int offset) {
-    int wordCount = Math.ceilDiv(LittleEndian.getInt(data, offset + 1), Long.SIZE);
-    return offset + BITMAP_OFFSET + Objects.checkIndex(wordCount, data.length) * Long.BYTES;
+    int byteCount = Math.ceilDiv(LittleEndian.getShort(data, offset + 1), Byte.SIZE);
+    return offset + BITMAP_OFFSET + Objects.checkIndex(byteCount, data.length);
   }
 }

@@ -36,7 +36,7 @@ final class StringPacking {
       int[] starts,
       long[] lengths,
       int count,
-      boolean isReadWhole,
+      BlockEncoder blocks,
       ByteOutput output) {
     long maxLength = 0;
     long plainBytes = 0;
@@ -69,7 +69,7 @@ final class StringPacking {
                   words)
               : 0;
       loadWords(data, starts, lengths, loadedCount, count, position, filler);
-      packWords(count, isReadWhole, output);
+      packWords(count, blocks, output);
       if (output.getSize() - startOffset > MAX_SIZE_RATIO * (double) plainBytes) {
         output.setSize(startOffset);
         return false;
@@ -161,7 +161,7 @@ final class StringPacking {
     }
   }
 
-  private void packWords(int count, boolean isReadWhole, ByteOutput output) {
+  private void packWords(int count, BlockEncoder blocks, ByteOutput output) {
     int width = computeBitsPerByte(findDifferingBits(words, count));
     long letterOffsets = width > 4 ? findLetterOffsets(words, count) : 0;
     if (letterOffsets != 0) {
@@ -176,7 +176,7 @@ final class StringPacking {
     output.writeLong(letterOffsets);
     output.writeByte(width);
     output.writeByte(shift);
-    BitPacking.packValues(words, 0, count, isReadWhole, output);
+    blocks.packValues(words, 0, count, output);
   }
 
   private void unpackWords(byte[] data, int offset, int start, int count) {

@@ -54,6 +54,11 @@ public final class ByteOutput {
     reserveBytes(1)[size++] = (byte) value;
   }
 
+  public void writeShort(int value) {
+    LittleEndian.putShort(reserveBytes(Short.BYTES), size, (short) value);
+    size += Short.BYTES;
+  }
+
   public void writeInt(int value) {
     LittleEndian.putInt(reserveBytes(Integer.BYTES), size, value);
     size += Integer.BYTES;

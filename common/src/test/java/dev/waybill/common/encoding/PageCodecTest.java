@@ -18,13 +18,23 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(
+    names = {"STORAGE", "TRANSFER"},
+    value = PageEncoder.Use.class)
 class PageCodecTest {
   private static final List<Type> TYPES =
       List.of(Type.BIGINT, Type.ofDecimal(38, 0), Type.VARCHAR, Type.DOUBLE);
 
   private final Random random = new Random(1);
-  private final PageEncoder encoder = new PageEncoder();
+  private final PageEncoder encoder;
+
+  PageCodecTest(PageEncoder.Use use) {
+    encoder = new PageEncoder(use);
+  }
 
   @Test
   void combinesRowRangesOfPagesWithDifferentEncodings() {

@@ -22,7 +22,7 @@ final class PageTrimmer {
 
   private final BatchSelector selector;
   private final int[] selectedRows = new int[Batch.MAX_ROW_COUNT];
-  private final PageEncoder encoder = new PageEncoder();
+  private final PageEncoder encoder = new PageEncoder(PageEncoder.Use.TRANSFER);
   private final long[] blockPartitions = new long[Batch.MAX_ROW_COUNT];
   private final long[] blockRowEnds = new long[Batch.MAX_ROW_COUNT];
   private final int start;

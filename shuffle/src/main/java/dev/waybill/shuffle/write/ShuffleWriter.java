@@ -30,7 +30,7 @@ public final class ShuffleWriter implements AutoCloseable {
       Consumer<EncodedRun> destination,
       WriterFactory factory) {
     groups = factory.groups();
-    pageEncoder = new PageEncoder(factory.packsStrings());
+    pageEncoder = new PageEncoder(factory.use());
     this.destination = destination;
     pool = factory.pool();
     buffer =

@@ -1,5 +1,6 @@
 package dev.waybill.shuffle.write;
 
+import dev.waybill.common.encoding.PageEncoder;
 import dev.waybill.common.type.Type;
 import dev.waybill.shuffle.page.ArrayPool;
 import dev.waybill.shuffle.page.PageGroups;
@@ -12,18 +13,18 @@ import java.util.function.Consumer;
 
 /** Creates writers that each buffer about {@code bufferBytes} in arrays of {@code pool}. */
 public record WriterFactory(
-    ArrayPool pool, long bufferBytes, PageGroups groups, boolean packsStrings) {
+    ArrayPool pool, long bufferBytes, PageGroups groups, PageEncoder.Use use) {
   public WriterFactory(ArrayPool pool, long bufferBytes) {
-    this(pool, bufferBytes, PageGroups.NONE, /* packsStrings= */ true);
+    this(pool, bufferBytes, PageGroups.NONE, PageEncoder.Use.TRANSFER);
   }
 
   public WriterFactory withGroups(PageGroups newGroups) {
-    return new WriterFactory(pool, bufferBytes, newGroups, packsStrings);
+    return new WriterFactory(pool, bufferBytes, newGroups, use);
   }
 
   /** Returns a factory for rows that stay on this worker, where time matters more than bytes. */
-  public WriterFactory withoutStringPacking() {
-    return new WriterFactory(pool, bufferBytes, groups, /* packsStrings= */ false);
+  public WriterFactory forLocalCopy() {
+    return new WriterFactory(pool, bufferBytes, groups, PageEncoder.Use.LOCAL_COPY);
   }
 
   public ShuffleWriter createWriter(
