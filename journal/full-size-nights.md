@@ -7,6 +7,10 @@ One host of 32 cores cannot answer these, because its disk holds neither the lak
 1. With [suspicion](suspicion.md) and disk space handled without discarding work, does the loaded night (79 GB, 32 workers on 16 hosts) still
    repeat any, and where does its time go then? The smallest cluster with the full load per host has 16 hosts.
 2. Does the terabyte night (987 GB, 400 workers on 200 hosts) finish, and which costs grow with the number of workers?
+3. On a seed that nothing was tuned to, how much faster is the loaded night after the changes to plans, operators and encodings, on the same hosts?
+4. What does the loaded night cost with a worker lost every 30 s, with and without notice? A lost worker's data must cross real links, and
+   its replacement must not compile on the others' cores.
+5. How much of the terabyte night's higher cost per byte is left?
 
 ## Runs
 
