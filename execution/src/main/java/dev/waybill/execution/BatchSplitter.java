@@ -1,5 +1,6 @@
 package dev.waybill.execution;
 
+import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
@@ -45,11 +46,11 @@ public final class BatchSplitter implements BatchSink {
   public void addBatch(Batch batch) {
     int rowCount = batch.rowCount();
     long stringBytes = 0;
-    long nestedRowBytes = 0;
+    long lazyRowBytes = 0;
     for (int index = 0; index < types.size(); index++) {
       Vector column = batch.getColumn(index);
-      if (BytesVector.findColumns(column) != null) {
-        nestedRowBytes += RowWidths.measureMaxRowBytes(new Batch(rowCount, column));
+      if (BytesVector.findColumns(column) != null || IdentifierCodes.find(column) != null) {
+        lazyRowBytes += RowWidths.measureMaxRowBytes(new Batch(rowCount, column));
       } else if (column instanceof BytesVector strings) {
         stringBytes += strings.offsets()[rowCount] - strings.offsets()[0];
       } else if (column instanceof DictionaryVector strings) {
@@ -57,7 +58,7 @@ public final class BatchSplitter implements BatchSink {
       }
     }
     int rowLimit =
-        Math.min(maxRowCount, RowWidths.computeRowLimit(nestedRowBytes / TOLERANCE_FACTOR));
+        Math.min(maxRowCount, RowWidths.computeRowLimit(lazyRowBytes / TOLERANCE_FACTOR));
     boolean measuresRows = RowWidths.exceedsBatchLimit(stringBytes / TOLERANCE_FACTOR);
     int start = 0;
     do {

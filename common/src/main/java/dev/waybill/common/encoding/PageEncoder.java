@@ -1,5 +1,8 @@
 package dev.waybill.common.encoding;
 
+import dev.waybill.common.vector.IdentifierParser;
+import dev.waybill.common.vector.IdentifierFormat;
+import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.vector.Batch;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PageEncoder {
   private static final int MAX_INTEGER_BITS = 56;
+
+/** Fewer strings do not reveal their format. */
+private static final int MIN_PARSED_ROW_COUNT = 8;
   private static final int SHORT_STRING_BYTES = 3 * Long.BYTES;
 
   /** The multiplicative inverse of 125, the odd factor of 1,000, modulo 2^64. */
@@ -35,6 +41,7 @@ public final class PageEncoder {
   private long[] nonNullValues = {};
   private final long[] scratchValues = new long[Batch.MAX_ROW_COUNT];
   private final StringPacking stringPacking = new StringPacking();
+private final IdentifierParser identifierParser = new IdentifierParser();
   private final int[] stringStarts = new int[Batch.MAX_ROW_COUNT];
   private final long[] nullWords = new long[Batch.MAX_ROW_COUNT / Long.SIZE];
 
@@ -244,12 +251,12 @@ public final class PageEncoder {
   }
 
   private int encodeStrings(StringVector vector, int start, int count, ByteOutput output) {
-    if (!(vector instanceof DictionaryVector encoded)) {
-      return encodeContiguousStrings((BytesVector) vector, start, count, packsStrings, output);
-    }
-    if (2 * encoded.entryCount() > count) {
-      return encodeGatheredStrings(encoded, start, count, output);
-    }
+    if (!(vector instanceof DictionaryVector encoded && 2 * encoded.entryCount() <= count)) {
+if (tryEncodeIdentifiers(vector, start, count, output)) {
+return ColumnFlags.HAS_IDENTIFIERS;
+}
+return vector instanceof DictionaryVector gathered ? encodeGatheredStrings(gathered, start, count, output) : encodeContiguousStrings((BytesVector) vector, start, count, packsStrings, output);
+}
     int[] ids = encoded.ids();
     for (int index = 0; index < count; index++) {
       scratchValues[index] = ids[start + index];
@@ -260,7 +267,23 @@ public final class PageEncoder {
     return ColumnFlags.HAS_DICTIONARY;
   }
 
-  private int encodeContiguousStrings(
+  private boolean tryEncodeIdentifiers(StringVector vector, int start, int count, ByteOutput output) {
+IdentifierCodes identifiers = IdentifierCodes.find(vector);
+if (identifiers != null) {
+identifiers.format().writeTo(output);
+encodeLongs(identifiers.codes(), start, count, output);
+return true;
+}
+IdentifierFormat format = packsStrings && count >= MIN_PARSED_ROW_COUNT ? IdentifierFormat.detectFormat(vector, start, count) : null;
+if (format == null || !identifierParser.parseStrings(format, vector, start, count)) {
+return false;
+}
+format.writeTo(output);
+encodeLongs(identifierParser.getCodes(), 0, count, output);
+return true;
+}
+
+private int encodeContiguousStrings(
       BytesVector vector, int start, int count, boolean allowsPacking, ByteOutput output) {
     int[] offsets = vector.offsets();
     for (int index = 0; index < count; index++) {

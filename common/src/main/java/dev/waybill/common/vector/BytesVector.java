@@ -8,10 +8,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A scan provides nested values as {@link NestedColumns}, which are encoded only when their
  * bytes are first read. {@link ListReader} and {@link StructReader} use the columns directly.
+ * Likewise, pages and operators pass identifiers as {@link IdentifierCodes}.
  */
 public final class BytesVector implements StringVector {
   private final boolean @Nullable [] nulls;
   private final @Nullable NestedColumns columns;
+  private final @Nullable IdentifierCodes identifiers;
   private byte @Nullable [] data;
   private int @Nullable [] offsets;
 
@@ -20,12 +22,21 @@ public final class BytesVector implements StringVector {
     this.offsets = offsets;
     this.nulls = nulls;
     columns = null;
+ identifiers = null;
   }
 
   /** Creates a vector that is encoded on demand, and is therefore not thread-safe. */
   public BytesVector(NestedColumns columns, boolean @Nullable [] nulls) {
-    this.columns = columns;
+    this.columns = columns; this.nulls = nulls; identifiers = null; }
+
+  BytesVector(IdentifierCodes identifiers, boolean @Nullable [] nulls) {
+    this.identifiers = identifiers;
     this.nulls = nulls;
+    columns = null;
+  }
+
+  @Nullable IdentifierCodes getIdentifiers() {
+    return identifiers;
   }
 
   /** Returns the columnar form of {@code vector}, or null if it has none. */
@@ -58,8 +69,7 @@ public final class BytesVector implements StringVector {
   }
 
   private BytesVector encodeColumns() {
-    BytesVector encoded =
-        switch (Objects.requireNonNull(columns)) {
+    BytesVector encoded = identifiers != null ? identifiers.formatStrings() : switch (Objects.requireNonNull(columns)) {
           case NestedColumns.Structs structs ->
               new StructWriter(structs.type())
                   .writeStructs(structs.fields(), structs.rowCount(), nulls);

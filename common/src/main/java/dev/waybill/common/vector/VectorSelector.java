@@ -3,11 +3,12 @@ package dev.waybill.common.vector;
 import dev.waybill.common.type.Type;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers rows of one column into reused arrays, and keeps dictionary encoding. */
+/** Gathers rows of one column into reused arrays, and keeps dictionary ids and codes. */
 public final class VectorSelector {
   private final VectorBuilder builder;
   private int[] shiftedIndexes = new int[0];
   private int[] ids = new int[0];
+private long[] codes = new long[0];
   private boolean[] nulls = new boolean[0];
 
   public VectorSelector(Type type) {
@@ -17,7 +18,15 @@ public final class VectorSelector {
   /** Returns the rows {@code indexes[offset, offset + count)}, valid until the next call. */
   public Vector selectRows(Vector source, int[] indexes, int offset, int count) {
     int[] rows = removeOffset(indexes, offset, count);
-    if (!(source instanceof DictionaryVector vector)) {
+    IdentifierCodes identifiers = IdentifierCodes.find(source);
+if (identifiers != null) {
+if (codes.length < count) {
+codes = new long[VectorBuilder.growLength(codes.length, count)];
+}
+Selections.gatherLongs(identifiers.codes(), rows, count, codes);
+return new IdentifierCodes(identifiers.format(), codes, count).toVector(selectNulls(source, rows, 0, count));
+}
+if (!(source instanceof DictionaryVector vector)) {
       builder.reset();
       builder.appendSelected(source, rows, 0, count);
       return builder.build();

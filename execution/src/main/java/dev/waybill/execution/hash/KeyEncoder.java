@@ -1,5 +1,6 @@
 package dev.waybill.execution.hash;
 
+import dev.waybill.common.vector.IdentifierFormat;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Int128Vector;
@@ -67,7 +68,10 @@ final class KeyEncoder {
   void encodeStrings(int columnIndex, StringVector strings, int rowCount, KeyFields target) {
     StringEncoder encoder = Objects.requireNonNull(stringEncoders[columnIndex]);
     int fieldIndex = columnIndex * KeyFields.FIELDS_PER_COLUMN;
-    if (encoder.inlinesShortStrings()) {
+    IdentifierFormat format = encoder.getIdentifierFormat();
+if (format != null) {
+encoder.encodeIdentifiers(format, strings, rowCount, target, fieldIndex);
+} else if (encoder.inlinesShortStrings()) {
       encoder.encodeWords(strings, rowCount, target, fieldIndex);
     } else {
       encoder.encodeStrings(strings, rowCount, target.allocateValues(fieldIndex, rowCount));

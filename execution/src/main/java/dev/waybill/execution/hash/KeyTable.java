@@ -1,5 +1,7 @@
 package dev.waybill.execution.hash;
 
+import dev.waybill.common.vector.IdentifierFormat;
+import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * equals NULL, NaN equals NaN, -0.0 equals 0.0, and intervals are equal if their lengths are.
  *
  * <p>Strings are first replaced by dense ids of their own, once per dictionary entry, or by their
- * bytes if they are short and numerous. The columns are then bit-packed by their observed ranges,
+ * bytes if they are short and numerous. Identifiers that arrive as codes stay codes. The columns are then bit-packed by their observed ranges,
  * usually into one word, which indexes an array if it is small and a hash table otherwise. A key
  * outside the ranges causes repacking; ids never change.
  *
@@ -87,14 +89,16 @@ public final class KeyTable {
     modificationCount++;
     decoder.clearDictionaries();
     for (int columnIndex = 0; columnIndex < keyTypes.length; columnIndex++) {
-      inlineShortStrings(columnIndex, keys[columnIndex]);
+      startCodes(columnIndex, keys[columnIndex]);
+inlineShortStrings(columnIndex, keys[columnIndex]);
     }
     maxDirectBits = Math.max(maxDirectBits, computeMaxDirectBits(getKeyCount() + rowCount));
     if (!layout.isDirect() && layout.getRequiredBits() <= maxDirectBits) {
       repackKeys(createRanges(), (_, _) -> {});
     }
     KeyFields fields = encoder.encodeKeys(keys, rowCount);
-    if (!layout.packFields(fields, rowCount, words)) {
+if (stopMismatchedCodes(fields)) { fields = encoder.encodeKeys(keys, rowCount); }
+if (!layout.packFields(fields, rowCount, words)) {
       FieldRanges ranges = createRanges();
       ranges.addFields(fields, rowCount);
 
@@ -162,7 +166,31 @@ public final class KeyTable {
     return new FieldRanges(keyTypes.length * KeyFields.FIELDS_PER_COLUMN);
   }
 
-  /** Replaces the ids of a column's short strings by their bytes if it has become worthwhile. */
+  private void startCodes(int columnIndex, Vector input) {
+StringTable strings = stringTables[columnIndex];
+IdentifierCodes identifiers = getKeyCount() == 0 ? IdentifierCodes.find(input) : null;
+if (strings != null && identifiers != null && strings.tryStartCodes(identifiers.format())) {
+repackKeys(createRanges(), (_, _) -> {});
+}
+}
+
+/** Replaces the codes of each column in which a new row has none by bytes, and returns if any. */
+private boolean stopMismatchedCodes(KeyFields newRows) {
+boolean hasStopped = false;
+for (int index = 0; index < keyTypes.length; index++) {
+int columnIndex = index;
+StringTable strings = stringTables[index];
+IdentifierFormat format = strings == null ? null : strings.getIdentifierFormat();
+if (strings != null && format != null && newRows.values[index * KeyFields.FIELDS_PER_COLUMN + 1] != null) {
+strings.stopCodes();
+repackKeys(createRanges(), (fields, count) -> encoder.encodeStrings(columnIndex, decoder.decodeIdentifiers(columnIndex, format, count), count, fields));
+hasStopped = true;
+}
+}
+return hasStopped;
+}
+
+/** Replaces the ids of a column's short strings by their bytes if it has become worthwhile. */
   private void inlineShortStrings(int columnIndex, Vector input) {
     StringTable strings = stringTables[columnIndex];
     if (strings != null && strings.tryStartInlining(input instanceof DictionaryVector)) {

@@ -1,5 +1,7 @@
 package dev.waybill.execution.hash;
 
+import org.jspecify.annotations.Nullable;
+import dev.waybill.common.vector.IdentifierFormat;
 import dev.waybill.common.math.Hashes;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.BytesVectorBuilder;
@@ -25,6 +27,25 @@ final class StringTable {
   private KeyStore store = new KeyStore(1);
   private HashIndex index = new HashIndex(store);
   private boolean inlinesShortStrings;
+private @Nullable IdentifierFormat identifierFormat;
+private boolean hasMixedFormats;
+
+/** Returns the format of the codes that keys contain instead of ids or bytes, if there is one. */
+@Nullable IdentifierFormat getIdentifierFormat() { return identifierFormat; }
+
+/** Starts using codes, and returns true, unless that has failed before. There must be no keys. */
+boolean tryStartCodes(IdentifierFormat format) {
+if (identifierFormat != null || hasMixedFormats) { return false; }
+identifierFormat = format;
+return true;
+}
+
+/** Makes keys contain the bytes of short strings instead of codes. */
+void stopCodes() {
+identifierFormat = null;
+hasMixedFormats = true;
+inlinesShortStrings = true;
+}
 
   /** Returns whether keys contain the {@link StringWords} of short strings instead of their ids. */
   boolean inlinesShortStrings() {

@@ -1,5 +1,7 @@
 package dev.waybill.execution.join;
 
+import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.InputStop;
 import dev.waybill.execution.TaskContext;
@@ -48,6 +50,10 @@ public final class BroadcastTable implements AutoCloseable {
     return stop.runProducer(() -> {
       producer.accept(sink);
       table.finishBuild();
+// Writing the bytes of identifiers on demand is not thread-safe.
+for (Vector column : table.getRows().columns()) {
+if (column instanceof BytesVector strings) { var _ = strings.data(); }
+}
     });
   }
 }

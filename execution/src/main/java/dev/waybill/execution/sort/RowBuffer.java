@@ -1,5 +1,6 @@
 package dev.waybill.execution.sort;
 
+import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
@@ -96,6 +97,9 @@ final class RowBuffer {
     if (columns[columnIndex].isEncoded()) {
       return maxLengths[columnIndex] * rowCount;
     }
-    return columns[columnIndex].build() instanceof BytesVector flat ? flat.offsets()[rowCount] : 0;
+    Vector column = columns[columnIndex].build();
+IdentifierCodes identifiers = IdentifierCodes.find(column);
+if (identifiers != null) { return (long) identifiers.format().getMaxLength() * rowCount; }
+return column instanceof BytesVector flat ? flat.offsets()[rowCount] : 0;
   }
 }

@@ -1,5 +1,6 @@
 package dev.waybill.execution.sort;
 
+import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.DictionaryVector;
 import dev.waybill.common.vector.Selections;
@@ -209,7 +210,15 @@ public final class RowSorter {
   private void extractWords(OrderKey key, Vector vector, int wordIndex, int start, int end) {
     int[] rows = getSortedRows();
     long[] words = radixSorter.getWords();
-    if (entryWords == null) {
+    IdentifierCodes identifiers = IdentifierCodes.find(vector);
+if (identifiers != null) {
+long inversion = key.isDescending() ? -1 : 0;
+for (int index = start; index < end; index++) {
+words[index] = identifiers.format().computeSortWord(identifiers.codes()[rows[index]]) ^ inversion;
+}
+return;
+}
+if (entryWords == null) {
       NormalizedKeys.extractWords(key, vector, wordIndex, rows, start, end, words);
       return;
     }
@@ -234,7 +243,7 @@ public final class RowSorter {
           index++;
         } while (index < end && words[index] == word);
         boolean hasNextWord =
-            entryWords == null && NormalizedKeys.hasNextWord(key, vector, wordIndex, word);
+            entryWords == null && IdentifierCodes.find(vector) == null && NormalizedKeys.hasNextWord(key, vector, wordIndex, word);
         (hasNextWord ? unresolved : ties).addRange(tieStart, index);
       }
     }

@@ -65,7 +65,9 @@ abstract class ColumnBuffer {
     return finishValues(positions, rowCount, nulls);
   }
 
-  /** Returns the size of the variable-length values of the current run. */
+  final boolean @Nullable [] getNulls() { return nulls; }
+
+/** Returns the size of the variable-length values of the current run. */
   long getStringBytes() {
     return 0;
   }

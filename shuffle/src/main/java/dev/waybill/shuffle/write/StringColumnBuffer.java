@@ -1,5 +1,9 @@
 package dev.waybill.shuffle.write;
 
+import dev.waybill.common.vector.StringVector;
+import dev.waybill.common.vector.IdentifierParser;
+import dev.waybill.common.vector.IdentifierFormat;
+import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.encoding.StringDictionary;
 import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.vector.Batch;
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Buffers a string column as dictionary ids, whatever the encoding of its input, until it has too
- * many distinct values. From then on it buffers the bytes.
+ * many distinct values. From then on it buffers the codes of identifiers, or else the bytes.
  */
 final class StringColumnBuffer extends ColumnBuffer {
   /** Every page repeats the dictionary, so only a small one is useful. */
@@ -29,6 +33,12 @@ final class StringColumnBuffer extends ColumnBuffer {
       new StringDictionary(MAX_DICTIONARY_ENTRIES, MAX_DICTIONARY_BYTES);
   private final BytesVectorBuilder expandedValues = new BytesVectorBuilder();
   private boolean isPlain;
+
+/** Present while the rows are {@link #codes}. */
+private @Nullable IdentifierFormat format;
+
+private long[] codes = {};
+private final IdentifierParser parser = new IdentifierParser();
   private int[] ids;
   private byte[] plainBytes = {};
   private int[] plainOffsets = {};
@@ -48,32 +58,50 @@ final class StringColumnBuffer extends ColumnBuffer {
   @Override
   void appendValues(Vector source, int count, int rowOffset) {
 
-    if (!isPlain) {
-      boolean isEncoded =
-          source instanceof DictionaryVector encoded
-              ? tryTranslateIds(encoded, count, rowOffset)
-              : tryInternValues((BytesVector) source, count, rowOffset);
-      if (isEncoded) {
-        return;
-      }
-      isPlain = true;
-      idsBySourceId = new int[0];
-      plainOffsets = pool.acquireInts(capacity + 1);
-      plainOffsets[0] = 0;
-      for (int start = 0; start < rowOffset; start += Batch.MAX_ROW_COUNT) {
-        appendPlainValues(
-            createDictionaryVector(null),
-            start,
-            Math.min(Batch.MAX_ROW_COUNT, rowOffset - start),
-            start);
-      }
-    }
-    appendPlainValues(source, 0, count, rowOffset);
-  }
+    var strings = (StringVector) source;
+if (!isPlain && format == null) {
+boolean isEncoded = source instanceof DictionaryVector encoded ? tryTranslateIds(encoded, count, rowOffset) : tryInternValues((BytesVector) source, count, rowOffset);
+if (isEncoded) { return; }
+idsBySourceId = new int[0];
+IdentifierCodes identifiers = IdentifierCodes.find(source);
+format = identifiers != null ? identifiers.format() : IdentifierFormat.detectFormat(strings, 0, count);
+if (!tryAppendCodes(createDictionaryVector(getNulls()), rowOffset, 0)) {
+convertToPlain(createDictionaryVector(null), rowOffset);
+}
+}
+if (format != null && !tryAppendCodes(strings, count, rowOffset)) {
+convertToPlain(new IdentifierCodes(format, codes, rowOffset).toVector(null), rowOffset);
+}
+if (isPlain) { appendPlainValues(source, 0, count, rowOffset); }
+}
+
+private boolean tryAppendCodes(StringVector source, int count, int rowOffset) {
+if (format == null) { return false; }
+if (codes.length == 0) { codes = pool.acquireLongs(capacity); }
+for (int start = 0; start < count; start += Batch.MAX_ROW_COUNT) {
+int length = Math.min(Batch.MAX_ROW_COUNT, count - start);
+if (!parser.parseStrings(format, source, start, length)) { return false; }
+System.arraycopy(parser.getCodes(), 0, codes, rowOffset + start, length);
+}
+return true;
+}
+
+private void convertToPlain(Vector rows, int rowCount) {
+isPlain = true;
+plainOffsets = pool.acquireInts(capacity + 1); plainOffsets[0] = 0;
+for (int start = 0; start < rowCount; start += Batch.MAX_ROW_COUNT) { appendPlainValues(rows, start, Math.min(Batch.MAX_ROW_COUNT, rowCount - start), start); }
+format = null;
+pool.releaseArray(codes);
+codes = new long[0];
+}
 
   @Override
   Vector finishValues(int @Nullable [] positions, int rowCount, boolean @Nullable [] sortedNulls) {
-    if (positions == null) {
+    if (format != null) {
+codes = scatterLongs(codes, positions, rowCount);
+return new IdentifierCodes(format, codes, rowCount).toVector(sortedNulls);
+}
+if (positions == null) {
 
       return isPlain
           ? new BytesVector(plainBytes, plainOffsets, sortedNulls)
@@ -102,6 +130,7 @@ final class StringColumnBuffer extends ColumnBuffer {
     super.releaseArrays();
     pool.releaseArray(plainBytes);
     pool.releaseArray(plainOffsets);
+pool.releaseArray(codes);
     pool.releaseArray(sortedBytes);
     pool.releaseArray(ids);
   }
