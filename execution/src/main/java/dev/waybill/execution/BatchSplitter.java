@@ -1,12 +1,12 @@
 package dev.waybill.execution;
 
-import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.DictionaryIdentity;
 import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;

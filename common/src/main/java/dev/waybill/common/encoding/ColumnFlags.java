@@ -17,8 +17,10 @@ final class ColumnFlags {
   /** The lengths of a string column are followed by {@link StringPacking} columns. */
   static final int HAS_PACKED_STRINGS = 8;
 
-/** A string column is an {@link dev.waybill.common.vector.IdentifierFormat} and a block of codes. */
-static final int HAS_IDENTIFIERS = 16;
+  /**
+   * A string column is an {@link dev.waybill.common.vector.IdentifierFormat} and a block of codes.
+   */
+  static final int HAS_IDENTIFIERS = 16;
 
   /**
    * A 64-bit column stores its values divided by 1,000, as for timestamps in whole milliseconds.

@@ -1,13 +1,13 @@
 package dev.waybill.common.encoding;
 
-import dev.waybill.common.vector.IdentifierParser;
-import dev.waybill.common.vector.IdentifierFormat;
-import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.IdentifierCodes;
+import dev.waybill.common.vector.IdentifierFormat;
+import dev.waybill.common.vector.IdentifierParser;
 import dev.waybill.common.vector.Int128Vector;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.StringVector;
@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class PageEncoder {
   private static final int MAX_INTEGER_BITS = 56;
 
-/** Fewer strings do not reveal their format. */
-private static final int MIN_PARSED_ROW_COUNT = 8;
+  /** Fewer strings do not reveal their format. */
+  private static final int MIN_PARSED_ROW_COUNT = 8;
+
   private static final int SHORT_STRING_BYTES = 3 * Long.BYTES;
 
   /** The multiplicative inverse of 125, the odd factor of 1,000, modulo 2^64. */
@@ -41,7 +42,7 @@ private static final int MIN_PARSED_ROW_COUNT = 8;
   private long[] nonNullValues = {};
   private final long[] scratchValues = new long[Batch.MAX_ROW_COUNT];
   private final StringPacking stringPacking = new StringPacking();
-private final IdentifierParser identifierParser = new IdentifierParser();
+  private final IdentifierParser identifierParser = new IdentifierParser();
   private final int[] stringStarts = new int[Batch.MAX_ROW_COUNT];
   private final long[] nullWords = new long[Batch.MAX_ROW_COUNT / Long.SIZE];
 
@@ -252,11 +253,13 @@ private final IdentifierParser identifierParser = new IdentifierParser();
 
   private int encodeStrings(StringVector vector, int start, int count, ByteOutput output) {
     if (!(vector instanceof DictionaryVector encoded && 2 * encoded.entryCount() <= count)) {
-if (tryEncodeIdentifiers(vector, start, count, output)) {
-return ColumnFlags.HAS_IDENTIFIERS;
-}
-return vector instanceof DictionaryVector gathered ? encodeGatheredStrings(gathered, start, count, output) : encodeContiguousStrings((BytesVector) vector, start, count, packsStrings, output);
-}
+      if (tryEncodeIdentifiers(vector, start, count, output)) {
+        return ColumnFlags.HAS_IDENTIFIERS;
+      }
+      return vector instanceof DictionaryVector gathered
+          ? encodeGatheredStrings(gathered, start, count, output)
+          : encodeContiguousStrings((BytesVector) vector, start, count, packsStrings, output);
+    }
     int[] ids = encoded.ids();
     for (int index = 0; index < count; index++) {
       scratchValues[index] = ids[start + index];
@@ -267,23 +270,27 @@ return vector instanceof DictionaryVector gathered ? encodeGatheredStrings(gathe
     return ColumnFlags.HAS_DICTIONARY;
   }
 
-  private boolean tryEncodeIdentifiers(StringVector vector, int start, int count, ByteOutput output) {
-IdentifierCodes identifiers = IdentifierCodes.find(vector);
-if (identifiers != null) {
-identifiers.format().writeTo(output);
-encodeLongs(identifiers.codes(), start, count, output);
-return true;
-}
-IdentifierFormat format = packsStrings && count >= MIN_PARSED_ROW_COUNT ? IdentifierFormat.detectFormat(vector, start, count) : null;
-if (format == null || !identifierParser.parseStrings(format, vector, start, count)) {
-return false;
-}
-format.writeTo(output);
-encodeLongs(identifierParser.getCodes(), 0, count, output);
-return true;
-}
+  private boolean tryEncodeIdentifiers(
+      StringVector vector, int start, int count, ByteOutput output) {
+    IdentifierCodes identifiers = IdentifierCodes.find(vector);
+    if (identifiers != null) {
+      identifiers.format().writeTo(output);
+      encodeLongs(identifiers.codes(), start, count, output);
+      return true;
+    }
+    IdentifierFormat format =
+        packsStrings && count >= MIN_PARSED_ROW_COUNT
+            ? IdentifierFormat.detectFormat(vector, start, count)
+            : null;
+    if (format == null || !identifierParser.parseStrings(format, vector, start, count)) {
+      return false;
+    }
+    format.writeTo(output);
+    encodeLongs(identifierParser.getCodes(), 0, count, output);
+    return true;
+  }
 
-private int encodeContiguousStrings(
+  private int encodeContiguousStrings(
       BytesVector vector, int start, int count, boolean allowsPacking, ByteOutput output) {
     int[] offsets = vector.offsets();
     for (int index = 0; index < count; index++) {

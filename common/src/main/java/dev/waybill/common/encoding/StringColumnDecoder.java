@@ -1,21 +1,21 @@
 package dev.waybill.common.encoding;
 
-import org.jspecify.annotations.Nullable;
-import dev.waybill.common.vector.IdentifierFormat;
-import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.IdentifierCodes;
+import dev.waybill.common.vector.IdentifierFormat;
 import dev.waybill.common.vector.Vector;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes a string column. It merges the dictionaries of all pages into one, so consumers that
- * cache results by dictionary keep them across batches. Identifiers stay codes. A batch
- * whose pages have different forms is plain.
+ * cache results by dictionary keep them across batches. Identifiers stay codes. A batch whose pages
+ * have different forms is plain.
  */
 final class StringColumnDecoder extends ColumnDecoder {
   private static final int MAX_DICTIONARY_ENTRIES = 4096;
@@ -30,11 +30,11 @@ final class StringColumnDecoder extends ColumnDecoder {
   private final StringPacking stringPacking = new StringPacking();
   private boolean isPlain;
 
-/** Present if the current vector consists of {@link #codes}. */
-private @Nullable IdentifierFormat format;
+  /** Present if the current vector consists of {@link #codes}. */
+  private @Nullable IdentifierFormat format;
 
-private long[] codes = {};
-private int rowCount;
+  private long[] codes = {};
+  private int rowCount;
 
   /** The encoded page dictionary that {@link #idsByPageId} translates. */
   private final ByteOutput translatedDictionary = new ByteOutput();
@@ -55,39 +55,39 @@ private int rowCount;
       scratchValues = new long[Batch.getScratchLength(pageRowCount)];
     }
     isPlain &= targetIndex > 0;
-format = targetIndex > 0 ? format : null;
-rowCount = targetIndex + count;
-if ((flags & ColumnFlags.HAS_IDENTIFIERS) != 0) {
-decodeIdentifiers(start, count, targetIndex);
-} else {
-decodeStrings(start, count, targetIndex);
-}
-stringBytes = isPlain ? bytes.getSize() : 0;
-}
+    format = targetIndex > 0 ? format : null;
+    rowCount = targetIndex + count;
+    if ((flags & ColumnFlags.HAS_IDENTIFIERS) != 0) {
+      decodeIdentifiers(start, count, targetIndex);
+    } else {
+      decodeStrings(start, count, targetIndex);
+    }
+    stringBytes = isPlain ? bytes.getSize() : 0;
+  }
 
-private void decodeIdentifiers(int start, int count, int targetIndex) {
-IdentifierFormat pageFormat = IdentifierFormat.readFrom(data, valuesOffset);
-int blockOffset = valuesOffset + pageFormat.getEncodedBytes();
-if (targetIndex == 0 || pageFormat.equals(format)) {
-format = pageFormat;
-if (codes.length < ids.length) {
-codes = Arrays.copyOf(codes, ids.length);
-}
-BitPacking.unpackValues(data, blockOffset, start, count, codes, targetIndex);
-} else {
-convertToPlain(targetIndex);
-BitPacking.unpackValues(data, blockOffset, start, count, scratchValues, 0);
-formatCodes(pageFormat, scratchValues, count, targetIndex);
-}
-}
+  private void decodeIdentifiers(int start, int count, int targetIndex) {
+    IdentifierFormat pageFormat = IdentifierFormat.readFrom(data, valuesOffset);
+    int blockOffset = valuesOffset + pageFormat.getEncodedBytes();
+    if (targetIndex == 0 || pageFormat.equals(format)) {
+      format = pageFormat;
+      if (codes.length < ids.length) {
+        codes = Arrays.copyOf(codes, ids.length);
+      }
+      BitPacking.unpackValues(data, blockOffset, start, count, codes, targetIndex);
+    } else {
+      convertToPlain(targetIndex);
+      BitPacking.unpackValues(data, blockOffset, start, count, scratchValues, 0);
+      formatCodes(pageFormat, scratchValues, count, targetIndex);
+    }
+  }
 
-private void formatCodes(IdentifierFormat codeFormat, long[] values, int count, int targetIndex) {
-byte[] target = bytes.reserveBytes((count + 1L) * IdentifierFormat.MAX_LENGTH);
-codeFormat.writeStrings(values, count, target, offsets, targetIndex);
-bytes.setSize(offsets[targetIndex + count]);
-}
+  private void formatCodes(IdentifierFormat codeFormat, long[] values, int count, int targetIndex) {
+    byte[] target = bytes.reserveBytes((count + 1L) * IdentifierFormat.MAX_LENGTH);
+    codeFormat.writeStrings(values, count, target, offsets, targetIndex);
+    bytes.setSize(offsets[targetIndex + count]);
+  }
 
-private void decodeStrings(int start, int count, int targetIndex) {
+  private void decodeStrings(int start, int count, int targetIndex) {
     int blockEnd = BitPacking.skipBlock(data, valuesOffset, pageRowCount);
     Objects.checkFromToIndex(blockEnd, endOffset, data.length);
     if ((flags & ColumnFlags.HAS_DICTIONARY) == 0) {
@@ -104,14 +104,15 @@ private void decodeStrings(int start, int count, int targetIndex) {
       }
     } else {
       convertToPlain(targetIndex);
-      expandDictionary(blockEnd, start, count, targetIndex); }
+      expandDictionary(blockEnd, start, count, targetIndex);
+    }
   }
 
   @Override
   Vector buildVector() {
-if (format != null) {
-return new IdentifierCodes(format, codes, rowCount).toVector(getNulls());
-}
+    if (format != null) {
+      return new IdentifierCodes(format, codes, rowCount).toVector(getNulls());
+    }
     return isPlain
         ? new BytesVector(bytes.getArray(), offsets, getNulls())
         : new DictionaryVector(
@@ -217,7 +218,21 @@ return new IdentifierCodes(format, codes, rowCount).toVector(getNulls());
     }
   }
 
-  private void convertToPlain(int count) { if (isPlain) { return; } isPlain = true; bytes.setSize(0); if (format != null) { formatCodes(format, codes, count, 0); format = null; return; } for (int rowIndex = 0; rowIndex < count; rowIndex++) { copyEntry(dictionary.getEntries(), ids[rowIndex], rowIndex); } }
+  private void convertToPlain(int count) {
+    if (isPlain) {
+      return;
+    }
+    isPlain = true;
+    bytes.setSize(0);
+    if (format != null) {
+      formatCodes(format, codes, count, 0);
+      format = null;
+      return;
+    }
+    for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+      copyEntry(dictionary.getEntries(), ids[rowIndex], rowIndex);
+    }
+  }
 
   private void copyEntry(BytesVector entries, int id, int rowIndex) {
     bytes.writeBytes(entries.data(), entries.getStart(id), entries.getLength(id));

@@ -22,12 +22,15 @@ public final class BytesVector implements StringVector {
     this.offsets = offsets;
     this.nulls = nulls;
     columns = null;
- identifiers = null;
+    identifiers = null;
   }
 
   /** Creates a vector that is encoded on demand, and is therefore not thread-safe. */
   public BytesVector(NestedColumns columns, boolean @Nullable [] nulls) {
-    this.columns = columns; this.nulls = nulls; identifiers = null; }
+    this.columns = columns;
+    this.nulls = nulls;
+    identifiers = null;
+  }
 
   BytesVector(IdentifierCodes identifiers, boolean @Nullable [] nulls) {
     this.identifiers = identifiers;
@@ -69,13 +72,16 @@ public final class BytesVector implements StringVector {
   }
 
   private BytesVector encodeColumns() {
-    BytesVector encoded = identifiers != null ? identifiers.formatStrings() : switch (Objects.requireNonNull(columns)) {
-          case NestedColumns.Structs structs ->
-              new StructWriter(structs.type())
-                  .writeStructs(structs.fields(), structs.rowCount(), nulls);
-          case NestedColumns.Lists lists ->
-              new NestedElementCodec(lists.type()).encodePayloads(this, lists.rowCount());
-        };
+    BytesVector encoded =
+        identifiers != null
+            ? identifiers.formatStrings()
+            : switch (Objects.requireNonNull(columns)) {
+              case NestedColumns.Structs structs ->
+                  new StructWriter(structs.type())
+                      .writeStructs(structs.fields(), structs.rowCount(), nulls);
+              case NestedColumns.Lists lists ->
+                  new NestedElementCodec(lists.type()).encodePayloads(this, lists.rowCount());
+            };
     data = encoded.data;
     offsets = encoded.offsets;
     return encoded;

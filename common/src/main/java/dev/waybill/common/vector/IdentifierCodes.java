@@ -16,7 +16,9 @@ public record IdentifierCodes(IdentifierFormat format, long[] codes, int rowCoun
 
   BytesVector formatStrings() {
     byte[] data =
-        new byte[Math.toIntExact((long) rowCount * format.getMaxLength()) + IdentifierFormat.MAX_LENGTH];
+        new byte
+            [Math.toIntExact((long) rowCount * format.getMaxLength())
+                + IdentifierFormat.MAX_LENGTH];
     int[] offsets = new int[rowCount + 1];
     format.writeStrings(codes, rowCount, data, offsets, 0);
     return new BytesVector(data, offsets, null);

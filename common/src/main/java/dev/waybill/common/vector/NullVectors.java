@@ -34,9 +34,11 @@ public final class NullVectors {
       case LongVector longs -> new LongVector(longs.values(), nulls);
       case Int128Vector words -> new Int128Vector(words.high(), words.low(), nulls);
       case BytesVector strings -> {
-IdentifierCodes identifiers = strings.getIdentifiers();
-yield identifiers != null ? identifiers.toVector(nulls) : new BytesVector(strings.data(), strings.offsets(), nulls);
-}
+        IdentifierCodes identifiers = strings.getIdentifiers();
+        yield identifiers != null
+            ? identifiers.toVector(nulls)
+            : new BytesVector(strings.data(), strings.offsets(), nulls);
+      }
       case DictionaryVector strings ->
           new DictionaryVector(strings.dictionary(), strings.entryCount(), strings.ids(), nulls);
     };

@@ -47,7 +47,9 @@ public final class RowWidths {
   public static int limitRowCount(Batch batch, int[] indexes, int offset, int count) {
     List<StringVector> strings = new ArrayList<>();
     for (Vector column : batch.columns()) {
-      if (column instanceof StringVector string && BytesVector.findColumns(column) == null && IdentifierCodes.find(column) == null) {
+      if (column instanceof StringVector string
+          && BytesVector.findColumns(column) == null
+          && IdentifierCodes.find(column) == null) {
         strings.add(string);
       }
     }
@@ -102,9 +104,11 @@ public final class RowWidths {
       case null ->
           switch (column) {
             case BytesVector strings -> {
-IdentifierCodes identifiers = strings.getIdentifiers();
-yield identifiers != null ? identifiers.format().getMaxLength() : findMaxLength(strings.offsets(), rowCount);
-}
+              IdentifierCodes identifiers = strings.getIdentifiers();
+              yield identifiers != null
+                  ? identifiers.format().getMaxLength()
+                  : findMaxLength(strings.offsets(), rowCount);
+            }
             case DictionaryVector strings -> findMaxLength(strings, rowCount);
             case LongVector _, Int128Vector _ -> 0;
           };

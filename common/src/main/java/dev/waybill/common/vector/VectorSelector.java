@@ -8,7 +8,7 @@ public final class VectorSelector {
   private final VectorBuilder builder;
   private int[] shiftedIndexes = new int[0];
   private int[] ids = new int[0];
-private long[] codes = new long[0];
+  private long[] codes = new long[0];
   private boolean[] nulls = new boolean[0];
 
   public VectorSelector(Type type) {
@@ -19,14 +19,15 @@ private long[] codes = new long[0];
   public Vector selectRows(Vector source, int[] indexes, int offset, int count) {
     int[] rows = removeOffset(indexes, offset, count);
     IdentifierCodes identifiers = IdentifierCodes.find(source);
-if (identifiers != null) {
-if (codes.length < count) {
-codes = new long[VectorBuilder.growLength(codes.length, count)];
-}
-Selections.gatherLongs(identifiers.codes(), rows, count, codes);
-return new IdentifierCodes(identifiers.format(), codes, count).toVector(selectNulls(source, rows, 0, count));
-}
-if (!(source instanceof DictionaryVector vector)) {
+    if (identifiers != null) {
+      if (codes.length < count) {
+        codes = new long[VectorBuilder.growLength(codes.length, count)];
+      }
+      Selections.gatherLongs(identifiers.codes(), rows, count, codes);
+      return new IdentifierCodes(identifiers.format(), codes, count)
+          .toVector(selectNulls(source, rows, 0, count));
+    }
+    if (!(source instanceof DictionaryVector vector)) {
       builder.reset();
       builder.appendSelected(source, rows, 0, count);
       return builder.build();

@@ -1,10 +1,10 @@
 package dev.waybill.execution.hash;
 
-import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.vector.StringVector;
 import dev.waybill.common.vector.Vector;
@@ -22,8 +22,8 @@ public final class AdaptiveColumnBuilder {
 
   private final VectorBuilder flatValues;
   private @Nullable DictionaryColumnBuilder encodedValues;
-private @Nullable IdentifierColumnBuilder identifiers;
-private boolean hasMixedFormats;
+  private @Nullable IdentifierColumnBuilder identifiers;
+  private boolean hasMixedFormats;
 
   public AdaptiveColumnBuilder(Type type) {
     flatValues = VectorBuilder.create(type);
@@ -40,37 +40,41 @@ private boolean hasMixedFormats;
         && RowWidths.measureMaxRowBytes(new Batch(count, source)) > MAX_ENTRY_BYTES) {
       stopEncoding(totalRowCount - count);
     }
-    if (encodedValues == null) { appendUnencodedRows(source, count, totalRowCount - count); return; }
+    if (encodedValues == null) {
+      appendUnencodedRows(source, count, totalRowCount - count);
+      return;
+    }
     encodedValues.appendRows((StringVector) source, count);
     if (encodedValues.getEntryCount() > MAX_ENTRY_COUNT
         || encodedValues.getEntryBytes() > MAX_ENTRY_BYTES) {
-Vector rows = encodedValues.build();
-encodedValues = null;
-startIdentifiers(source);
-appendUnencodedRows(rows, totalRowCount, 0);
-} }
+      Vector rows = encodedValues.build();
+      encodedValues = null;
+      startIdentifiers(source);
+      appendUnencodedRows(rows, totalRowCount, 0);
+    }
+  }
 
-private void appendUnencodedRows(Vector source, int count, int previousRowCount) {
-if (identifiers == null && previousRowCount == 0) {
-startIdentifiers(source);
-}
-if (identifiers != null) {
-if (identifiers.tryAppendRows((StringVector) source, count)) {
-return;
-}
-flatValues.appendRange(identifiers.build(), 0, previousRowCount);
-identifiers = null;
-hasMixedFormats = true;
-}
-flatValues.appendRange(source, 0, count);
-}
+  private void appendUnencodedRows(Vector source, int count, int previousRowCount) {
+    if (identifiers == null && previousRowCount == 0) {
+      startIdentifiers(source);
+    }
+    if (identifiers != null) {
+      if (identifiers.tryAppendRows((StringVector) source, count)) {
+        return;
+      }
+      flatValues.appendRange(identifiers.build(), 0, previousRowCount);
+      identifiers = null;
+      hasMixedFormats = true;
+    }
+    flatValues.appendRange(source, 0, count);
+  }
 
-private void startIdentifiers(Vector source) {
-IdentifierCodes codes = IdentifierCodes.find(source);
-if (codes != null && !hasMixedFormats) {
-identifiers = new IdentifierColumnBuilder(codes.format());
-}
-}
+  private void startIdentifiers(Vector source) {
+    IdentifierCodes codes = IdentifierCodes.find(source);
+    if (codes != null && !hasMixedFormats) {
+      identifiers = new IdentifierColumnBuilder(codes.format());
+    }
+  }
 
   public boolean isEncoded() {
     return encodedValues != null;
@@ -85,20 +89,26 @@ identifiers = new IdentifierColumnBuilder(codes.format());
   }
 
   public Vector build() {
-if (identifiers != null) { return identifiers.build(); }
+    if (identifiers != null) {
+      return identifiers.build();
+    }
     return encodedValues == null ? flatValues.build() : encodedValues.build();
   }
 
   public void reset() {
     flatValues.reset();
-if (identifiers != null) { identifiers.reset(); }
+    if (identifiers != null) {
+      identifiers.reset();
+    }
     if (encodedValues != null) {
       encodedValues.reset();
     }
   }
 
   public long getRetainedBytes() {
-    if (identifiers != null) { return flatValues.getRetainedBytes() + identifiers.getRetainedBytes(); }
-return encodedValues == null ? flatValues.getRetainedBytes() : encodedValues.getRetainedBytes();
+    if (identifiers != null) {
+      return flatValues.getRetainedBytes() + identifiers.getRetainedBytes();
+    }
+    return encodedValues == null ? flatValues.getRetainedBytes() : encodedValues.getRetainedBytes();
   }
 }

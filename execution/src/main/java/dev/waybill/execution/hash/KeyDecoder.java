@@ -1,12 +1,12 @@
 package dev.waybill.execution.hash;
 
-import dev.waybill.common.vector.IdentifierFormat;
-import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.IdentifierCodes;
+import dev.waybill.common.vector.IdentifierFormat;
 import dev.waybill.common.vector.Int128Vector;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Selections;
@@ -79,7 +79,9 @@ final class KeyDecoder {
     for (int columnIndex = 0; columnIndex < keyTypes.length; columnIndex++) {
       StringTable strings = stringTables[columnIndex];
       boolean[] columnNulls = getNulls(columnIndex);
-      if (strings == null || strings.getIdentifierFormat() != null || (columnNulls != null && columnNulls[row])) {
+      if (strings == null
+          || strings.getIdentifierFormat() != null
+          || (columnNulls != null && columnNulls[row])) {
         continue;
       }
       long[] codes = fields.values[columnIndex * KeyFields.FIELDS_PER_COLUMN];
@@ -114,8 +116,10 @@ final class KeyDecoder {
       case BYTES -> {
         StringTable strings = Objects.requireNonNull(stringTables[columnIndex]);
         IdentifierFormat format = strings.getIdentifierFormat();
-if (format != null) { yield decodeIdentifiers(columnIndex, format, count); }
-yield strings.inlinesShortStrings()
+        if (format != null) {
+          yield decodeIdentifiers(columnIndex, format, count);
+        }
+        yield strings.inlinesShortStrings()
             ? stringDecoders[columnIndex].decodeStrings(
                 wordIndex -> materializeField(fieldIndex + wordIndex, count),
                 columnNulls,
@@ -158,12 +162,12 @@ yield strings.inlinesShortStrings()
   }
 
   /** Returns the strings whose codes the last {@link #readFields} returned for a column. */
-BytesVector decodeIdentifiers(int columnIndex, IdentifierFormat format, int count) {
-long[] codes = materializeField(columnIndex * KeyFields.FIELDS_PER_COLUMN, count);
-return new IdentifierCodes(format, codes, count).toVector(getNulls(columnIndex));
-}
+  BytesVector decodeIdentifiers(int columnIndex, IdentifierFormat format, int count) {
+    long[] codes = materializeField(columnIndex * KeyFields.FIELDS_PER_COLUMN, count);
+    return new IdentifierCodes(format, codes, count).toVector(getNulls(columnIndex));
+  }
 
-/** Returns the strings whose ids the last {@link #readFields} returned for a column. */
+  /** Returns the strings whose ids the last {@link #readFields} returned for a column. */
   BytesVector decodeStringIds(int columnIndex, int count) {
     BytesVector stored = Objects.requireNonNull(stringTables[columnIndex]).getStrings();
     int[] ids = readStringIds(columnIndex, count);

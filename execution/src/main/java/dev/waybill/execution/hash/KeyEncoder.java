@@ -1,8 +1,8 @@
 package dev.waybill.execution.hash;
 
-import dev.waybill.common.vector.IdentifierFormat;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.IdentifierFormat;
 import dev.waybill.common.vector.Int128Vector;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Selections;
@@ -69,9 +69,9 @@ final class KeyEncoder {
     StringEncoder encoder = Objects.requireNonNull(stringEncoders[columnIndex]);
     int fieldIndex = columnIndex * KeyFields.FIELDS_PER_COLUMN;
     IdentifierFormat format = encoder.getIdentifierFormat();
-if (format != null) {
-encoder.encodeIdentifiers(format, strings, rowCount, target, fieldIndex);
-} else if (encoder.inlinesShortStrings()) {
+    if (format != null) {
+      encoder.encodeIdentifiers(format, strings, rowCount, target, fieldIndex);
+    } else if (encoder.inlinesShortStrings()) {
       encoder.encodeWords(strings, rowCount, target, fieldIndex);
     } else {
       encoder.encodeStrings(strings, rowCount, target.allocateValues(fieldIndex, rowCount));

@@ -1,11 +1,11 @@
 package dev.waybill.execution.hash;
 
-import dev.waybill.common.vector.IdentifierFormat;
-import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.IdentifierCodes;
+import dev.waybill.common.vector.IdentifierFormat;
 import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * equals NULL, NaN equals NaN, -0.0 equals 0.0, and intervals are equal if their lengths are.
  *
  * <p>Strings are first replaced by dense ids of their own, once per dictionary entry, or by their
- * bytes if they are short and numerous. Identifiers that arrive as codes stay codes. The columns are then bit-packed by their observed ranges,
- * usually into one word, which indexes an array if it is small and a hash table otherwise. A key
- * outside the ranges causes repacking; ids never change.
+ * bytes if they are short and numerous. Identifiers that arrive as codes stay codes. The columns
+ * are then bit-packed by their observed ranges, usually into one word, which indexes an array if it
+ * is small and a hash table otherwise. A key outside the ranges causes repacking; ids never change.
  *
  * <p>Each call takes at most {@link Batch#MAX_ROW_COUNT} rows. While the table is not modified,
  * several threads may search it, each with its own {@link Finder}.
@@ -90,15 +90,17 @@ public final class KeyTable {
     decoder.clearDictionaries();
     for (int columnIndex = 0; columnIndex < keyTypes.length; columnIndex++) {
       startCodes(columnIndex, keys[columnIndex]);
-inlineShortStrings(columnIndex, keys[columnIndex]);
+      inlineShortStrings(columnIndex, keys[columnIndex]);
     }
     maxDirectBits = Math.max(maxDirectBits, computeMaxDirectBits(getKeyCount() + rowCount));
     if (!layout.isDirect() && layout.getRequiredBits() <= maxDirectBits) {
       repackKeys(createRanges(), (_, _) -> {});
     }
     KeyFields fields = encoder.encodeKeys(keys, rowCount);
-if (stopMismatchedCodes(fields)) { fields = encoder.encodeKeys(keys, rowCount); }
-if (!layout.packFields(fields, rowCount, words)) {
+    if (stopMismatchedCodes(fields)) {
+      fields = encoder.encodeKeys(keys, rowCount);
+    }
+    if (!layout.packFields(fields, rowCount, words)) {
       FieldRanges ranges = createRanges();
       ranges.addFields(fields, rowCount);
 
@@ -167,30 +169,39 @@ if (!layout.packFields(fields, rowCount, words)) {
   }
 
   private void startCodes(int columnIndex, Vector input) {
-StringTable strings = stringTables[columnIndex];
-IdentifierCodes identifiers = getKeyCount() == 0 ? IdentifierCodes.find(input) : null;
-if (strings != null && identifiers != null && strings.tryStartCodes(identifiers.format())) {
-repackKeys(createRanges(), (_, _) -> {});
-}
-}
+    StringTable strings = stringTables[columnIndex];
+    IdentifierCodes identifiers = getKeyCount() == 0 ? IdentifierCodes.find(input) : null;
+    if (strings != null && identifiers != null && strings.tryStartCodes(identifiers.format())) {
+      repackKeys(createRanges(), (_, _) -> {});
+    }
+  }
 
-/** Replaces the codes of each column in which a new row has none by bytes, and returns if any. */
-private boolean stopMismatchedCodes(KeyFields newRows) {
-boolean hasStopped = false;
-for (int index = 0; index < keyTypes.length; index++) {
-int columnIndex = index;
-StringTable strings = stringTables[index];
-IdentifierFormat format = strings == null ? null : strings.getIdentifierFormat();
-if (strings != null && format != null && newRows.values[index * KeyFields.FIELDS_PER_COLUMN + 1] != null) {
-strings.stopCodes();
-repackKeys(createRanges(), (fields, count) -> encoder.encodeStrings(columnIndex, decoder.decodeIdentifiers(columnIndex, format, count), count, fields));
-hasStopped = true;
-}
-}
-return hasStopped;
-}
+  /** Replaces the codes of each column in which a new row has none by bytes, and returns if any. */
+  private boolean stopMismatchedCodes(KeyFields newRows) {
+    boolean hasStopped = false;
+    for (int index = 0; index < keyTypes.length; index++) {
+      int columnIndex = index;
+      StringTable strings = stringTables[index];
+      IdentifierFormat format = strings == null ? null : strings.getIdentifierFormat();
+      if (strings != null
+          && format != null
+          && newRows.values[index * KeyFields.FIELDS_PER_COLUMN + 1] != null) {
+        strings.stopCodes();
+        repackKeys(
+            createRanges(),
+            (fields, count) ->
+                encoder.encodeStrings(
+                    columnIndex,
+                    decoder.decodeIdentifiers(columnIndex, format, count),
+                    count,
+                    fields));
+        hasStopped = true;
+      }
+    }
+    return hasStopped;
+  }
 
-/** Replaces the ids of a column's short strings by their bytes if it has become worthwhile. */
+  /** Replaces the ids of a column's short strings by their bytes if it has become worthwhile. */
   private void inlineShortStrings(int columnIndex, Vector input) {
     StringTable strings = stringTables[columnIndex];
     if (strings != null && strings.tryStartInlining(input instanceof DictionaryVector)) {

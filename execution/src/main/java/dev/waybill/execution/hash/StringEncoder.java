@@ -1,16 +1,16 @@
 package dev.waybill.execution.hash;
 
-import org.jspecify.annotations.Nullable;
-import dev.waybill.common.vector.IdentifierParser;
-import dev.waybill.common.vector.IdentifierFormat;
-import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.DictionaryIdentity;
 import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.IdentifierCodes;
+import dev.waybill.common.vector.IdentifierFormat;
+import dev.waybill.common.vector.IdentifierParser;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.StringVector;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Replaces one thread's strings with their ids in a {@link StringTable}. */
 final class StringEncoder {
@@ -33,7 +33,7 @@ final class StringEncoder {
   private final StringTable table;
   private final StringTable.Mapper mapper;
   private final StringWords words = new StringWords();
-private final IdentifierParser parser = new IdentifierParser();
+  private final IdentifierParser parser = new IdentifierParser();
   private int[] rows = new int[0];
   private int[] ids = new int[0];
   private final DictionaryIdentity dictionary = new DictionaryIdentity();
@@ -74,23 +74,31 @@ private final IdentifierParser parser = new IdentifierParser();
     }
   }
 
-  @Nullable IdentifierFormat getIdentifierFormat() { return table.getIdentifierFormat(); }
+  @Nullable IdentifierFormat getIdentifierFormat() {
+    return table.getIdentifierFormat();
+  }
 
-/**
- * Sets the field {@code firstIndex} to the codes of the rows. The next field is 1 for a string without {@code format}, which thus equals no stored key. 
- */
-void encodeIdentifiers(IdentifierFormat format, StringVector strings, int rowCount, KeyFields fields, int firstIndex) {
-IdentifierCodes identifiers = IdentifierCodes.find(strings);
-if (identifiers != null && identifiers.format().equals(format)) {
-fields.values[firstIndex] = identifiers.codes(); return;
-}
-boolean isComplete = parser.parseStrings(format, strings, 0, rowCount);
-fields.values[firstIndex] = parser.getCodes();
-fields.values[firstIndex + 1] = isComplete ? null : parser.getMismatchFlags();
+  /**
+   * Sets the field {@code firstIndex} to the codes of the rows. The next field is 1 for a string
+   * without {@code format}, which thus equals no stored key.
+   */
+  void encodeIdentifiers(
+      IdentifierFormat format,
+      StringVector strings,
+      int rowCount,
+      KeyFields fields,
+      int firstIndex) {
+    IdentifierCodes identifiers = IdentifierCodes.find(strings);
+    if (identifiers != null && identifiers.format().equals(format)) {
+      fields.values[firstIndex] = identifiers.codes();
+      return;
+    }
+    boolean isComplete = parser.parseStrings(format, strings, 0, rowCount);
+    fields.values[firstIndex] = parser.getCodes();
+    fields.values[firstIndex + 1] = isComplete ? null : parser.getMismatchFlags();
+  }
 
-}
-
-boolean inlinesShortStrings() {
+  boolean inlinesShortStrings() {
     return table.inlinesShortStrings();
   }
 

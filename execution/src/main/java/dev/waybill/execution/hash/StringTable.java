@@ -1,12 +1,12 @@
 package dev.waybill.execution.hash;
 
-import org.jspecify.annotations.Nullable;
-import dev.waybill.common.vector.IdentifierFormat;
 import dev.waybill.common.math.Hashes;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.BytesVectorBuilder;
+import dev.waybill.common.vector.IdentifierFormat;
 import dev.waybill.common.vector.Selections;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps strings to dense ids. The key of a short string is its {@link StringWords}. The key of a
@@ -27,25 +27,29 @@ final class StringTable {
   private KeyStore store = new KeyStore(1);
   private HashIndex index = new HashIndex(store);
   private boolean inlinesShortStrings;
-private @Nullable IdentifierFormat identifierFormat;
-private boolean hasMixedFormats;
+  private @Nullable IdentifierFormat identifierFormat;
+  private boolean hasMixedFormats;
 
-/** Returns the format of the codes that keys contain instead of ids or bytes, if there is one. */
-@Nullable IdentifierFormat getIdentifierFormat() { return identifierFormat; }
+  /** Returns the format of the codes that keys contain instead of ids or bytes, if there is one. */
+  @Nullable IdentifierFormat getIdentifierFormat() {
+    return identifierFormat;
+  }
 
-/** Starts using codes, and returns true, unless that has failed before. There must be no keys. */
-boolean tryStartCodes(IdentifierFormat format) {
-if (identifierFormat != null || hasMixedFormats) { return false; }
-identifierFormat = format;
-return true;
-}
+  /** Starts using codes, and returns true, unless that has failed before. There must be no keys. */
+  boolean tryStartCodes(IdentifierFormat format) {
+    if (identifierFormat != null || hasMixedFormats) {
+      return false;
+    }
+    identifierFormat = format;
+    return true;
+  }
 
-/** Makes keys contain the bytes of short strings instead of codes. */
-void stopCodes() {
-identifierFormat = null;
-hasMixedFormats = true;
-inlinesShortStrings = true;
-}
+  /** Makes keys contain the bytes of short strings instead of codes. */
+  void stopCodes() {
+    identifierFormat = null;
+    hasMixedFormats = true;
+    inlinesShortStrings = true;
+  }
 
   /** Returns whether keys contain the {@link StringWords} of short strings instead of their ids. */
   boolean inlinesShortStrings() {

@@ -1,8 +1,8 @@
 package dev.waybill.execution.join;
 
+import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.Vector;
-import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.InputStop;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.plan.node.Join;
@@ -50,10 +50,12 @@ public final class BroadcastTable implements AutoCloseable {
     return stop.runProducer(() -> {
       producer.accept(sink);
       table.finishBuild();
-// Writing the bytes of identifiers on demand is not thread-safe.
-for (Vector column : table.getRows().columns()) {
-if (column instanceof BytesVector strings) { var _ = strings.data(); }
-}
+      // Writing the bytes of identifiers on demand is not thread-safe.
+      for (Vector column : table.getRows().columns()) {
+        if (column instanceof BytesVector strings) {
+          var _ = strings.data();
+        }
+      }
     });
   }
 }

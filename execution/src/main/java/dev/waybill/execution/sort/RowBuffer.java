@@ -1,9 +1,9 @@
 package dev.waybill.execution.sort;
 
-import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
+import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.vector.RowWidths;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.execution.hash.AdaptiveColumnBuilder;
@@ -98,8 +98,10 @@ final class RowBuffer {
       return maxLengths[columnIndex] * rowCount;
     }
     Vector column = columns[columnIndex].build();
-IdentifierCodes identifiers = IdentifierCodes.find(column);
-if (identifiers != null) { return (long) identifiers.format().getMaxLength() * rowCount; }
-return column instanceof BytesVector flat ? flat.offsets()[rowCount] : 0;
+    IdentifierCodes identifiers = IdentifierCodes.find(column);
+    if (identifiers != null) {
+      return (long) identifiers.format().getMaxLength() * rowCount;
+    }
+    return column instanceof BytesVector flat ? flat.offsets()[rowCount] : 0;
   }
 }

@@ -1,8 +1,8 @@
 package dev.waybill.execution.sort;
 
-import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.function.order.NormalizedKeys;
@@ -211,14 +211,15 @@ public final class RowSorter {
     int[] rows = getSortedRows();
     long[] words = radixSorter.getWords();
     IdentifierCodes identifiers = IdentifierCodes.find(vector);
-if (identifiers != null) {
-long inversion = key.isDescending() ? -1 : 0;
-for (int index = start; index < end; index++) {
-words[index] = identifiers.format().computeSortWord(identifiers.codes()[rows[index]]) ^ inversion;
-}
-return;
-}
-if (entryWords == null) {
+    if (identifiers != null) {
+      long inversion = key.isDescending() ? -1 : 0;
+      for (int index = start; index < end; index++) {
+        words[index] =
+            identifiers.format().computeSortWord(identifiers.codes()[rows[index]]) ^ inversion;
+      }
+      return;
+    }
+    if (entryWords == null) {
       NormalizedKeys.extractWords(key, vector, wordIndex, rows, start, end, words);
       return;
     }
@@ -243,7 +244,9 @@ if (entryWords == null) {
           index++;
         } while (index < end && words[index] == word);
         boolean hasNextWord =
-            entryWords == null && IdentifierCodes.find(vector) == null && NormalizedKeys.hasNextWord(key, vector, wordIndex, word);
+            entryWords == null
+                && IdentifierCodes.find(vector) == null
+                && NormalizedKeys.hasNextWord(key, vector, wordIndex, word);
         (hasNextWord ? unresolved : ties).addRange(tieStart, index);
       }
     }

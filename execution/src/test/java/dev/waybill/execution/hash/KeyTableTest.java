@@ -1,10 +1,10 @@
 package dev.waybill.execution.hash;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.waybill.common.encoding.PageDecoder;
 import dev.waybill.common.encoding.PageEncoder;
 import dev.waybill.common.io.ByteOutput;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.math.Hashes;
 import dev.waybill.common.type.Interval;
@@ -148,24 +148,24 @@ class KeyTableTest {
   }
 
   @Test
-void mixesCodesOfIdentifiersWithOtherStrings() {
-List<Type> types = List.of(Type.VARCHAR, Type.VARCHAR);
-for (int seed = 0; seed < 40; seed++) {
-var random = new Random(seed * 7919L);
-var table = new KeyTable(types);
-for (int round = 0; round < 2; round++) {
-Map<List<@Nullable Object>, Integer> expectedIds = new LinkedHashMap<>();
-for (int batchIndex = 0; batchIndex < 8; batchIndex++) {
-var batch = new Batch(500, createIdentifiers(random, 3000), createIdentifiers(random, 3));
-findAndAddKeys(types, table, batch, expectedIds);
-}
-assertThat(readAllKeys(types, table)).isEqualTo(List.copyOf(expectedIds.keySet()));
-table.reset();
-}
-}
-}
+  void mixesCodesOfIdentifiersWithOtherStrings() {
+    List<Type> types = List.of(Type.VARCHAR, Type.VARCHAR);
+    for (int seed = 0; seed < 40; seed++) {
+      var random = new Random(seed * 7919L);
+      var table = new KeyTable(types);
+      for (int round = 0; round < 2; round++) {
+        Map<List<@Nullable Object>, Integer> expectedIds = new LinkedHashMap<>();
+        for (int batchIndex = 0; batchIndex < 8; batchIndex++) {
+          var batch = new Batch(500, createIdentifiers(random, 3000), createIdentifiers(random, 3));
+          findAndAddKeys(types, table, batch, expectedIds);
+        }
+        assertThat(readAllKeys(types, table)).isEqualTo(List.copyOf(expectedIds.keySet()));
+        table.reset();
+      }
+    }
+  }
 
-@Test
+  @Test
   void returnsNormalizedKeys() {
     List<Type> types = List.of(Type.DOUBLE, Type.INTERVAL);
     var table = new KeyTable(types);
@@ -206,20 +206,24 @@ table.reset();
   }
 
   /** Returns 500 strings, usually as codes, and rarely with another format. */
-private static Vector createIdentifiers(Random random, int distinctCount) {
-String prefix = random.nextInt(30) == 0 ? "other-" : "id-";
-List<@Nullable String> values = new ArrayList<>();
-while (values.size() < 500) {
-values.add(random.nextInt(20) == 0 ? null : prefix + random.nextInt(distinctCount));
-}
-if (random.nextInt(30) == 0) { values.set(random.nextInt(500), "id-?"); }
-Vector strings = Values.createVector(Type.VARCHAR, values);
-var page = new ByteOutput();
-new PageEncoder().encodePage(new Vector[] {strings}, 0, 500, page);
-return random.nextInt(4) == 0 ? strings : new PageDecoder(List.of(Type.VARCHAR)).decodePage(page.getArray(), 0).getColumn(0);
-}
+  private static Vector createIdentifiers(Random random, int distinctCount) {
+    String prefix = random.nextInt(30) == 0 ? "other-" : "id-";
+    List<@Nullable String> values = new ArrayList<>();
+    while (values.size() < 500) {
+      values.add(random.nextInt(20) == 0 ? null : prefix + random.nextInt(distinctCount));
+    }
+    if (random.nextInt(30) == 0) {
+      values.set(random.nextInt(500), "id-?");
+    }
+    Vector strings = Values.createVector(Type.VARCHAR, values);
+    var page = new ByteOutput();
+    new PageEncoder().encodePage(new Vector[] {strings}, 0, 500, page);
+    return random.nextInt(4) == 0
+        ? strings
+        : new PageDecoder(List.of(Type.VARCHAR)).decodePage(page.getArray(), 0).getColumn(0);
+  }
 
-private static long invertHashLong(long hash) {
+  private static long invertHashLong(long hash) {
     long mixed = hash * invertMultiplier(Hashes.SECOND_MULTIPLIER);
     return (mixed ^ (mixed >>> 32)) * invertMultiplier(Hashes.FIRST_MULTIPLIER);
   }

@@ -65,9 +65,11 @@ abstract class ColumnBuffer {
     return finishValues(positions, rowCount, nulls);
   }
 
-  final boolean @Nullable [] getNulls() { return nulls; }
+  final boolean @Nullable [] getNulls() {
+    return nulls;
+  }
 
-/** Returns the size of the variable-length values of the current run. */
+  /** Returns the size of the variable-length values of the current run. */
   long getStringBytes() {
     return 0;
   }

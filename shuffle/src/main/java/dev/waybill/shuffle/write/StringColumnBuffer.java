@@ -1,9 +1,5 @@
 package dev.waybill.shuffle.write;
 
-import dev.waybill.common.vector.StringVector;
-import dev.waybill.common.vector.IdentifierParser;
-import dev.waybill.common.vector.IdentifierFormat;
-import dev.waybill.common.vector.IdentifierCodes;
 import dev.waybill.common.encoding.StringDictionary;
 import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.vector.Batch;
@@ -11,6 +7,10 @@ import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.BytesVectorBuilder;
 import dev.waybill.common.vector.DictionaryIdentity;
 import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.IdentifierCodes;
+import dev.waybill.common.vector.IdentifierFormat;
+import dev.waybill.common.vector.IdentifierParser;
+import dev.waybill.common.vector.StringVector;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.shuffle.page.ArrayPool;
 import java.util.Arrays;
@@ -34,11 +34,11 @@ final class StringColumnBuffer extends ColumnBuffer {
   private final BytesVectorBuilder expandedValues = new BytesVectorBuilder();
   private boolean isPlain;
 
-/** Present while the rows are {@link #codes}. */
-private @Nullable IdentifierFormat format;
+  /** Present while the rows are {@link #codes}. */
+  private @Nullable IdentifierFormat format;
 
-private long[] codes = {};
-private final IdentifierParser parser = new IdentifierParser();
+  private long[] codes = {};
+  private final IdentifierParser parser = new IdentifierParser();
   private int[] ids;
   private byte[] plainBytes = {};
   private int[] plainOffsets = {};
@@ -59,49 +59,68 @@ private final IdentifierParser parser = new IdentifierParser();
   void appendValues(Vector source, int count, int rowOffset) {
 
     var strings = (StringVector) source;
-if (!isPlain && format == null) {
-boolean isEncoded = source instanceof DictionaryVector encoded ? tryTranslateIds(encoded, count, rowOffset) : tryInternValues((BytesVector) source, count, rowOffset);
-if (isEncoded) { return; }
-idsBySourceId = new int[0];
-IdentifierCodes identifiers = IdentifierCodes.find(source);
-format = identifiers != null ? identifiers.format() : IdentifierFormat.detectFormat(strings, 0, count);
-if (!tryAppendCodes(createDictionaryVector(getNulls()), rowOffset, 0)) {
-convertToPlain(createDictionaryVector(null), rowOffset);
-}
-}
-if (format != null && !tryAppendCodes(strings, count, rowOffset)) {
-convertToPlain(new IdentifierCodes(format, codes, rowOffset).toVector(null), rowOffset);
-}
-if (isPlain) { appendPlainValues(source, 0, count, rowOffset); }
-}
+    if (!isPlain && format == null) {
+      boolean isEncoded =
+          source instanceof DictionaryVector encoded
+              ? tryTranslateIds(encoded, count, rowOffset)
+              : tryInternValues((BytesVector) source, count, rowOffset);
+      if (isEncoded) {
+        return;
+      }
+      idsBySourceId = new int[0];
+      IdentifierCodes identifiers = IdentifierCodes.find(source);
+      format =
+          identifiers != null
+              ? identifiers.format()
+              : IdentifierFormat.detectFormat(strings, 0, count);
+      if (!tryAppendCodes(createDictionaryVector(getNulls()), rowOffset, 0)) {
+        convertToPlain(createDictionaryVector(null), rowOffset);
+      }
+    }
+    if (format != null && !tryAppendCodes(strings, count, rowOffset)) {
+      convertToPlain(new IdentifierCodes(format, codes, rowOffset).toVector(null), rowOffset);
+    }
+    if (isPlain) {
+      appendPlainValues(source, 0, count, rowOffset);
+    }
+  }
 
-private boolean tryAppendCodes(StringVector source, int count, int rowOffset) {
-if (format == null) { return false; }
-if (codes.length == 0) { codes = pool.acquireLongs(capacity); }
-for (int start = 0; start < count; start += Batch.MAX_ROW_COUNT) {
-int length = Math.min(Batch.MAX_ROW_COUNT, count - start);
-if (!parser.parseStrings(format, source, start, length)) { return false; }
-System.arraycopy(parser.getCodes(), 0, codes, rowOffset + start, length);
-}
-return true;
-}
+  private boolean tryAppendCodes(StringVector source, int count, int rowOffset) {
+    if (format == null) {
+      return false;
+    }
+    if (codes.length == 0) {
+      codes = pool.acquireLongs(capacity);
+    }
+    for (int start = 0; start < count; start += Batch.MAX_ROW_COUNT) {
+      int length = Math.min(Batch.MAX_ROW_COUNT, count - start);
+      if (!parser.parseStrings(format, source, start, length)) {
+        return false;
+      }
+      System.arraycopy(parser.getCodes(), 0, codes, rowOffset + start, length);
+    }
+    return true;
+  }
 
-private void convertToPlain(Vector rows, int rowCount) {
-isPlain = true;
-plainOffsets = pool.acquireInts(capacity + 1); plainOffsets[0] = 0;
-for (int start = 0; start < rowCount; start += Batch.MAX_ROW_COUNT) { appendPlainValues(rows, start, Math.min(Batch.MAX_ROW_COUNT, rowCount - start), start); }
-format = null;
-pool.releaseArray(codes);
-codes = new long[0];
-}
+  private void convertToPlain(Vector rows, int rowCount) {
+    isPlain = true;
+    plainOffsets = pool.acquireInts(capacity + 1);
+    plainOffsets[0] = 0;
+    for (int start = 0; start < rowCount; start += Batch.MAX_ROW_COUNT) {
+      appendPlainValues(rows, start, Math.min(Batch.MAX_ROW_COUNT, rowCount - start), start);
+    }
+    format = null;
+    pool.releaseArray(codes);
+    codes = new long[0];
+  }
 
   @Override
   Vector finishValues(int @Nullable [] positions, int rowCount, boolean @Nullable [] sortedNulls) {
     if (format != null) {
-codes = scatterLongs(codes, positions, rowCount);
-return new IdentifierCodes(format, codes, rowCount).toVector(sortedNulls);
-}
-if (positions == null) {
+      codes = scatterLongs(codes, positions, rowCount);
+      return new IdentifierCodes(format, codes, rowCount).toVector(sortedNulls);
+    }
+    if (positions == null) {
 
       return isPlain
           ? new BytesVector(plainBytes, plainOffsets, sortedNulls)
@@ -130,7 +149,7 @@ if (positions == null) {
     super.releaseArrays();
     pool.releaseArray(plainBytes);
     pool.releaseArray(plainOffsets);
-pool.releaseArray(codes);
+    pool.releaseArray(codes);
     pool.releaseArray(sortedBytes);
     pool.releaseArray(ids);
   }

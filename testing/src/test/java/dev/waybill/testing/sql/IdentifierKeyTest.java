@@ -1,7 +1,7 @@
 package dev.waybill.testing.sql;
 
+import dev.waybill.benchmark.reference.DuckDbReference;
 import dev.waybill.common.memory.MemoryPool;
-import dev.waybill.testing.DuckDbReference;
 import dev.waybill.testing.EmbeddedCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -62,10 +62,14 @@ class IdentifierKeyTest {
           reference,
           query,
           Map.of(
-              "shuffle.partitions", partitionCount,
-              "shuffle.coalesce", "false",
-              "join.broadcast", String.valueOf(query.contains("mixed")),
-              "optimizer.single_task_rows", "0"));
+              "shuffle.partitions",
+              partitionCount,
+              "shuffle.coalesce",
+              "false",
+              "join.broadcast",
+              String.valueOf(query.contains("mixed")),
+              "optimizer.single_task_rows",
+              "0"));
     }
   }
 }
