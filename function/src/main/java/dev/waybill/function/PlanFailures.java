@@ -8,6 +8,7 @@ import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.expression.WindowFunctionKind;
 import dev.waybill.plan.node.Aggregate;
+import dev.waybill.plan.node.AggregateCall;
 import dev.waybill.plan.node.ConstantRows;
 import dev.waybill.plan.node.DefinitionRead;
 import dev.waybill.plan.node.Expand;
@@ -66,7 +67,9 @@ public final class PlanFailures {
       case Aggregate aggregate ->
           !aggregate.step().producesState()
               && aggregate.calls().stream()
-                  .anyMatch(call -> canAggregateFail(call.function(), call.argumentTypes()));
+                  .anyMatch(call ->
+                      canAggregateFail(call.function(), call.argumentTypes())
+                          && !addsSafeSums(call, aggregate.input()));
       case Window window ->
           window.calls().stream().anyMatch(call -> canWindowCallFail(call, window.input()));
       case RecursiveUnion _, PythonCall _ -> true;
@@ -94,6 +97,17 @@ public final class PlanFailures {
       }
     }
     return false;
+  }
+
+  /** The total of the sums of all groups of {@code input} is a sum of its narrower values. */
+  private static boolean addsSafeSums(AggregateCall call, PlanNode input) {
+    return call.function() == AggregateHandle.SUM
+        && input instanceof Aggregate lower
+        && lower.calls().stream()
+            .anyMatch(sum ->
+                sum.function() == AggregateHandle.SUM
+                    && sum.outputs().equals(call.inputs())
+                    && !canAggregateFail(sum.function(), sum.argumentTypes()));
   }
 
   public static boolean canAggregateFail(AggregateHandle function, List<Type> argumentTypes) {

@@ -66,7 +66,8 @@ final class SyntheticLake implements TableCatalog {
           bounds.maximum(),
           type.equals(Type.VARCHAR) ? Math.max(8, storedBytes) : Long.BYTES,
           (long) (storedBytes * (double) rowCount),
-          topValueFraction);
+          topValueFraction,
+          /* distinctCountErrorFactor= */ 1);
     }
 
     /** The files are sorted by time, so only the times have bounds. */

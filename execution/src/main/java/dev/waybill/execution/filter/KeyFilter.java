@@ -8,13 +8,15 @@ import dev.waybill.common.vector.Values;
 import dev.waybill.storage.scan.ColumnRange;
 import org.jspecify.annotations.Nullable;
 
-/** The keys of a runtime filter, shared by the tasks of a worker. Thread-safe. */
+/**
+ * The keys of a runtime filter. The tasks of a worker may share it unless its keys are replaced.
+ */
 public final class KeyFilter implements AutoCloseable {
   private final Type type;
-  private final long minimum;
-  private final long maximum;
-  private final @Nullable KeySet keys;
-  private final MemoryReservation reservation;
+  private long minimum;
+  private long maximum;
+  private @Nullable KeySet keys;
+  private MemoryReservation reservation;
 
   /** {@code keys} is null if memory was insufficient, and the filter then accepts all rows. */
   KeyFilter(
@@ -24,6 +26,15 @@ public final class KeyFilter implements AutoCloseable {
     this.maximum = maximum;
     this.keys = keys;
     this.reservation = reservation;
+  }
+
+  /** Takes over the keys of {@code other}, also in the existing conditions. */
+  void replaceKeys(KeyFilter other) {
+    reservation.close();
+    minimum = other.minimum;
+    maximum = other.maximum;
+    keys = other.keys;
+    reservation = other.reservation;
   }
 
   boolean isEmpty() {

@@ -19,6 +19,7 @@ import dev.waybill.execution.filter.FilterChain;
 import dev.waybill.execution.filter.KeyFilter;
 import dev.waybill.execution.filter.KeyFilterBuilder;
 import dev.waybill.execution.filter.ScanSource;
+import dev.waybill.execution.filter.SliceFilters;
 import dev.waybill.execution.join.BroadcastTable;
 import dev.waybill.execution.join.HashJoin;
 import dev.waybill.execution.sort.RangeBoundaries;
@@ -192,18 +193,24 @@ final class OperatorPipeline implements AutoCloseable {
   private RowSource createFilterChain(PlanNode top, List<Column> outputs, BatchSink output) {
     FilterChain chain = FilterChain.collectFilters(top);
     List<Column> inputs = selectOutputs(chain.input(), chain.findRequiredColumns(outputs));
-    return compactBatches(
-        outputs,
-        output,
-        sink -> {
-          var filter = new AdaptiveFilter(chain, this::getKeyFilter, inputs, outputs, sink);
-          if (chain.input() instanceof Scan scan && scan.buckets() != null) {
-            return (sliceIndex, _) -> context.readBucket(scan, sliceIndex, filter);
-          }
-          return chain.input() instanceof Scan scan
-              ? new ScanSource(scan, filter, context)
-              : createSource(chain.input(), inputs, filter);
-        });
+    var sliceFilters = new SliceFilters(context.getMemoryPool(), this::createSource);
+    closeActions.push(sliceFilters::close);
+    Function<RuntimeFilter, KeyFilter> keyFilters =
+        node -> isSameInAllTasks(node.source()) ? getKeyFilter(node) : sliceFilters.addFilter(node);
+    RowSource source =
+        compactBatches(
+            outputs,
+            output,
+            sink -> {
+              var filter = new AdaptiveFilter(chain, keyFilters, inputs, outputs, sink);
+              if (chain.input() instanceof Scan scan && scan.buckets() != null) {
+                return (sliceIndex, _) -> context.readBucket(scan, sliceIndex, filter);
+              }
+              return chain.input() instanceof Scan scan
+                  ? new ScanSource(scan, filter, context)
+                  : createSource(chain.input(), inputs, filter);
+            });
+    return sliceFilters.precedeSource(source);
   }
 
   private KeyFilter getKeyFilter(RuntimeFilter node) {

@@ -88,8 +88,9 @@ public final class BucketCosts {
             + getTaskOverhead(stage, sources.getFirst().layout().bucketCount(), stages, estimator);
   }
 
-  boolean isTolerable(double valueFraction) {
-    return valueFraction <= maxValueFraction;
+  /** Returns whether one bucket may hold all rows with a NULL key, which every task has to read. */
+  boolean canKeepNullKeys(double nullFraction, double rowCount) {
+    return nullFraction <= maxValueFraction && !costModel.exceedsAnyTask(nullFraction * rowCount);
   }
 
   /** Returns whether {@code key} has many values, of which none is too frequent. */
@@ -101,7 +102,7 @@ public final class BucketCosts {
             .orElseThrow();
     double groupCount = table.getGroupCount(key);
     return isForced
-        || (isTolerable(topValueFraction)
+        || (topValueFraction <= maxValueFraction
             && groupCount >= MIN_KEY_VALUES_PER_WORKER * shape.workerCount());
   }
 
@@ -112,7 +113,9 @@ public final class BucketCosts {
    */
   double estimateSaving(Stage stage, Scan scan, Estimator estimator, boolean addsTasks) {
     Estimate output = estimator.estimateNode(stage.root());
-    double saving = costModel.getExchangeCost(output.rowCount(), output.getRowWidth());
+    // The state of an ineffective partial aggregate adds only constant columns.
+    double width = Math.min(output.getRowWidth(), estimator.estimateNode(scan).getRowWidth());
+    double saving = costModel.getExchangeCost(output.rowCount(), width);
     return isForced || !addsTasks
         ? saving
         : saving

@@ -253,12 +253,14 @@ public final class LayoutSelector {
                 field -> Objects.requireNonNull(first.estimates().get(field)).nullFraction())
             .min()
             .orElseThrow();
-    if (nullFraction * shape.slotCount() > 1) {
+    boolean canKeepNullKeys =
+        costs.canKeepNullKeys(nullFraction, (double) table.files().getRowCount());
+    if (nullFraction * shape.slotCount() > 1 || !canKeepNullKeys) {
       candidates.add(
           LayoutCandidate.selectDemands(
               key, null, groupRowCount, /* dropsNullKeys= */ true, demands, costs));
     }
-    if (costs.isTolerable(nullFraction)) {
+    if (canKeepNullKeys) {
       candidates.add(
           LayoutCandidate.selectDemands(
               key, null, groupRowCount, /* dropsNullKeys= */ false, demands, costs));

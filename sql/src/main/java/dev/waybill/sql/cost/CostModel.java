@@ -4,6 +4,7 @@ import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.JoinType;
 import dev.waybill.sql.rewrite.Joins;
+import dev.waybill.sql.rewrite.Lists;
 import java.util.Collection;
 
 /** Prices operators in approximate nanoseconds of processor time, summed over the cluster. */
@@ -15,7 +16,10 @@ public final class CostModel {
   private static final double SHUFFLE_ROW_COST = 6;
   private static final double SHUFFLE_BYTE_COST = 0.6;
   private static final double COPY_BYTE_COST = 0.15;
-  private static final double NETWORK_BYTE_COST = 1;
+
+  /** Per byte in memory. Sending, serving and receiving took 9 ns per encoded byte. */
+  private static final double NETWORK_BYTE_COST = 3;
+
   private static final double BUILD_ROW_COST = 10;
   private static final double PROBE_ROW_COST = 4;
   private static final double NESTED_LOOP_PAIR_COST = 3;
@@ -114,8 +118,13 @@ public final class CostModel {
     return (fraction * estimate.rowCount() > maxGroupRowCount
             && fraction
                 >= Math.max(MIN_OVERSIZED_FRACTION, OVERSIZED_SLOT_SHARES / shape.slotCount()))
-        || estimate.getLargestGroupFraction(keys, /* assumesSkew= */ true) * estimate.rowCount()
-            > UNCONDITIONAL_OVERSIZE_FACTOR * maxGroupRowCount;
+        || exceedsAnyTask(
+            estimate.getLargestGroupFraction(keys, /* assumesSkew= */ true) * estimate.rowCount());
+  }
+
+  /** Returns whether {@code rowCount} rows are too many for one task in a cluster of any size. */
+  public boolean exceedsAnyTask(double rowCount) {
+    return rowCount > UNCONDITIONAL_OVERSIZE_FACTOR * maxGroupRowCount;
   }
 
   /** Returns whether every group of {@code keys} has a small part of the rows, and fits a task. */
@@ -156,7 +165,7 @@ public final class CostModel {
   public boolean isOversizedProduct(double leftRowCount, double rightRowCount) {
     return Math.min(leftRowCount, rightRowCount)
             > UNCONDITIONAL_OVERSIZE_FACTOR + Math.sqrt(maxGroupRowCount)
-        && leftRowCount * rightRowCount > UNCONDITIONAL_OVERSIZE_FACTOR * maxGroupRowCount;
+        && exceedsAnyTask(leftRowCount * rightRowCount);
   }
 
   /**
@@ -164,8 +173,7 @@ public final class CostModel {
    */
   public boolean isOversizedLimit(double count, double rowCount) {
     return Math.min(count, rowCount) > maxGroupRowCount
-        || Math.min(count * estimateTaskCount(rowCount), rowCount)
-            > UNCONDITIONAL_OVERSIZE_FACTOR * maxGroupRowCount;
+        || exceedsAnyTask(Math.min(count * estimateTaskCount(rowCount), rowCount));
   }
 
   public static double getShuffleCost(double rowCount, double rowWidth) {
@@ -222,12 +230,36 @@ public final class CostModel {
         + targetRowCount * accessCost;
   }
 
+  /** Returns the cost of building and applying filters whose keys are those of one slice. */
+  public static double getSliceFilterCost(double sourceRowCount, double targetRowCount) {
+    return PROBE_ROW_COST * sourceRowCount + FILTER_PROBE_COST * targetRowCount;
+  }
+
   /** Returns the rows that remain when each task groups its own rows in a bounded table. */
   public double estimatePartialRowCount(double inputRowCount, double groupCount) {
     if (groupCount > MAX_PARTIAL_GROUP_COUNT) {
       return inputRowCount;
     }
     return Math.min(inputRowCount, groupCount * estimateTaskCount(inputRowCount));
+  }
+
+  /** Like the other overload, but the table also absorbs the groups of one frequent value. */
+  public double estimatePartialRowCount(Estimate input, Collection<Column> keys) {
+    double rowCount = estimatePartialRowCount(input.rowCount(), input.getGroupCount(keys));
+    for (Column key : keys) {
+      double fraction = input.getColumn(key).topValueFraction();
+      if (fraction > 0 && fraction != ExpressionEstimator.UNKNOWN_TOP_VALUE_FRACTION) {
+        double frequentRowCount = fraction * input.rowCount();
+        double groupCount = input.getGroupCount(Lists.filter(keys, other -> !other.equals(key)));
+        rowCount =
+            Math.min(
+                rowCount,
+                input.rowCount()
+                    - frequentRowCount
+                    + estimatePartialRowCount(frequentRowCount, groupCount));
+      }
+    }
+    return rowCount;
   }
 
   double estimateTaskCount(double rowCount) {

@@ -39,6 +39,7 @@ import dev.waybill.plan.stage.StageStatistics;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanningBudget;
+import dev.waybill.sql.rewrite.ScanColumn;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +47,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Estimates the output of plan nodes, and caches the result for each node instance. */
 public final class Estimator {
@@ -352,15 +354,15 @@ public final class Estimator {
             input.getGroupCount(aggregate.keys()),
             parts.stream().mapToDouble(part -> part.getGroupCount(aggregate.keys())).sum());
     boolean isLocal =
-        aggregate.step().producesState() && !(aggregate.input() instanceof ShuffleRead);
+        aggregate.step().producesState()
+            && !(aggregate.input() instanceof ShuffleRead)
+            && !hasWholeGroupsInBuckets(aggregate.input(), aggregate.keys());
     Map<Column, ColumnEstimate> columns =
         new LinkedHashMap<>(input.selectColumns(aggregate.keys()).columns());
     double rowCount =
         isLocal
             ? parts.stream()
-                .mapToDouble(part ->
-                    costModel.estimatePartialRowCount(
-                        part.rowCount(), part.getGroupCount(aggregate.keys())))
+                .mapToDouble(part -> costModel.estimatePartialRowCount(part, aggregate.keys()))
                 .sum()
             : groupCount;
     double rowsPerGroup = isLocal ? costModel.estimateTaskCount(input.rowCount()) : 1;
@@ -390,6 +392,18 @@ public final class Estimator {
     }
     return new Estimate(
         rowCount, aggregate.keys().isEmpty() ? rowCount : input.maxRowCount(), columns);
+  }
+
+  /** Returns whether {@code keys} include the key of buckets that {@code node} reads. */
+  private static boolean hasWholeGroupsInBuckets(PlanNode node, List<Column> keys) {
+    List<ScanColumn> sources =
+        keys.stream().flatMap(key -> Stream.ofNullable(ScanColumn.traceColumn(node, key))).toList();
+    return sources.stream()
+        .map(ScanColumn::scan)
+        .anyMatch(scan ->
+            scan.buckets() != null
+                && Lists.map(sources, ScanColumn::column)
+                    .containsAll(Lists.map(scan.buckets().layout().getKeys(), scan::getOutput)));
   }
 
   private Estimate estimateWindow(Window window) {

@@ -101,10 +101,15 @@ public final class JoinEstimator {
     return build.distinctCount() / getSharedDomainSize(probe, build);
   }
 
+  /**
+   * The values that a filter leaves of the larger domain are assumed to lie in the smaller one, as
+   * the selected days of a calendar do. If they are too many for that, they are a random part.
+   */
   private static double getSharedDomainSize(ColumnEstimate first, ColumnEstimate second) {
-    return Math.max(
-        Math.min(first.domainSize(), second.domainSize()),
-        Math.max(first.distinctCount(), second.distinctCount()));
+    double smallerSize = Math.min(first.domainSize(), second.domainSize());
+    return Math.max(first.distinctCount(), second.distinctCount()) <= smallerSize
+        ? smallerSize
+        : Math.max(first.domainSize(), second.domainSize());
   }
 
   private void applyEqualities(List<Joins.Equality> equalities) {

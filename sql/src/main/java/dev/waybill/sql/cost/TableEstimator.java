@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /** Derives the estimates of scanned tables from their statistics. */
@@ -48,6 +49,7 @@ public final class TableEstimator {
       Objects.requireNonNull(snapshots.get(tableName)).statistics().prefetchColumns(names);
     });
     List<Filter> filters = root.findNodes(Filter.class);
+    var foreignKeys = new ForeignKeyEstimator(root, snapshots, sampledNamesByTable);
     return Lists.map(
         columnTypesByTable.entrySet(),
         entry ->
@@ -56,7 +58,8 @@ public final class TableEstimator {
                 Objects.requireNonNull(snapshots.get(entry.getKey())),
                 entry.getValue(),
                 Objects.requireNonNull(sampledNamesByTable.get(entry.getKey())),
-                filters));
+                filters,
+                name -> foreignKeys.estimateDistinctCount(entry.getKey(), name)));
   }
 
   /** Numbers the columns of {@code condition} by their index in {@code columnNames}. */
@@ -105,7 +108,8 @@ public final class TableEstimator {
       TableSnapshot snapshot,
       Map<String, Type> columnTypes,
       Set<String> sampledNames,
-      List<Filter> filters) {
+      List<Filter> filters,
+      ToDoubleFunction<String> distinctCountOfName) {
     List<String> columnNames = List.copyOf(columnTypes.keySet());
     double rowCount = (double) snapshot.getRowCount();
     Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
@@ -113,7 +117,7 @@ public final class TableEstimator {
         columns.put(
             new Column(columns.size(), type),
             sampledNames.contains(name) && rowCount > 0
-                ? estimateColumn(snapshot, name, type)
+                ? estimateColumn(snapshot, name, type, distinctCountOfName.applyAsDouble(name))
                 : estimateUnsampledColumn(snapshot, name, type)));
     var filterEstimator =
         new ScanFilterEstimator(
@@ -151,7 +155,8 @@ public final class TableEstimator {
     };
   }
 
-  private static ColumnEstimate estimateColumn(TableSnapshot snapshot, String name, Type type) {
+  private static ColumnEstimate estimateColumn(
+      TableSnapshot snapshot, String name, Type type, double distinctCount) {
     ColumnStatistics statistics = snapshot.statistics().getColumnStatistics(name);
     double width =
         type.getPhysicalType() == PhysicalType.BYTES
@@ -162,8 +167,8 @@ public final class TableEstimator {
             ExpressionEstimator.convertToNumber(statistics.minimum()),
             ExpressionEstimator.convertToNumber(statistics.maximum()),
             statistics.nullFraction(),
-            statistics.distinctCount(),
-            /* domainSize= */ statistics.distinctCount(),
+            distinctCount,
+            /* domainSize= */ distinctCount,
             (double) snapshot.getRowCount(),
             width,
             statistics.topValueFraction()),

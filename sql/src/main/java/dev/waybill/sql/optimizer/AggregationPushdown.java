@@ -41,6 +41,9 @@ final class AggregationPushdown {
   /** The largest ratio of output rows to input rows that justifies the risk of a wrong estimate. */
   static final double MAX_ROW_RATIO = 0.4;
 
+  /** The same where rows may cross a network, which costs far more than a useless aggregate. */
+  private static final double MAX_NETWORK_ROW_RATIO = 0.8;
+
   private final OptimizerContext context;
   private final List<AggregateCall> calls;
 
@@ -77,6 +80,8 @@ final class AggregationPushdown {
     PIPELINE,
     /** The stage planner completes the aggregation after the shuffle. */
     SHUFFLE_JOIN,
+    /** A join on the key of the subplan's buckets, so that a slice has all rows of a group. */
+    BUCKET_JOIN,
     /** One grouping set has all keys, so that grouping is necessary anyway. */
     COMPLETE_EXPANSION
   }
@@ -201,15 +206,22 @@ final class AggregationPushdown {
     double rowCost = fanOut * (demand.rowCost() + CostModel.getProbeCost(1, output.getRowWidth()));
     Demand inputDemand =
         demand.translate(findInputKeys(join, demand, inputIndex), Map.of(), rowCost);
-    return pushInto(
-            target,
-            inputDemand,
-            context.isShuffleJoin(join) ? Consumer.SHUFFLE_JOIN : Consumer.PIPELINE)
+    return pushInto(target, inputDemand, classifyJoin(join, inputIndex))
         .map(input ->
             input.withNode(
                 Joins.replaceOutputs(
                     Joins.replaceInput(join, inputIndex, input.node()),
                     input.appendState(demand.keys()))));
+  }
+
+  private Consumer classifyJoin(Join join, int inputIndex) {
+    if (!context.isShuffleJoin(join)) {
+      return Consumer.PIPELINE;
+    }
+    List<Column> keys = inputIndex == 0 ? Joins.getLeftKeys(join) : Joins.getRightKeys(join);
+    return context.hasBuckets(join.inputs().get(inputIndex), keys)
+        ? Consumer.BUCKET_JOIN
+        : Consumer.SHUFFLE_JOIN;
   }
 
   /** An unmatched row of a left join gets NULL state, which represents no input. */
@@ -271,10 +283,13 @@ final class AggregationPushdown {
     }
     Estimate estimate = context.estimator().estimateNode(node);
     double rowRatio =
-        consumer == Consumer.SHUFFLE_JOIN
-            ? estimate.getGroupCount(demand.keys()) / estimate.rowCount()
-            : getLocalRowRatio(node, demand.keys());
-    return rowRatio <= MAX_ROW_RATIO
+        consumer == Consumer.PIPELINE
+            ? getLocalRowRatio(node, demand.keys())
+            : estimate.getGroupCount(demand.keys()) / estimate.rowCount();
+    return rowRatio
+            <= (consumer != Consumer.PIPELINE && context.costModel().triesLocalReduction()
+                ? MAX_NETWORK_ROW_RATIO
+                : MAX_ROW_RATIO)
         && getAggregatingRowCost(node, demand, consumer) + rowRatio * demand.rowCost()
             < getPlainRowCost(node, demand, consumer);
   }
@@ -285,24 +300,28 @@ final class AggregationPushdown {
 
   /** Returns the cost per input row of delivering the aggregate of {@code node} to its consumer. */
   private double getAggregatingRowCost(PlanNode node, Demand demand, Consumer consumer) {
-    double localCost = getAggregationRowCost(node, demand.keys());
-    if (consumer != Consumer.SHUFFLE_JOIN) {
-      return localCost;
+    if (consumer == Consumer.PIPELINE) {
+      return getAggregationRowCost(node, demand.keys());
     }
-    // After the shuffle, the groups of one partition fit in the cache.
-    double keyWidth = context.estimator().estimateNode(node).getWidth(demand.keys());
-    double mergeCost =
-        getShuffleRowCost(node) + CostModel.getAggregationCost(1, keyWidth, calls.size());
-    double localRowRatio = getLocalRowRatio(node, demand.keys());
-    return localRowRatio < 1 ? localCost + localRowRatio * mergeCost : mergeCost;
+    // The groups of one partition fit in the cache, and so do those of a frequent value.
+    Estimate estimate = context.estimator().estimateNode(node);
+    double cachedCost =
+        CostModel.getAggregationCost(1, estimate.getWidth(demand.keys()), calls.size());
+    if (consumer == Consumer.BUCKET_JOIN) {
+      return cachedCost;
+    }
+    double mergeCost = getShuffleRowCost(node) + cachedCost;
+    double localCost =
+        context.costModel().reducesLocally(estimate, demand.keys())
+            ? getAggregationRowCost(node, demand.keys())
+            : cachedCost;
+    // An ineffective aggregate before the shuffle bypasses itself.
+    return Math.min(mergeCost, localCost + getLocalRowRatio(node, demand.keys()) * mergeCost);
   }
 
   private double getLocalRowRatio(PlanNode node, List<Column> keys) {
     Estimate estimate = context.estimator().estimateNode(node);
-    return context
-            .costModel()
-            .estimatePartialRowCount(estimate.rowCount(), estimate.getGroupCount(keys))
-        / estimate.rowCount();
+    return context.costModel().estimatePartialRowCount(estimate, keys) / estimate.rowCount();
   }
 
   private double getShuffleRowCost(PlanNode node) {

@@ -14,6 +14,7 @@ import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.sql.rewrite.PlanningBudget;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,6 +41,7 @@ final class JoinEnumerator {
    * A join tree over the relations in {@code mask}.
    *
    * @param rowCount the rows that remain of {@code estimate} after aggregation pushdown
+   * @param localRowCount those that remain before a shuffle
    * @param partitionings the alternative sets of canonical columns that the rows can be partitioned
    *     by without a shuffle
    */
@@ -48,6 +50,7 @@ final class JoinEnumerator {
       Supplier<PlanNode> planFactory,
       Estimate estimate,
       double rowCount,
+      double localRowCount,
       List<Set<Column>> partitionings,
       double cost) {
     double getRowRatio() {
@@ -86,12 +89,15 @@ final class JoinEnumerator {
     }
   }
 
+  /** The partial aggregate of a tree, and its rows if no task has all rows of a group. */
+  private record Grouping(Set<Column> canonicalKeys, double groupCount, double localRowCount) {}
+
   private final JoinGraph graph;
   private final OptimizerContext context;
   private final Set<Column> outputs;
   private final @Nullable AggregateUsage aggregateUsage;
   private final Map<Long, Estimate> estimatesByMask = new HashMap<>();
-  private final Map<Long, Double> groupCountsByMask = new HashMap<>();
+  private final Map<Long, Grouping> groupingsByMask = new HashMap<>();
 
   JoinEnumerator(
       JoinGraph graph,
@@ -161,7 +167,9 @@ final class JoinEnumerator {
                 List.of(PlanNodes.findPartitionColumns(plan)),
                 context.bucketKeysOfScan().apply(plan)),
             columns -> Set.copyOf(Lists.map(columns, graph::getCanonicalColumn)));
-    var leaf = new Tree(mask, () -> plan, estimate, estimate.rowCount(), partitionings, 0);
+    var leaf =
+        new Tree(
+            mask, () -> plan, estimate, estimate.rowCount(), estimate.rowCount(), partitionings, 0);
     return isDependent ? leaf : applyAggregation(leaf);
   }
 
@@ -233,9 +241,29 @@ final class JoinEnumerator {
             + right.cost()
             + strategy.cost()
             + CostModel.getCopyCost(rowCount, estimate.getRowWidth());
+    boolean keepsLeft =
+        strategy.isBroadcast() ? !strategy.swapsInputs() : leftInput.isPartitioned();
+    boolean keepsRight =
+        strategy.isBroadcast()
+            ? strategy.swapsInputs()
+            : right.findPartitioning(rightKeys).isPresent();
+    cost += (keepsLeft ? 0 : getMergeCost(left)) + (keepsRight ? 0 : getMergeCost(right));
     return applyAggregation(
         new Tree(
-            mask, () -> step.createPlan(left, right), estimate, rowCount, partitionings, cost));
+            mask,
+            () -> step.createPlan(left, right),
+            estimate,
+            rowCount,
+            rowCount,
+            partitionings,
+            cost));
+  }
+
+  /** Returns the cost of shuffling those rows of {@code tree} that are merged only afterwards. */
+  private double getMergeCost(Tree tree) {
+    return context
+        .costModel()
+        .getExchangeCost(tree.localRowCount() - tree.rowCount(), tree.estimate().getRowWidth());
   }
 
   private Set<Column> getCanonicalColumns(List<Expression> keys) {
@@ -254,24 +282,38 @@ final class JoinEnumerator {
     if (usage == null || (graph.getRelationMask(usage.argumentColumns()) & ~tree.mask()) != 0) {
       return tree;
     }
-    double groupCount =
-        groupCountsByMask.computeIfAbsent(
-            tree.mask(),
-            mask ->
-                tree.estimate().getGroupCount(graph.findRequiredColumns(mask, usage.keyColumns())));
+    Grouping grouping =
+        groupingsByMask.computeIfAbsent(tree.mask(), _ -> estimateGrouping(tree, usage));
+    double groupCount = Math.min(grouping.groupCount(), tree.rowCount());
     boolean isComplete = Long.bitCount(tree.mask()) == graph.getRelations().size();
     if (!isComplete && groupCount > tree.rowCount() * AggregationPushdown.MAX_ROW_RATIO) {
       return tree;
     }
+    boolean isInPlace = tree.findPartitioning(grouping.canonicalKeys()).isPresent();
+    double localRowCount =
+        isInPlace ? groupCount : Math.clamp(grouping.localRowCount(), groupCount, tree.rowCount());
+    double width = tree.estimate().getRowWidth();
     double cost =
         tree.cost()
-            + CostModel.getAggregationCost(tree.rowCount(), tree.estimate().getRowWidth(), 1);
+            + CostModel.getAggregationCost(tree.rowCount(), width, 1)
+            + (isComplete && !isInPlace
+                ? context.costModel().getExchangeCost(localRowCount, width)
+                : 0);
     return new Tree(
         tree.mask(),
         tree.planFactory(),
         tree.estimate(),
-        Math.min(groupCount, tree.rowCount()),
+        groupCount,
+        localRowCount,
         tree.partitionings(),
         cost);
+  }
+
+  private Grouping estimateGrouping(Tree tree, AggregateUsage usage) {
+    Collection<Column> keys = graph.findRequiredColumns(tree.mask(), usage.keyColumns());
+    return new Grouping(
+        Set.copyOf(Lists.map(keys, graph::getCanonicalColumn)),
+        tree.estimate().getGroupCount(keys),
+        context.costModel().estimatePartialRowCount(tree.estimate(), keys));
   }
 }

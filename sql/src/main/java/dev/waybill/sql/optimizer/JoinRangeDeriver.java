@@ -11,16 +11,13 @@ import dev.waybill.plan.expression.Expression;
 import dev.waybill.plan.expression.Expressions;
 import dev.waybill.plan.expression.Literal;
 import dev.waybill.plan.expression.SpecialForm.Form;
-import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.Filter;
 import dev.waybill.plan.node.Join;
 import dev.waybill.plan.node.PlanNode;
-import dev.waybill.plan.node.Project;
-import dev.waybill.plan.node.Scan;
-import dev.waybill.plan.node.Window;
 import dev.waybill.sql.cost.FilePruner;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.PlanNodes;
+import dev.waybill.sql.rewrite.ScanColumn;
 import dev.waybill.storage.table.ColumnBounds;
 import dev.waybill.storage.table.FileFilter;
 import dev.waybill.storage.table.FileSelection;
@@ -165,37 +162,22 @@ final class JoinRangeDeriver {
 
   /** Returns the field that contains all values of {@code column} other than NULL, or null. */
   private @Nullable Source findSource(PlanNode node, Column column) {
-    if (!hasExactOrder(column.type())) {
+    ScanColumn source = hasExactOrder(column.type()) ? ScanColumn.traceColumn(node, column) : null;
+    if (source == null) {
       return null;
     }
-    return switch (node) {
-      case Scan scan -> createSource(node, scan, null, column);
-      case Filter(Scan scan, Expression condition) -> createSource(node, scan, condition, column);
-      case Project project ->
-          PlanNodes.getAssignments(project).get(column) instanceof Column source
-              ? findSource(project.input(), source)
-              : null;
-      case Filter _, Join _, Aggregate _, Window _ ->
-          node.inputs().stream()
-              .filter(input -> input.outputs().contains(column))
-              .findFirst()
-              .map(input -> findSource(input, column))
-              .orElse(null);
-      default -> null;
-    };
-  }
-
-  private Source createSource(
-      PlanNode node, Scan scan, @Nullable Expression condition, Column column) {
-    TableSnapshot snapshot = Objects.requireNonNull(snapshots.get(scan.tableName()));
+    TableSnapshot snapshot = Objects.requireNonNull(snapshots.get(source.scan().tableName()));
+    Expression condition =
+        source.filteredScan() instanceof Filter filter ? filter.condition() : null;
     FileSelection files =
         filesByNode.computeIfAbsent(
-            node,
+            source.filteredScan(),
             _ ->
                 FilePruner.selectFiles(
-                    scan, Expressions.splitConjuncts(condition), snapshot, /* usesBounds= */ true));
-    return new Source(
-        files,
-        snapshot.schema().findFieldIndex(scan.columnNames().get(scan.outputs().indexOf(column))));
+                    source.scan(),
+                    Expressions.splitConjuncts(condition),
+                    snapshot,
+                    /* usesBounds= */ true));
+    return new Source(files, snapshot.schema().findFieldIndex(source.getName()));
   }
 }

@@ -15,9 +15,11 @@ import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
+import dev.waybill.sql.rewrite.ScanColumn;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * What the cost-based rules of one query share.
@@ -40,6 +42,16 @@ record OptimizerContext(
         .chooseJoinStrategy(
             join.type(), hasKeys, describeInput(join.left()), describeInput(join.right()))
         .isBroadcast();
+  }
+
+  /** Returns whether {@code node} is a scan pipeline with buckets by some of {@code keys}. */
+  boolean hasBuckets(PlanNode node, List<Column> keys) {
+    List<Column> scanned =
+        keys.stream()
+            .flatMap(key -> Stream.ofNullable(ScanColumn.traceColumn(node, key)))
+            .map(ScanColumn::column)
+            .toList();
+    return bucketKeysOfScan.apply(node).stream().anyMatch(scanned::containsAll);
   }
 
   boolean hasOversizedGroup(PlanNode node, List<Column> keys) {

@@ -49,8 +49,14 @@ final class KeyTracer {
    *
    * @param operatorIndex the index in {@link #listOperators}, which adding a filter does not change
    * @param precedesShuffle whether the rows are shuffled on their way to the join
+   * @param groupingCount the number of aggregates and windows on that way
    */
-  record Target(PlanStageId stageId, int operatorIndex, Column column, boolean precedesShuffle) {}
+  record Target(
+      PlanStageId stageId,
+      int operatorIndex,
+      Column column,
+      boolean precedesShuffle,
+      int groupingCount) {}
 
   private record InputColumn(PlanNode input, Column column) {}
 
@@ -78,24 +84,57 @@ final class KeyTracer {
         return sources;
       }
     }
+    findSupersets(node, column)
+        .forEach(origin -> sources.addAll(findSources(origin.input(), origin.column())));
+    return sources;
+  }
+
+  /**
+   * Returns the bucket scans and partitioned reads of {@code stageId} whose rows of a slice contain
+   * every value that {@code column} of {@code node} has in that slice, other than NULL.
+   */
+  List<Target> findSliceSources(PlanStageId stageId, PlanNode node, Column column) {
+    boolean isSource =
+        node instanceof Scan scan
+            ? scan.buckets() != null
+            : node instanceof ShuffleRead read && read.mode() == ShuffleRead.Mode.PARTITIONED;
+    if (isSource) {
+      return List.of(new Target(stageId, findOperatorIndex(stageId, node), column, false, 0));
+    }
+    return node.inputs().isEmpty() || node instanceof Union || node instanceof RecursiveUnion
+        ? List.of()
+        : findSupersets(node, column).stream()
+            .flatMap(origin -> findSliceSources(stageId, origin.input(), origin.column()).stream())
+            .toList();
+  }
+
+  private List<InputColumn> findSupersets(PlanNode node, Column column) {
     List<InputColumn> origins = new ArrayList<>(findOrigins(node, column));
     if (node instanceof Join join
         && Joins.dropsUnmatchedLeft(join.type())
         && Joins.dropsUnmatchedRight(join.type())) {
       origins.addAll(findEqualKeys(join, column));
     }
-    origins.forEach(origin -> sources.addAll(findSources(origin.input(), origin.column())));
-    return sources;
+    return origins;
   }
 
   /** Returns where a filter on {@code column} of {@code node}, in {@code stageId}, may run. */
-  List<Target> findTargets(
-      PlanStageId stageId, PlanNode node, Column column, boolean precedesShuffle) {
+  List<Target> findTargets(PlanStageId stageId, PlanNode node, Column column) {
+    return findTargets(stageId, node, column, /* precedesShuffle= */ false, /* groupingCount= */ 0);
+  }
+
+  private List<Target> findTargets(
+      PlanStageId stageId,
+      PlanNode node,
+      Column column,
+      boolean precedesShuffle,
+      int groupingCount) {
     if (node instanceof Scan
         || (node instanceof ShuffleRead read && !isExclusive(read))
         || PlanFailures.canFail(node)) {
       return List.of(
-          new Target(stageId, findOperatorIndex(stageId, node), column, precedesShuffle));
+          new Target(
+              stageId, findOperatorIndex(stageId, node), column, precedesShuffle, groupingCount));
     }
     if (!canFilterInputs(node, column)) {
       return List.of();
@@ -112,7 +151,8 @@ final class KeyTracer {
               inputStageId,
               origin.input(),
               origin.column(),
-              precedesShuffle || !inputStageId.equals(stageId)));
+              precedesShuffle || !inputStageId.equals(stageId),
+              groupingCount + (node instanceof Aggregate || node instanceof Window ? 1 : 0)));
     }
     return targets;
   }

@@ -1,6 +1,7 @@
 package dev.waybill.sql.stage;
 
 import dev.waybill.common.type.Type;
+import dev.waybill.function.PlanFailures;
 import dev.waybill.plan.estimate.ColumnEstimate;
 import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.expression.SpecialForm;
@@ -18,6 +19,7 @@ import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.cost.JoinEstimator;
 import dev.waybill.sql.rewrite.ColumnAllocator;
+import dev.waybill.sql.rewrite.ColumnPruner;
 import dev.waybill.sql.rewrite.Joins;
 import dev.waybill.sql.rewrite.Lists;
 import dev.waybill.sql.rewrite.PlanNodes;
@@ -27,11 +29,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Supplier;
 
 /**
  * Filters scans by the keys that the other side of a join has written. The filters with the largest
  * gain are placed first, because a filter makes its target wait for its source, and so excludes
  * those in the opposite direction.
+ *
+ * <p>If both sides are partitioned in one stage, the keys of each slice filter the rows that an
+ * aggregate or a window of the other side would process. No worker then needs all keys.
  */
 final class RuntimeFilterPlanner {
   private static final double MAX_PASS_FRACTION = 0.6;
@@ -49,7 +55,13 @@ final class RuntimeFilterPlanner {
   private final CostModel costModel;
   private final ColumnAllocator allocator;
 
-  private record Candidate(PlanNode source, KeyTracer.Target target) {}
+  /** {@code sourceFactory} includes the filters that its rows have received so far. */
+  private record Candidate(
+      Supplier<PlanNode> sourceFactory, KeyTracer.Target target, boolean isPerSlice) {
+    PlanNode createSource() {
+      return sourceFactory.get();
+    }
+  }
 
   private record RankedCandidate(Candidate candidate, double gain) {}
 
@@ -95,7 +107,7 @@ final class RuntimeFilterPlanner {
   }
 
   private boolean createsCycle(Candidate candidate) {
-    return candidate.source().findNodes(ShuffleRead.class).stream()
+    return candidate.createSource().findNodes(ShuffleRead.class).stream()
         .anyMatch(read -> graph.dependsOn(read.stageId(), candidate.target().stageId()));
   }
 
@@ -107,14 +119,20 @@ final class RuntimeFilterPlanner {
         for (Join.Key key : Lists.filter(join.keys(), key -> !key.isNullSafe())) {
           if (Joins.dropsUnmatchedLeft(join.type())) {
             addCandidates(
-                tracer.findSources(join.right(), key.right()),
-                tracer.findTargets(stage.id(), join.left(), key.left(), false),
+                tracer,
+                stage,
+                join.right(),
+                key.right(),
+                tracer.findTargets(stage.id(), join.left(), key.left()),
                 candidates);
           }
           if (Joins.dropsUnmatchedRight(join.type())) {
             addCandidates(
-                tracer.findSources(join.left(), key.left()),
-                tracer.findTargets(stage.id(), join.right(), key.right(), false),
+                tracer,
+                stage,
+                join.left(),
+                key.left(),
+                tracer.findTargets(stage.id(), join.right(), key.right()),
                 candidates);
           }
         }
@@ -124,8 +142,27 @@ final class RuntimeFilterPlanner {
   }
 
   private void addCandidates(
-      List<PlanNode> sources, List<KeyTracer.Target> targets, List<Candidate> candidates) {
+      KeyTracer tracer,
+      Stage stage,
+      PlanNode input,
+      Column key,
+      List<KeyTracer.Target> targets,
+      List<Candidate> candidates) {
+    List<PlanNode> sources = tracer.findSources(input, key);
     for (KeyTracer.Target target : targets) {
+      Type type = target.column().type();
+      // A join rejects rows as fast as a filter of the same slice does.
+      if (target.groupingCount() > 0
+          && !target.precedesShuffle()
+          && canFilterSlices(stage, target)) {
+        for (KeyTracer.Target source : tracer.findSliceSources(stage.id(), input, key)) {
+          candidates.add(
+              new Candidate(
+                  () -> convertSource(copySliceSource(source), type),
+                  target,
+                  /* isPerSlice= */ true));
+        }
+      }
       boolean savesWork =
           switch (getOperator(target)) {
             case Scan _ -> true;
@@ -133,10 +170,36 @@ final class RuntimeFilterPlanner {
             default -> target.precedesShuffle();
           };
       if (savesWork) {
-        sources.forEach(source ->
-            candidates.add(new Candidate(convertSource(source, target.column().type()), target)));
+        sources.forEach(source -> {
+          PlanNode converted = convertSource(source, type);
+          candidates.add(new Candidate(() -> converted, target, /* isPerSlice= */ false));
+        });
       }
     }
+  }
+
+  /** A broadcast subplan has no slices, and a split partition is only a part of a slice. */
+  private boolean canFilterSlices(Stage stage, KeyTracer.Target target) {
+    return SkewSplitMarker.findSplittableReads(stage.root()).isEmpty()
+        && ShuffleReads.readsSlices(getOperator(target));
+  }
+
+  /** Returns the key of {@code source}, after those filters that cost little and cannot fail. */
+  private PlanNode copySliceSource(KeyTracer.Target source) {
+    PlanNode rows = findFilteredLeaf(source);
+    while (PlanFailures.canTreeFail(rows)
+        || rows.findNodes(RuntimeFilter.class).stream()
+            .anyMatch(filter -> ShuffleReads.readsSlices(filter.source()))) {
+      rows = rows.inputs().getFirst();
+    }
+    List<Column> key = List.of(source.column());
+    List<Column> bucketKeys =
+        getOperator(source) instanceof Scan scan && scan.buckets() != null
+            ? Lists.map(scan.buckets().layout().getKeys(), scan::getOutput)
+            : List.of();
+    return allocator.copyPlan(
+        PlanNodes.selectColumns(
+            ColumnPruner.pruneColumns(rows, Lists.union(key, bucketKeys)), key));
   }
 
   private PlanNode convertSource(PlanNode source, Type type) {
@@ -153,8 +216,9 @@ final class RuntimeFilterPlanner {
     KeyTracer.Target target = candidate.target();
     PlanNode filtered = findFilteredLeaf(target);
     Estimate input = estimator.estimateNode(filtered);
-    Estimate source = estimator.estimateNode(candidate.source());
-    ColumnEstimate sourceKey = source.getColumn(candidate.source().outputs().getFirst());
+    PlanNode sourceNode = candidate.createSource();
+    Estimate source = estimator.estimateNode(sourceNode);
+    ColumnEstimate sourceKey = source.getColumn(sourceNode.outputs().getFirst());
     double passFraction =
         JoinEstimator.estimateCoverage(input.getColumn(target.column()), sourceKey);
     boolean isFirstOnColumn =
@@ -169,7 +233,15 @@ final class RuntimeFilterPlanner {
       return 0;
     }
     double droppedRowCount = input.rowCount() * (1 - passFraction);
-    double savedCost = CostModel.getProbeCost(droppedRowCount, input.getRowWidth());
+    double savedCost =
+        CostModel.getProbeCost(droppedRowCount, input.getRowWidth())
+            + target.groupingCount()
+                * CostModel.getAggregationCost(droppedRowCount, input.getRowWidth(), 1);
+    if (candidate.isPerSlice()) {
+      return savedCost
+          - getReadCost(sourceNode)
+          - CostModel.getSliceFilterCost(source.rowCount(), input.rowCount());
+    }
     if (target.precedesShuffle()) {
       savedCost += costModel.getExchangeCost(droppedRowCount, input.getRowWidth());
     }
@@ -180,6 +252,19 @@ final class RuntimeFilterPlanner {
     }
     return savedCost
         - costModel.getRuntimeFilterCost(source.rowCount(), source.getRowWidth(), input.rowCount());
+  }
+
+  /** Returns the cost of reading the buckets or the partitions of {@code source} once more. */
+  private double getReadCost(PlanNode source) {
+    if (source instanceof ShuffleRead read) {
+      Estimate written = estimator.estimateNode(graph.getStage(read.stageId()).root());
+      return costModel.getExchangeCost(estimator.estimateRowCount(read), written.getRowWidth());
+    }
+    if (source.inputs().isEmpty() || source instanceof Filter(Scan _, _)) {
+      Estimate scanned = estimator.estimateNode(source);
+      return CostModel.getCachedScanCost(scanned.maxRowCount(), scanned.getRowWidth());
+    }
+    return getReadCost(source.inputs().getFirst());
   }
 
   private PlanNode getOperator(KeyTracer.Target target) {
@@ -207,7 +292,7 @@ final class RuntimeFilterPlanner {
   private void addFilter(Candidate candidate) {
     PlanNode filtered = findFilteredLeaf(candidate.target());
     Stage stage = graph.getStage(candidate.target().stageId());
-    var filter = new RuntimeFilter(filtered, candidate.target().column(), candidate.source());
+    var filter = new RuntimeFilter(filtered, candidate.target().column(), candidate.createSource());
     graph.replaceStage(stage.withRoot(PlanNodes.replaceNode(stage.root(), filtered, filter)));
     estimator.invalidateStages();
   }

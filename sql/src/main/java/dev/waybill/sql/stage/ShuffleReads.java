@@ -2,6 +2,7 @@ package dev.waybill.sql.stage;
 
 import dev.waybill.plan.node.Aggregate;
 import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.node.Union;
 import dev.waybill.sql.rewrite.PlanNodes;
@@ -31,5 +32,11 @@ final class ShuffleReads {
             node instanceof ShuffleRead read
                 ? new ShuffleRead(read.stageId(), mode, read.columnIndexes(), read.outputs())
                 : node);
+  }
+
+  /** Returns whether the rows of {@code node} differ between the slices of a stage. */
+  static boolean readsSlices(PlanNode node) {
+    return !ShuffleRead.findPartitionedReads(node).isEmpty()
+        || !Scan.findBucketSources(node).isEmpty();
   }
 }

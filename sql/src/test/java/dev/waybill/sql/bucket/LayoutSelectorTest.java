@@ -32,11 +32,13 @@ class LayoutSelectorTest {
   @ParameterizedTest
   @CsvSource({
     "16, 0, 0, true",
-    "16, 0.05, 0, true",
+    "16, 0.03, 0, true",
+    "16, 0.05, 0, false",
     "16, 0, 0.05, true",
     "16, 0, 0.5, false",
     "16, 0.5, 0, false",
-    "400, 0.005, 0.005, true"
+    "400, 0.001, 0.005, true",
+    "400, 0.005, 0, false"
   })
   void sharesAKeyUnlessOneValueWouldDominateAPass(
       int workerCount, double nullFraction, double hotFraction, boolean isShared) {
@@ -156,7 +158,8 @@ class LayoutSelectorTest {
                             "1",
                             FILE_ROW_COUNT))
                     .toList()),
-            _ -> new ColumnStatistics(1e8, nullFraction, null, null, Long.BYTES, 0, hotFraction));
+            _ ->
+                new ColumnStatistics(1e8, nullFraction, null, null, Long.BYTES, 0, hotFraction, 1));
     return new AnalyzedStatement.Query(query.root(), query.fields(), Map.of("sales", table));
   }
 

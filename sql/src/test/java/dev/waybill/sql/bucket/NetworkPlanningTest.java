@@ -48,6 +48,17 @@ class NetworkPlanningTest {
         .hasSize(3);
   }
 
+  @Test
+  void readsBucketsBelowAPartialAggregateByTheirKey() {
+    String sql =
+        "SELECT a.clerk, sum(amount) FROM sales s JOIN orders a ON a.order_id = s.order_id JOIN orders b ON b.order_id = a.customer_id GROUP BY a.clerk";
+
+    assertThat(
+            TestPlanner.getScanStage(planQuery(sql, "sales", "orders"), "sales")
+                .findNodes(Scan.class))
+        .allMatch(scan -> scan.buckets() != null);
+  }
+
   /** Offers cached buckets by order_id of each of {@code tableNames}. */
   private static QueryPlan planQuery(String sql, String... tableNames) {
     AnalyzedStatement.Query query = TestPlanner.analyzeQuery(sql);

@@ -36,7 +36,9 @@ record ColumnSample(ColumnStatistics statistics, @Nullable Batch rows) {
             Values.getValue(type, range, 0),
             Values.getValue(type, range, 1),
             readDouble(input),
-            input.readVarLong());
+            input.readVarLong(),
+            /* topValueFraction= */ 0,
+            readDouble(input));
     return new ColumnSample(
         statistics, input.getRemainingBytes() == 0 ? null : readPage(input, type));
   }
@@ -51,6 +53,7 @@ record ColumnSample(ColumnStatistics statistics, @Nullable Batch rows) {
     output.writeLong(Double.doubleToLongBits(statistics.nullFraction()));
     output.writeLong(Double.doubleToLongBits(statistics.averageLength()));
     output.writeVarLong(statistics.storedBytes());
+    output.writeLong(Double.doubleToLongBits(statistics.distinctCountErrorFactor()));
     if (rows != null && rows.rowCount() > 0) {
       writePage(rows.getColumn(0), rows.rowCount(), output);
     }

@@ -125,14 +125,21 @@ final class ColumnSampler {
           case INT128 -> 2 * Long.BYTES;
           case BYTES -> (double) stringBytes / sampledRowCount;
         };
+    DistinctCountEstimator.DistinctCount distinctCount =
+        estimator.estimateDistinctCount(
+            sampledRowCount / (double) request.rowCount(),
+            (double) request.files().stream().mapToLong(DataFile::rowCount).sum()
+                / (double) request.rowCount());
     var statistics =
         new ColumnStatistics(
-            estimateDistinctCount(),
+            limitToRange(distinctCount.value()),
             1 - (double) estimator.getValueCount() / sampledRowCount,
             boxBound(summary.minimum),
             boxBound(summary.maximum),
             averageLength,
-            estimateStoredBytes());
+            estimateStoredBytes(),
+            /* topValueFraction= */ 0,
+            distinctCount.errorFactor());
     return new ColumnSample(
         statistics,
         isRetainingRows()
@@ -163,12 +170,7 @@ final class ColumnSampler {
     return retainedRows.getRetainedBytes() <= MAX_RETAINED_BYTES_PER_COLUMN;
   }
 
-  private double estimateDistinctCount() {
-    double estimate =
-        estimator.estimateDistinctCount(
-            sampledRowCount / (double) request.rowCount(),
-            (double) request.files().stream().mapToLong(DataFile::rowCount).sum()
-                / (double) request.rowCount());
+  private double limitToRange(double estimate) {
     Type type = field.type();
     if (summary.minimum == null
         || summary.maximum == null

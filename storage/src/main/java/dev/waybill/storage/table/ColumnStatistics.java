@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param storedBytes the compressed size of the column in all files
  * @param topValueFraction the fraction of the rows that have the most frequent value other than
  *     NULL, or 0 if it is too small to measure
+ * @param distinctCountErrorFactor the factor by which the files outside the sample can make {@code
+ *     distinctCount} too low or too high
  */
 public record ColumnStatistics(
     double distinctCount,
@@ -20,8 +22,9 @@ public record ColumnStatistics(
     @Nullable Object maximum,
     double averageLength,
     long storedBytes,
-    double topValueFraction) {
-  /** Creates the statistics of a column without a frequent value. */
+    double topValueFraction,
+    double distinctCountErrorFactor) {
+  /** Creates the statistics of a column without a frequent value or a known error. */
   public ColumnStatistics(
       double distinctCount,
       double nullFraction,
@@ -29,6 +32,6 @@ public record ColumnStatistics(
       @Nullable Object maximum,
       double averageLength,
       long storedBytes) {
-    this(distinctCount, nullFraction, minimum, maximum, averageLength, storedBytes, 0);
+    this(distinctCount, nullFraction, minimum, maximum, averageLength, storedBytes, 0, 1);
   }
 }

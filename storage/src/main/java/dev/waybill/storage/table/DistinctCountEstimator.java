@@ -40,6 +40,14 @@ final class DistinctCountEstimator {
   private int runCount;
   private byte fileIndex;
 
+  /** An estimate that may be too low or too high by {@code errorFactor}. */
+  record DistinctCount(double value, double errorFactor) {
+    static DistinctCount ofBounds(double first, double second) {
+      double mean = Math.sqrt(first * second);
+      return new DistinctCount(mean, mean > 0 ? Math.max(first, second) / mean : 1);
+    }
+  }
+
   DistinctCountEstimator(int maxValueCount) {
     slotHashes = new long[Integer.highestOneBit(Math.max(1, maxValueCount) * 3)];
     slotRunCounts = new byte[slotHashes.length];
@@ -71,20 +79,20 @@ final class DistinctCountEstimator {
    * lies between the usual estimate and that for files with disjoint values. Their geometric mean
    * has the least worst-case ratio to it.
    */
-  double estimateDistinctCount(double sampledFraction, double fileFraction) {
+  DistinctCount estimateDistinctCount(double sampledFraction, double fileFraction) {
     int repeatedCount = 0;
     int sharedCount = 0;
     for (int slot = 0; slot < slotRunCounts.length; slot++) {
       repeatedCount += slotRunCounts[slot] > 1 ? 1 : 0;
       sharedCount += slotFileIndexes[slot] == SEVERAL_FILES ? 1 : 0;
     }
-    return fileIndex + 1 >= MIN_CLUSTERED_FILE_COUNT
-            && sharedCount < MAX_CLUSTERED_SHARED_FRACTION * repeatedCount
-        ? Math.sqrt(
-            extrapolateCount(sampledFraction)
-                * extrapolateCount(sampledFraction / fileFraction)
-                / fileFraction)
-        : extrapolateCount(sampledFraction);
+    double count = extrapolateCount(sampledFraction);
+    return DistinctCount.ofBounds(
+        count,
+        fileIndex + 1 >= MIN_CLUSTERED_FILE_COUNT
+                && sharedCount < MAX_CLUSTERED_SHARED_FRACTION * repeatedCount
+            ? extrapolateCount(sampledFraction / fileFraction) / fileFraction
+            : count);
   }
 
   /**

@@ -43,7 +43,7 @@ final class SampledStatistics implements TableStatistics {
   private static final String SAMPLE_NAME = "sample";
 
   /** Part of the name of a stored sample, so that the estimates of earlier builds are not used. */
-  private static final int ESTIMATOR_VERSION = 2;
+  private static final int ESTIMATOR_VERSION = 3;
 
   private static final int MAX_FILE_COUNT = 16;
   private static final double MAX_ROW_COUNT_CHANGE = 0.02;
@@ -319,7 +319,8 @@ final class SampledStatistics implements TableStatistics {
             rows == null
                 ? 0
                 : DistinctCountEstimator.estimateTopValueFraction(
-                    rows.getColumn(0), rows.rowCount())),
+                    rows.getColumn(0), rows.rowCount()),
+            sampled.distinctCountErrorFactor()),
         rows);
   }
 }

@@ -90,6 +90,11 @@ public final class PlannerFixture implements AutoCloseable {
   public List<List<Object>> runQuery(String sql, Map<String, String> overrides, long seed) {
     var settings = new QuerySettings(overrides);
     AnalyzedStatement.Query query = analyzeQuery(sql);
+    return new RandomizedPlanRunner(query, settings, SHAPE, seed)
+        .runPlan(planQuery(query, settings, seed));
+  }
+
+  QueryPlan planQuery(AnalyzedStatement.Query query, QuerySettings settings, long seed) {
     var random = new SplittableRandom(seed);
     Map<String, TableSnapshot> inflatedTables = new TreeMap<>(query.tables());
     if (!usesTrueTables) {
@@ -111,7 +116,7 @@ public final class PlannerFixture implements AutoCloseable {
                       LayoutSelection.EMPTY, demands, List.of(), settings, SHAPE)
                   .listOffers());
     }
-    return new RandomizedPlanRunner(query, settings, SHAPE, seed).runPlan(plan);
+    return plan;
   }
 
   /** Returns the rows without optional rules, after checking that random plans return the same. */

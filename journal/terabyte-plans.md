@@ -1,0 +1,35 @@
+# The plans of the terabyte night
+
+## Problem
+
+The night at 987 GB on 400 workers read 5.0 TB of shuffles, where 12.5 times the night at 79 GB gives 3.8 TB. Counting 20 core-seconds per shuffled GB,
+its queries cost 221,000 core-seconds without the bucket fills, against 146,000. Equal stages took about 1.45 times as long on those hosts, which
+leaves about 40,000 for different plans. Fifteen queries had half of the cost.
+
+## Method
+
+A terabyte night can rarely be run. The plans below come from the real planner with the file lists of that scale, and the real sampler on the 16 files per table
+that it would select, generated at that scale. *Estimated shuffles* are the in-memory bytes of those plans under the true distinct counts. They ignore most
+skew, so they compare plans and predict no run.
+
+## Causes
+
+| Cause | Seen in | Change |
+|---|---|---|
+| A partial aggregate was estimated as complete after a shuffle, but as ineffective on buckets by its own key. Every later operator then looked 30 times as costly with buckets, and the query shuffled the table | q200; the same stages in q005, q032, q054, q118, q154 and q194 of the real night | It is complete on buckets |
+| The events' `shipment_id` was sampled as 0.9 billion values instead of 4.2 billion, so a filter on the shipments seemed to remove no event | Every join of the two | The sampler reports its error. Within it, a column takes the count of the unique column that it is joined with |
+| A filtered domain was assumed to lie within the smaller one, even if it had more values | Joins of a date range with a filtered whole table | It is then a random part |
+| A byte in memory cost 1 ns on the network. Measured: 9 ns per encoded byte, which is about 3 | | 3 ns |
+| The join order subtracted the rows that an aggregate merges *after* a shuffle from that shuffle, and ignored the shuffle of the final aggregate | q103, which planned 19 billion shuffled rows once the counts were right; q031 | Both are priced |
+| An aggregate was pushed down only if it removed 60% of the rows, and the rows of a frequent key did not count | Shuffles by customer | 20% on several hosts, if its cost is lower |
+| 1% of NULL keys is exactly the limit of four workers' shares, so the sample decided whether one bucket got 340 million rows | | More than one task's rows are always omitted |
+
+**Filters per slice.** At 400 workers a runtime filter between two fact tables is far too large to broadcast, but inputs with equal partitioning need no
+broadcast. Each slice reads the keys of one input once more and filters the other below its aggregates and windows. In q194 these then get 1.4 of 25
+billion rows, by the estimates.
+
+| Option | Decision |
+|---|---|
+| A semi join in the same position | It needs no new operator, but cannot suspend itself when the estimate was wrong |
+| Take the keys from the join's hash table | It reads nothing twice, but works only from the build side, and ties the filter to one join algorithm |
+| **A runtime filter whose source is evaluated per slice** | Built. Reading a shuffle twice is priced, which rejects a filter that keeps 57% of q028's events |
