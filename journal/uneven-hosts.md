@@ -36,8 +36,8 @@ the network. The simulation has no cost per request, so it had rewarded the exac
 
 Buckets now move only between the workers at the extremes, in parts of an eighth of a share, and an excluded owner keeps them
 for a minute. After 300 random changes of speed and 30 replacements, 400 workers have 828 ranges. The simulated night on 40
-workers then takes 1.01 with one host at 1/4, and 1.03 with half at 1/2. If the layouts fill the disks, a fast worker may take only
-5% more, and one host of 8 at 1/4 costs 1.13. The effect on real hosts has not been measured by itself.
+workers then takes 1.01 with one host at 1/4, and 1.03 with half at 1/2.
+The effect on real hosts has not been measured by itself.
 
 ## Every query was short
 
@@ -50,6 +50,8 @@ round alone delayed the first task on buckets until 200 s, so an unmeasured stag
 
 ## Full disks
 
-`UnevenHostsTest` first reported a layout far larger than the caches. The limit on each owner's share then lets a fast worker take only 1.05 times
-its part of the disks, so a slow worker keeps most of its buckets. With that workload, one of 8 workers at 1/4 speed costs 1.125 times the
-limit, above the test's bound of 1.1, and four at 1/2 speed cost 1.047. The test now uses a layout that fits, so no test covers slow workers with full disks.
+`UnevenHostsTest` reports a layout that is larger than the disks. One of 8 workers at 1/4 speed then cost 1.125 times the limit, above the
+test's bound of 1.1, and for a while the test used a layout that fits. The guess was the limit on each owner's share, which lets a fast worker take only 1.05 times
+its part of the disks. It was wrong: stealing makes up for that. A timeline showed the slots 25% to 68% busy during the first minute, and full afterwards.
+Every worker had reserved its share of all missing buckets, which exceeded its disk, so no scan could start and no task of a fill could be stolen.
+That reservation now ends at the usable space. With the original workload, the two cases cost 1.010 and 1.016.

@@ -62,7 +62,6 @@ class UnevenHostsTest {
     cluster.hasTableCaches = true;
     cluster.checksSchedulerState = false;
     cluster.reportsSimulatedTimes = true;
-    cluster.waveVolume = Volume.TINY;
     cluster.maxMetadataBytes = 1L << 30;
     cluster.taskDurationMillis = this::chargeTask;
     double capacity = 0;

@@ -314,8 +314,11 @@ public final class DiskLedger {
     // A query that runs without a reservation must not block the small ones.
     long maxOutputBytes = Math.max(0, getUsableBytes() - layouts.sumReservedBytes() - heldBytes);
     int slotCount = workers.getClusterShape().slotCount();
+    // Neither must layouts that exceed the usable space, which would also stop all task stealing.
+    long excessBytes = Math.max(0, layouts.sumReservedBytes() - getUsableBytes());
     launcher.disks.reserveBucketSpace(
-        layouts.sumMissingBytes() / slotCount, Math.min(outputBytes, maxOutputBytes) / slotCount);
+        Math.max(0, layouts.sumMissingBytes() - excessBytes) / slotCount,
+        Math.min(outputBytes, maxOutputBytes) / slotCount);
   }
 
   private static boolean hasPendingShuffleTask(DiskDemand demand) {
