@@ -115,6 +115,7 @@ final class S3OutputWriter implements BatchOutputWriter {
         .findObject(name)
         .ifPresentOrElse(
             object -> {
+              deleteDirectory(PREVIOUS_DIRECTORY + "/" + name);
               copyToPrevious(object);
               deleteFile(name);
             },
@@ -178,6 +179,7 @@ final class S3OutputWriter implements BatchOutputWriter {
     List<String> oldKeys = new ArrayList<>(oldObjects.stream().map(ObjectInfo::key).toList());
     boolean wasIncomplete = oldKeys.remove(markerKey);
     if (!wasIncomplete && !oldKeys.stream().allMatch(key -> key.startsWith(hiddenPrefix))) {
+      lease.deleteObject(PREVIOUS_DIRECTORY + "/" + name);
       deleteDirectory(PREVIOUS_DIRECTORY + "/" + name);
       runConcurrently(oldObjects.stream(), this::copyToPrevious);
     }

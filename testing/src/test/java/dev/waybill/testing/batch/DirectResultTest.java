@@ -106,6 +106,7 @@ class DirectResultTest {
     environment.put("AWS_ENDPOINT_URL_S3", storeProxy.getUrl());
     String output = minio.getUri("output");
 
+    var _ = storeProxy.takeByteCount();
     runQuery(environment, output, SPLIT_OPTION);
     runQuery(environment, output, SPLIT_OPTION);
 
@@ -119,6 +120,11 @@ class DirectResultTest {
     assertThat(coordinatorProxy.takeByteCount()).isLessThan(RESULT_BYTES / 100);
     assertSortedRows(downloadObjects(output, copies.resolve("whole")).resolve("sorted.parquet"));
     assertSortedRows(copies.resolve("whole/_previous/sorted.parquet/*.parquet"));
+
+    runQuery(environment, output, SPLIT_OPTION);
+
+    assertSortedRows(
+        downloadObjects(output, copies.resolve("again")).resolve("_previous/sorted.parquet"));
   }
 
   private static void runQuery(Map<String, String> environment, String output, String... options) {
