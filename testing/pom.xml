@@ -10,7 +10,7 @@
   <description>Simulation, fault injection and integration tests</description>
 
   <properties>
-    <!-- These tests run much code briefly, so C2 would use over a third of their CPU time. Server processes still use it. -->
+    <!-- These tests run much code briefly, so C2 would use over a third of their CPU time. -->
     <test.jit.options>-XX:ActiveProcessorCount=4 -XX:+UseParallelGC -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m</test.jit.options>
   </properties>
 

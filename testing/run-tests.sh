@@ -19,18 +19,22 @@ start_job() { # NAME COMMAND...
 run_tests() { # FORK_COUNT MODULES CLASS_PATTERN
   # The compile phase only lets Maven find the classes of the other modules.
   "${maven[@]}" -Dquick -T4 --fail-at-end --projects "$2" --also-make -Dmaven.main.skip -Dmaven.resources.skip -Dmdep.skip \
-    -Dprotobuf.skip "-DforkCount=$1" "-Dtest=$3" -Dmaven.test.redirectTestOutputToFile compile surefire:test
+    -Dprotobuf.skip "-DforkCount=$1" "-Dtest=$3" "-DtempDir=surefire-$BASHPID" -Dmaven.test.redirectTestOutputToFile compile surefire:test
 }
 
+# The first call installs Maven. The static checks are the longest job, and need no build.
+./mvnw --version >/dev/null
+start_job static-checks "${maven[@]}" -T4 -Doutput.directory=target/checks test-compile
 testing/install-tools.sh &
 "${maven[@]}" --quiet -T1C -P '!checks' -DskipTests package
 # Outside CI, the tests that lack a tool are skipped.
 wait $! || [ "${CI-}" != true ]
-start_job cluster-tests run_tests $(((processor_count * 3 + 3) / 4)) testing 'dev/waybill/testing/**/*Test'
-start_job coordinator-tests run_tests $(((processor_count + 7) / 8)) coordinator 'dev/waybill/coordinator/**/*Test'
-start_job unit-tests run_tests 1 '!testing' '**/*Test,!dev/waybill/coordinator/**'
+# This test waits for two minutes, so it must not start last.
+start_job long-call-test run_tests 1 testing FlightLongCallTest
+start_job cluster-tests run_tests $(((processor_count * 3 + 3) / 4)) testing 'dev/waybill/testing/**/*Test,!FlightLongCallTest,DelayedDeletionTest,RandomOutputTest'
+start_job coordinator-tests run_tests $(((processor_count + 5) / 6)) coordinator 'dev/waybill/coordinator/**/*Test'
+start_job unit-tests run_tests $(((processor_count + 15) / 16)) '!testing' '**/*Test,!dev/waybill/coordinator/**'
 [ ! -d .tools/ruff ] || start_job python-checks testing/check-python.sh
-start_job static-checks "${maven[@]}" -T4 -Doutput.directory=target/checks test-compile
 
 exit_status=0
 for process_id in "${!names_by_process_id[@]}"; do
@@ -43,4 +47,13 @@ for process_id in "${!names_by_process_id[@]}"; do
     echo "$name FAILED; see target/logs/$name.log and */target/surefire-reports"
   fi
 done
+# The class patterns above must cover every test.
+while ((exit_status == 0)) && read -r source; do
+  class_path=${source#*/src/test/java/}
+  class_path=${class_path%.java}
+  if [ ! -f "${source%%/*}/target/surefire-reports/TEST-${class_path//\//.}.xml" ]; then
+    echo "No job ran $source"
+    exit_status=1
+  fi
+done < <(grep -rLE --include='*Test.java' '^(public )?abstract class' -- */src/test/java)
 exit $exit_status
