@@ -132,20 +132,15 @@ class ShuffleFaultTest {
     long[] ids = createIds(0, 100_000);
     writer.writeOutput(0, PARTITION_COUNT, ids);
     var outputs = OutputSet.of(writer.getEntry().incarnation(), SHUFFLE_ID, new int[1], new int[1]);
-    RunSet output =
-        writer
-            .service
-            .getStore()
-            .resolveOutputs(outputs, new ReadPattern(PARTITION_COUNT, 1), 0)
-            .join()
-            .runs();
     int maxChunkBytes =
         ArrayPool.roundLengthDown((int) ON_DISK.fetchWindowBytes() / 2) - ByteOutput.PADDING_BYTES;
     var firstRequest =
         new ChunkRequest(new PartitionRange(0, PARTITION_COUNT, 1), 0, maxChunkBytes);
+    // The server resolves the reader's request in the same way.
+    RunSet output = writer.service.getStore().resolveOutputs(outputs, firstRequest.pattern(), firstRequest.maxBytes()).join().runs();
+    assertThat((long) output.planChunk(firstRequest).byteLength()).as("the first chunk ends before the second fault").isLessThan(output.getByteCount() - 100);
 
-    assertReadSurvives(
-        fault, RESPONSE_HEADER_BYTES + output.planChunk(firstRequest).byteLength(), ids);
+    assertReadSurvives( fault, RESPONSE_HEADER_BYTES + output.planChunk(firstRequest).byteLength(), ids);
     assertReadSurvives(fault, output.getByteCount() - 100, ids);
   }
 

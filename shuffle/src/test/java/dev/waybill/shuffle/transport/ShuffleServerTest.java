@@ -2,6 +2,8 @@ package dev.waybill.shuffle.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waybill.shuffle.output.FetchStatus;
+import java.io.OutputStream;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.LongVector;
@@ -47,19 +49,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class ShuffleServerTest {
   private static final StageId SHUFFLE_ID = new StageId(1);
-  private static final int MEMORY_BYTES = 32 << 20;
+  private static final int MEMORY_BYTES = 32 << 20; private static final int KEEP_ALIVES_PER_STALL_TIMEOUT = 24;
   private static final Duration FETCH_TIMEOUT = ShuffleLimits.DEFAULT_FETCH_TIMEOUT;
 
   @TempDir Path directory;
   private DiskSpace diskSpace;
-  @AutoClose private Socket socket;
+  @AutoClose private Socket socket = new Socket();
   @AutoClose private ShuffleService service;
   private byte[] requestFrame;
 
-  private void startServer(int memoryBytes) throws IOException {
+  /** Starts a server whose output is larger than the socket buffers. */
+ private void startServer(int memoryBytes, Duration fetchTimeout) throws IOException {
     diskSpace = new DiskSpace(List.of(directory), Long.MAX_VALUE);
     var limits =
-        new ShuffleLimits(memoryBytes, 1 << 20, 1 << 20, 16 << 20, 1 << 22, 1, 0, 0, FETCH_TIMEOUT);
+        new ShuffleLimits(memoryBytes, 1 << 20, 1 << 20, 16 << 20, 1 << 22, 1, 0, 0, fetchTimeout);
     InetAddress host = InetAddress.getLoopbackAddress();
     service =
         new ShuffleService(
@@ -82,14 +85,34 @@ class ShuffleServerTest {
                 new ChunkRequest(PartitionRange.ofSingleSlice(0, 1), 0, Integer.MAX_VALUE),
                 outputSet)
             .encodeFrame();
-    socket = new Socket(InetAddress.getLoopbackAddress(), service.getPort());
+    connectSocket(); }
+
+ private void connectSocket() throws IOException { socket.close(); socket = new Socket(InetAddress.getLoopbackAddress(), service.getPort());
     socket.setSoTimeout(30_000);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {MEMORY_BYTES, 0})
+  void freesReleasedShuffleAlthoughSocketIsNotRead(int memoryBytes) throws Exception {
+    startServer(memoryBytes, Duration.ofMillis(50));
+    ResponseHeader header = requestResponseHeader();
+    assertThat(header.bodyLength()).isPositive();
+    assertThat(diskSpace.getUsedBytes()).isPositive();
+
+    service.getStore().releaseShuffle(SHUFFLE_ID);
+
+    while (diskSpace.getUsedBytes() > 0) {
+      Thread.sleep(5);
+    }
+    // A response that was read from a file no longer holds the file.
+    if (memoryBytes > 0) {
+      assertThat(socket.getInputStream().transferTo(OutputStream.nullOutputStream())).isLessThan(header.bodyLength());
+    }
+  }
+
+  @ParameterizedTest @ValueSource(ints = {MEMORY_BYTES, 0})
   void freesReleasedShuffleAlthoughReaderIsPaused(int memoryBytes) throws Exception {
-    startServer(memoryBytes);
+    startServer(memoryBytes, FETCH_TIMEOUT);
     var writtenBytes = new AtomicLong();
     EmbeddedChannel channel = connectPausedReader(writtenBytes);
     channel.writeInbound(Unpooled.wrappedBuffer(requestFrame).skipBytes(Integer.BYTES));
@@ -108,7 +131,7 @@ class ShuffleServerTest {
 
   @Test
   void closesConnectionAfterCorruptRequest() throws IOException {
-    startServer(MEMORY_BYTES);
+    startServer(MEMORY_BYTES, FETCH_TIMEOUT);
     requestFrame[20] ^= 1;
     socket.getOutputStream().write(requestFrame);
 
@@ -117,12 +140,36 @@ class ShuffleServerTest {
 
   @Test
   void closesConnectionAfterOversizedFrameLength() throws IOException {
-    startServer(MEMORY_BYTES);
+    startServer(MEMORY_BYTES, FETCH_TIMEOUT);
     socket
         .getOutputStream()
         .write(ByteBuffer.allocate(Integer.BYTES).putInt(FetchRequest.MAX_FRAME_BYTES).array());
 
     assertThat(socket.getInputStream().read()).isEqualTo(-1);
+  }
+
+    /**
+   * Requests the output and reads only the header of the response. Like a worker, it reconnects if
+   * the server's stall timeout closes the connection before the response exists.
+   */
+  private ResponseHeader requestResponseHeader() throws IOException {
+    socket.getOutputStream().write(requestFrame);
+    int keepAliveCount = 0;
+    while (true) {
+      byte[] bytes = socket.getInputStream().readNBytes(ResponseHeader.BYTES);
+      if (bytes.length == 0) {
+        assertThat(keepAliveCount).isGreaterThanOrEqualTo(KEEP_ALIVES_PER_STALL_TIMEOUT);
+        keepAliveCount = 0;
+        connectSocket();
+        socket.getOutputStream().write(requestFrame);
+        continue;
+      }
+      ResponseHeader header = ResponseHeader.decodeBytes(bytes);
+      if (header.status() != FetchStatus.KEEP_ALIVE) {
+        return header;
+      }
+      keepAliveCount++;
+    }
   }
 
   /** Returns a connection whose responses stay in its outbound buffer. */

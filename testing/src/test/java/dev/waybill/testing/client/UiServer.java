@@ -1,5 +1,6 @@
 package dev.waybill.testing.client;
 
+import dev.waybill.testing.TestPorts;
 import dev.waybill.cli.client.LeaderConnection;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.coordinator.CoordinatorConfig;
@@ -30,11 +31,9 @@ final class UiServer implements AutoCloseable {
 
   private final CoordinatorServer coordinator;
   private final HttpApiServer server;
-  private boolean isLeading = true;
 
-  /** After {@link #endLeadership}, its errors name {@code nextLeaderUrl} as the leader. */
-  UiServer(Path directory, URI url, URI nextLeaderUrl) {
-    this.url = url;
+  UiServer(Path directory) {
+    url = URI.create("http://127.0.0.1:" + TestPorts.allocatePort());
     InetAddress loopback = InetAddress.ofLiteral(url.getHost());
     coordinator =
         CoordinatorServer.start(
@@ -45,7 +44,7 @@ final class UiServer implements AutoCloseable {
                 /* allowsExternalFiles= */ false,
                 /* tableRoots= */ List.of(),
                 new InetSocketAddress(loopback, 0),
-                nextLeaderUrl.toString(),
+                url.toString(),
                 TransportSecurity.createPlaintext(SECRET),
                 "embedded",
                 SchedulerOptions.DEFAULTS));
@@ -65,17 +64,9 @@ final class UiServer implements AutoCloseable {
         new LeaderConnection(List.of(url), credential, null, Duration.ofMinutes(2)));
   }
 
-  /** Releases the lease. The HTTP server keeps its sessions, and answers like a standby. */
-  void endLeadership() {
-    if (isLeading) {
-      isLeading = false;
-      coordinator.close();
-    }
-  }
-
   @Override
   public void close() {
     server.close();
-    endLeadership();
+    coordinator.close();
   }
 }

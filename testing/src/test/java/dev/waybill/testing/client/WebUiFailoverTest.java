@@ -2,6 +2,9 @@ package dev.waybill.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.AfterEach;
+import java.util.Map;
+import dev.waybill.testing.ProcessCluster;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.common.id.RunId;
 import dev.waybill.coordinator.access.UserInfo;
@@ -22,6 +25,11 @@ import org.openqa.selenium.Cookie;
 /** The web UI of two coordinators with TLS. */
 class WebUiFailoverTest extends BrowserFixture {
   @TempDir Path directory;
+
+  @AfterEach
+  void deleteCookies() {
+    browser.executeCdpCommand("Network.clearBrowserCookies", Map.of());
+  }
 
   @Test
   void linksToTheNewLeaderAndEndsSignedOutAndRevokedSessions() throws IOException {
@@ -71,6 +79,29 @@ class WebUiFailoverTest extends BrowserFixture {
         browser.findElement(By.linkText("Events")).click();
         waitForText(leaderUrl + " became the leader", standbyUrl + " became the leader");
       }
+    }
+  }
+
+  @Test void signsATokenOutOnAFormerLeaderThatWasPaused() throws IOException {
+    try (var cluster = new TlsCluster(directory, directory, 2)) {
+      long formerLeaderPid = cluster.startCoordinator(0).getHandle().pid();
+      WaybillClient client = cluster.createClient(TlsCluster.SECRET);
+      client.getAccess().putUser("traveler", List.of());
+      String token = client.getAccess().createToken("traveler", null).secret();
+      signIn(cluster.getUrl(0), token, "Running queries");
+      cluster.startCoordinator(1); ProcessCluster.sendSignal("STOP", formerLeaderPid);
+      client.listRuns();
+      ProcessCluster.sendSignal("CONT", formerLeaderPid);
+      signIn(cluster.getUrl(1), token, "Running queries");
+
+      browser.get(cluster.getUrl(0).toString());
+      assertThat(browser.getTitle()).isEqualTo("Waybill");
+      waitForText("is a standby. The leader is " + cluster.getUrl(1));
+      findElement("#sign-out").click();
+      waitForText("Client secret");
+
+      browser.get(cluster.getUrl(1).toString());
+      waitForText("Client secret");
     }
   }
 

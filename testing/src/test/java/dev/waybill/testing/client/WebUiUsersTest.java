@@ -29,8 +29,7 @@ class WebUiUsersTest extends BrowserFixture {
 
   @BeforeAll
   static void startServer() {
-    URI url = allocateUrl();
-    server = new UiServer(directory, url, url);
+    server = new UiServer(directory);
     administrator = server.createClient(UiServer.SECRET);
   }
 
@@ -111,28 +110,6 @@ class WebUiUsersTest extends BrowserFixture {
     assertThat(findElement("#notice").getText()).doesNotContain("/2096");
   }
 
-  @Test
-  void signsATokenOutOnAFormerLeader(@TempDir Path pairDirectory) {
-    URI leaderUrl = allocateUrl();
-    try (var former = new UiServer(pairDirectory, allocateUrl(), leaderUrl)) {
-      String token = addUser(former.createClient(UiServer.SECRET), "traveler");
-      openPage(former.url, token, "runs", "Running queries");
-      former.endLeadership();
-      try (var _ = new UiServer(pairDirectory, leaderUrl, leaderUrl)) {
-        openPage(leaderUrl, token, "runs", "Running queries");
-
-        browser.get(former.url.toString());
-        assertThat(browser.getTitle()).isEqualTo("Waybill");
-        waitForText("is a standby. The leader is " + leaderUrl);
-        findElement("#sign-out").click();
-        waitForText("Client secret");
-
-        browser.get(leaderUrl.toString());
-        waitForText("Client secret");
-      }
-    }
-  }
-
   /** A session that ends between the requests for the page and its modules has this effect. */
   @Test
   void opensTheSignInPageIfAModuleIsRefused() {
@@ -169,12 +146,8 @@ class WebUiUsersTest extends BrowserFixture {
   }
 
   private static String addUser(String name) {
-    return addUser(administrator, name);
-  }
-
-  private static String addUser(WaybillClient client, String name) {
-    client.getAccess().putUser(name, List.of());
-    return client.getAccess().createToken(name, null).secret();
+    administrator.getAccess().putUser(name, List.of());
+    return administrator.getAccess().createToken(name, null).secret();
   }
 
   private static RunInfo submitRun(String credential, String runId, String statement) {
@@ -182,17 +155,10 @@ class WebUiUsersTest extends BrowserFixture {
   }
 
   private static void openPage(String credential, String path, String expectedText) {
-    openPage(server.url, credential, path, expectedText);
-  }
-
-  private static void openPage(URI url, String credential, String path, String expectedText) {
     browser.get("about:blank");
-    browser.get(url + "/signin.html#" + path);
+    browser.get(server.url + "/signin.html#" + path);
     submitSecret(credential);
     waitForText("Sign out", expectedText);
   }
 
-  private static URI allocateUrl() {
-    return URI.create("http://127.0.0.1:" + TestPorts.allocatePort());
-  }
 }
