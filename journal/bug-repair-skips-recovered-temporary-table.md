@@ -9,7 +9,7 @@
 `CREATE` repeats if its table exists only under the recovered name. `repair` named a temporary table `table_recovered_ID`, but the
 repetition derived the name from the temporary one, and found nothing.
 
-**Fix.** `LogRepair.deriveRecoveredName` chooses the prefix for both callers.
+**Fix.** `RecoveredTables.deriveRecoveredName` chooses the prefix for both callers.
 
 **Wrong guess.** That the outcome depended on which records share a log entry.
 

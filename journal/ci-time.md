@@ -14,8 +14,23 @@ Single runs on that shared host, so compare CPU time first.
 | One Surefire run that scans the test jars of all modules | Not built. It would pack best, but mixes all test dependencies and resources on one class path |
 | **One build without checks, then four Maven runs at once: checks, coordinator, other modules, cluster tests** | Built. The checks compile into `target/checks` |
 | Every JVM with C1 only and four visible processors | 5:27 and 3,200 CPU-seconds, but one module's failure ended the unit tests early. Error Prone and the simulations became the longest jobs, at 4:50 and 3:57 |
-| **C1 only for the cluster tests** | Built. They run much code briefly. The server processes that they start still use C2 |
+| **C1 only for the cluster tests** | Built. They run much code briefly.  |
 | The parallel collector everywhere | `ScarceMemoryScanTest` fails, because that collector's `maxMemory()` changes. Only the cluster tests use it |
 
 With the tests that were added since, a run took 7:03 at a load average of about 100. The longest classes were split, because a class is the unit
 that forks share. `FlightLongCallTest` still sleeps for 125 s, and `WorkerChurnTest` is one heap measurement.
+
+## The last minute
+
+In a run of 5:15, 24 forks were busy until 200 s after the build. Then only two jobs remained: `FlightLongCallTest`, which had started after 141 s and waits for
+125 s, and the static checks, whose first modules had taken three times their usual time beside the tests. Both now start first.
+
+| A batch of one query on two workers | CPU-seconds, two runs |
+|---|---|
+| Class directories, C2 | 12.7, 12.8 |
+| **C1 only** (now the default of `CommandProcess`) | 8.7, 9.8 |
+| The distribution's jars with its AOT caches, C2 | 8.1, 8.1 |
+| The same, C1 only | 5.9, 6.5. Not adopted: training takes 24 s and 60 CPU-seconds before the first test |
+| C1 only, without bytecode verification | 9.4 (one run) |
+
+Two classes of the module `testing` matched no job's pattern, and had not run since the jobs were divided. The script now fails unless each class has a report.

@@ -53,11 +53,33 @@ because the physical one may prune by the statistics of a staging table that the
 would have passed, so it applies only after a repeated modification of a table that is not created again. Refusing after any foreign write
 would forbid the replacement of a day in two tables beside later nights. An exact answer needs the rows, and so a transaction over the file.
 
+## Only other rows begin a new rerun
+
+Three more duplicates had one cause: the comparison took any difference of an input's id as proof of other rows.
+
+| Case | Rule now |
+|---|---|
+| The file writes a directory after reading it | A table that the run writes later was already exempt. A directory was not, because its input name has format options and its written name has none. One function, `isTarget`, now relates the two, also for subdirectories |
+| An unread column is renamed or dropped | The history is followed through every `ALTER TABLE`. The rows differ only if a name now has another field id |
+| `VACUUM` expires the history of that maintenance (found while reading the code) | The input cannot be compared, so the retry is refused instead of appending |
+
+Compaction by another engine, and compaction after a load into other partitions, still count as changes of the selected files.
+
+**A refusal after a committed append.** The advance check now also covers parallel files, directories, the earlier partitions of a dynamic overwrite, and
+statements that cannot be planned yet, which may change any file. Refusing every dynamic overwrite of a table with later nights would have been exact, and
+would have forbidden a common script. So a concurrent writer and a newly reached partition remain. For those, the refused query in the statement's history
+prevents a new rerun, and no command with that run id appends again.
+
+**An emptied directory.** Each commit records how many files of its run the directory has. A repetition requires them all. A marker file would have
+needed no log field, but would have appeared in users' directories.
+
+`RerunRetryTest` generates scripts over tables and nested directories, and requires that no retry changes a row.
+
 ## Size
 
-The product lost 2,125 lines and gained 531, so it is 1,594 shorter; the target was 2,000. What remains is the guard against discarding
-another writer's rows, the comparison of inputs, the automatic repetition of staging tables and overwrites, and the recognition of earlier releases'
-commits. Each has a regression test for a loss or a duplicate. The rules take 2,785 characters of the manual.
+The first version removed 2,125 lines and added 531, so it was 1,594 shorter; the target was 2,000. The fixes above and directories have since added lines.
+What remains is the guard against discarding another writer's rows, the comparison of inputs, the automatic repetition of staging tables and overwrites,
+and about 350 lines that recognize the commits of earlier releases. Each has a regression test for a loss or a duplicate, so the target is missed.
 
 ## Cost
 

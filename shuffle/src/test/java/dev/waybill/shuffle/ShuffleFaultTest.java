@@ -26,7 +26,6 @@ import dev.waybill.shuffle.page.Chunk;
 import dev.waybill.shuffle.page.ChunkRequest;
 import dev.waybill.shuffle.page.PartitionRange;
 import dev.waybill.shuffle.page.Projection;
-import dev.waybill.shuffle.page.ReadPattern;
 import dev.waybill.shuffle.read.ChunkSource;
 import dev.waybill.shuffle.read.ShuffleReader;
 import dev.waybill.shuffle.run.RunSet;
@@ -137,10 +136,19 @@ class ShuffleFaultTest {
     var firstRequest =
         new ChunkRequest(new PartitionRange(0, PARTITION_COUNT, 1), 0, maxChunkBytes);
     // The server resolves the reader's request in the same way.
-    RunSet output = writer.service.getStore().resolveOutputs(outputs, firstRequest.pattern(), firstRequest.maxBytes()).join().runs();
-    assertThat((long) output.planChunk(firstRequest).byteLength()).as("the first chunk ends before the second fault").isLessThan(output.getByteCount() - 100);
+    RunSet output =
+        writer
+            .service
+            .getStore()
+            .resolveOutputs(outputs, firstRequest.pattern(), firstRequest.maxBytes())
+            .join()
+            .runs();
+    assertThat((long) output.planChunk(firstRequest).byteLength())
+        .as("the first chunk ends before the second fault")
+        .isLessThan(output.getByteCount() - 100);
 
-    assertReadSurvives( fault, RESPONSE_HEADER_BYTES + output.planChunk(firstRequest).byteLength(), ids);
+    assertReadSurvives(
+        fault, RESPONSE_HEADER_BYTES + output.planChunk(firstRequest).byteLength(), ids);
     assertReadSurvives(fault, output.getByteCount() - 100, ids);
   }
 

@@ -74,7 +74,8 @@ public final class CommandProcess implements AutoCloseable {
         .flatMap(argument -> argument instanceof List<?> list ? list.stream() : Stream.of(argument))
         .forEach(argument -> command.add(argument.toString()));
     var builder = new ProcessBuilder(command);
-    // C2 would use a quarter of the CPU time of these short-lived servers. FaultCommandTest, WideShuffleTest and the tests of the distribution use it.
+    // C2 would use a quarter of the CPU time of these short-lived servers. FaultCommandTest,
+    // WideShuffleTest and the tests of the distribution use it.
     builder.environment().put("WAYBILL_COORDINATOR_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
     builder.environment().put("WAYBILL_WORKER_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
     builder.environment().putAll(environment);

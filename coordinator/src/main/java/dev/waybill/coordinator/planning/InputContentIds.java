@@ -112,12 +112,14 @@ public final class InputContentIds {
             : computeTableId(entry, submission));
   }
 
-  /** The name of a path that is read also has the options of its format. */
-  private static boolean isTarget(String inputName, String targetName) {
-    return targetName.equals(
-        PathTable.isPathName(inputName)
-            ? PathTable.decodeName(inputName).getLocationName()
-            : inputName);
+  /**
+   * Returns whether a write of the table or location {@code targetName} changes {@code inputName}.
+   */
+  public static boolean isTarget(String inputName, String targetName) {
+    // The name of a path that is read also has the options of its format.
+    return PathTable.isPathName(inputName) && PathTable.isPathName(targetName)
+        ? PathTable.overlapsLocation(PathTable.decodeName(inputName).getLocationName(), targetName)
+        : inputName.equals(targetName);
   }
 
   private static InputIdentity describeInput(

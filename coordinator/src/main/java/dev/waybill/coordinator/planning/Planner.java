@@ -5,6 +5,7 @@ import dev.waybill.coordinator.access.Rights;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.coordinator.write.MaintenanceSnapshots;
 import dev.waybill.coordinator.write.TableCommitter;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.stage.StageStatistics;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 
 /** Plans statements for the scheduler, outside its thread. Thread-safe; may block on the store. */
 public interface Planner {
@@ -57,12 +59,12 @@ public interface Planner {
   }
 
   /**
-   * Returns the earlier snapshots of the table of {@code entry} that are known to have its rows,
-   * and its columns unless {@code allowsNewColumns}.
+   * Returns how the table of {@code entry} differs from its snapshot that {@code isEarlierSnapshot}
+   * accepts.
    */
-  default List<Long> listEquivalentSnapshotIds(
-      Submission submission, CatalogEntry entry, boolean allowsNewColumns) {
-    return List.of();
+  default MaintenanceSnapshots.Effect findChangeSince(
+      Submission submission, CatalogEntry entry, LongPredicate isEarlierSnapshot) {
+    return MaintenanceSnapshots.Effect.OTHER_ROWS;
   }
 
   /** Returns the input whose stored form is {@code content}. */

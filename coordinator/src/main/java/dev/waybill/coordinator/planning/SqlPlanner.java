@@ -55,6 +55,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
 
 /** Turns every kind of SQL statement into a plan that ends with an ordinary saved result. */
@@ -165,15 +166,15 @@ public final class SqlPlanner implements Planner {
   }
 
   @Override
-  public List<Long> listEquivalentSnapshotIds(
-      Submission submission, CatalogEntry entry, boolean allowsNewColumns) {
-    long snapshotId = entry.getState().getSnapshotId();
+  public MaintenanceSnapshots.Effect findChangeSince(
+      Submission submission, CatalogEntry entry, LongPredicate isEarlierSnapshot) {
     return loader
         .addCatalogs(submission)
         .loadTable(entry.getName(), entry)
         .map(table ->
-            MaintenanceSnapshots.listEquivalentAncestors(table, snapshotId, allowsNewColumns))
-        .orElse(List.of());
+            MaintenanceSnapshots.findEffect(
+                table.metadata(), entry.getState().getSnapshotId(), isEarlierSnapshot))
+        .orElse(MaintenanceSnapshots.Effect.OTHER_ROWS);
   }
 
   public TableLoader getTableLoader() {
@@ -373,19 +374,32 @@ public final class SqlPlanner implements Planner {
   public void verifyPossibleRowChanges(
       Submission submission, SnapshotSet snapshots, Catalog catalog) {
     QueryCatalog tables = openCatalog(submission, snapshots, catalog);
-    if (analyzeStatement(submission, tables, catalog) instanceof AnalyzedStatement.Write write
-        && write.change() instanceof TableChange.ChangeRows change) {
+    String name = submission.getWrite().getName();
+    Set<String> changeableUris = null;
+    boolean mayInsertRows = true;
+    try {
+      if (!(analyzeStatement(submission, tables, catalog) instanceof AnalyzedStatement.Write write
+          && write.change() instanceof TableChange.ChangeRows change)) {
+        return;
+      }
       AnalyzedStatement.Query query = Objects.requireNonNull(write.input()).query();
-      // Without added rows, the query returns only a file path and a row position.
-      boolean mayInsertRows = change.hasSource() && query.fields().size() > 2;
-      LaterWrites.verifyPossibleRowChanges(
-          tables.loadTarget(write.name()).orElseThrow(),
-          submission,
-          catalog.entries().get(write.name()),
+      changeableUris =
           ReadDigests.listChangeableUris(
-              query, write.name(), new QuerySettings(submission.getSettingsMap())),
-          mayInsertRows);
+              query, name, new QuerySettings(submission.getSettingsMap()));
+      // Without added rows, the query returns only a file path and a row position.
+      mayInsertRows = change.hasSource() && query.fields().size() > 2;
+    } catch (WaybillException e) {
+      // A statement that uses a column which the rerun will add may change any row.
+      if (e.getCode().isRetryable()) {
+        throw e;
+      }
     }
+    LaterWrites.verifyPossibleRowChanges(
+        tables.loadTarget(name).orElseThrow(),
+        submission,
+        catalog.entries().get(name),
+        changeableUris,
+        mayInsertRows);
   }
 
   private ExecutablePlan createQueryPlan(

@@ -3,7 +3,6 @@ package dev.waybill.coordinator.run;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.SubmissionId;
-import dev.waybill.common.thread.Cancellation;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.InputContentIds;
 import dev.waybill.coordinator.record.CatalogChange;
@@ -14,7 +13,7 @@ import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.run.InputComparison.Difference;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.InputIdentity;
-import dev.waybill.sql.cost.ClusterShape;
+import dev.waybill.coordinator.write.MaintenanceSnapshots.Effect;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,54 +101,58 @@ final class InputComparer {
     return comparePlan(planStatement(restoreTarget(catalog).orElse(catalog)));
   }
 
-  /** Plans a statement as if {@code writers} had created empty tables. It compares no input. */
-  CompletableFuture<PlanRecord> planAfterWriters(List<ActiveStatement> writers) {
-    return assumeWriters(writers)
-        .thenComposeAsync(this::planStatement, context.eventLoop())
-        .thenApply(ExecutablePlan::record);
+  /**
+   * Plans a statement as if {@code writers} had created empty tables. It compares no input, and
+   * completes with nothing if planning fails or the statement starts meanwhile.
+   */
+  CompletableFuture<Optional<PlanRecord>> planAfterWriters(List<ActiveStatement> writers) {
+    return statement
+        .run
+        .planner
+        .planWithPermit(
+            statement,
+            () -> assumeWriters(writers).thenComposeAsync(this::planStatement, context.eventLoop()))
+        .handleAsync(
+            (plan, _) -> Optional.ofNullable(plan).map(ExecutablePlan::record), context.eventLoop())
+        .applyToEither(statement.started.thenApply(_ -> Optional.empty()), plan -> plan);
   }
 
   /** Verifies {@code submission} on its current target, whatever {@code writers} will write. */
-  CompletableFuture<Void> verifyPossibleRowChanges(
+  CompletableFuture<?> verifyPossibleRowChanges(
       Submission submission, List<ActiveStatement> writers) {
-    SourceSnapshots sources = statement.run.planner.getSnapshots();
     String name = submission.getWrite().getName();
     CatalogEntry target = context.state().getCatalog().entries().get(name);
     return assumeWriters(writers)
-        .thenAcceptBothAsync(
-            sources.resolveTables(statement.record.getReadNamesList()),
-            (catalog, _) ->
-                context
-                    .planner()
-                    .verifyPossibleRowChanges(
-                        submission, sources.snapshotSet, catalog.withEntry(name, target)),
-            context.plannerPool());
+        .thenComposeAsync(
+            catalog ->
+                statement.run.planner.runPlanner(
+                    statement,
+                    statement.record.getReadNamesList(),
+                    snapshots -> {
+                      context
+                          .planner()
+                          .verifyPossibleRowChanges(
+                              submission, snapshots, catalog.withEntry(name, target));
+                      return catalog;
+                    }),
+            context.eventLoop());
   }
 
   private CompletableFuture<Catalog> assumeWriters(List<ActiveStatement> writers) {
-    SourceSnapshots sources = statement.run.planner.getSnapshots();
     Catalog initialCatalog = versions.createCatalog(context.state());
-    return sources
-        .resolveTables(
-            writers.stream()
-                .flatMap(writer -> writer.record.getReadNamesList().stream())
-                .distinct()
-                .toList())
-        .thenApplyAsync(
-            _ ->
-                Cancellation.runCancelable(
-                    () -> statement.isPlanningCanceled,
-                    () -> {
-                      Catalog catalog = initialCatalog;
-                      for (ActiveStatement writer : writers) {
-                        catalog =
-                            context
-                                .planner()
-                                .assumeStatement(writer.submission, sources.snapshotSet, catalog);
-                      }
-                      return catalog;
-                    }),
-            context.plannerPool());
+    return statement.run.planner.runPlanner(
+        statement,
+        writers.stream()
+            .flatMap(writer -> writer.record.getReadNamesList().stream())
+            .distinct()
+            .toList(),
+        snapshots -> {
+          Catalog catalog = initialCatalog;
+          for (ActiveStatement writer : writers) {
+            catalog = context.planner().assumeStatement(writer.submission, snapshots, catalog);
+          }
+          return catalog;
+        });
   }
 
   /**
@@ -179,24 +182,7 @@ final class InputComparer {
   }
 
   private CompletableFuture<ExecutablePlan> planStatement(Catalog catalog) {
-    SourceSnapshots sources = statement.run.planner.getSnapshots();
-    ClusterShape shape = queries.getClusterShape();
-    return sources
-        .resolveTables(statement.record.getReadNamesList())
-        .thenApplyAsync(
-            _ ->
-                Cancellation.runCancelable(
-                    () -> statement.isPlanningCanceled,
-                    () ->
-                        context
-                            .planner()
-                            .planQuery(
-                                statement.submission,
-                                sources.snapshotSet,
-                                catalog,
-                                shape,
-                                List.of())),
-            context.plannerPool());
+    return statement.run.planner.planQuery(statement, catalog, List.of());
   }
 
   /** Fails if planning may succeed later. */
@@ -227,7 +213,7 @@ final class InputComparer {
                     || !plan.containsContentIdsByInput(name)
                     || lacksTableId(name)
                     || mayBeMaintained(name, plan))
-            .filter(name -> !superseded.missingNames().contains(name))
+            .filter(name -> !superseded.isMissing(name))
             .distinct()
             .toList();
     if (names.isEmpty() || statement.phase == ActiveStatement.Phase.FINISHED) {
@@ -291,28 +277,29 @@ final class InputComparer {
     InputIdentity earlier =
         InputIdentity.parseText(
             committedQueries.getFirst().getContentIdsByInputOrDefault(entry.getName(), ""));
-    List<String> equalRowIds = listEquivalentIds(entry, /* allowsNewColumns= */ true);
-    Optional<String> earlierId = equalRowIds.stream().filter(earlier::hasTableId).findFirst();
-    if (earlier.tableId().isEmpty()
-        && !equalRowIds.isEmpty()
-        && !WriteTarget.removesName(statement)) {
-      // Before format version 4, the id does not name the version whose files were compacted.
-      maintenanceEffects.put(entry.getName(), Difference.UNKNOWN);
-    } else if (earlierId.isPresent()
-        && WriteTarget.removesName(statement)
-        && !listEquivalentIds(entry, /* allowsNewColumns= */ false).contains(earlierId.get())) {
+    // Before format version 4, the id does not name the version whose files were compacted.
+    boolean lacksVersion = earlier.tableId().isEmpty() && !WriteTarget.removesName(statement);
+    Effect effect =
+        context
+            .planner()
+            .findChangeSince(
+                statement.submission,
+                entry,
+                snapshotId ->
+                    lacksVersion
+                        || earlier.hasTableId(InputContentIds.computeVersionId(entry, snapshotId)));
+    if (effect == Effect.OTHER_ROWS || earlier.hasTableId(tableId)) {
+      return tableId;
+    } else if (effect == Effect.UNKNOWN || lacksVersion) {
+      // A CREATE can repeat without adding rows twice.
+      if (!WriteTarget.removesName(statement)) {
+        maintenanceEffects.put(entry.getName(), Difference.UNKNOWN);
+      }
+      return tableId;
+    } else if (effect == Effect.OTHER_COLUMNS && WriteTarget.removesName(statement)) {
       maintenanceEffects.put(entry.getName(), Difference.CLOCK);
     }
-    return earlierId.orElse(tableId);
-  }
-
-  private List<String> listEquivalentIds(CatalogEntry entry, boolean allowsNewColumns) {
-    return context
-        .planner()
-        .listEquivalentSnapshotIds(statement.submission, entry, allowsNewColumns)
-        .stream()
-        .map(snapshotId -> InputContentIds.computeVersionId(entry, snapshotId))
-        .toList();
+    return earlier.tableId().isEmpty() ? earlier.selectionId() : earlier.tableId();
   }
 
   /**

@@ -139,7 +139,7 @@ record InputComparison(
     InputIdentity earlier = InputIdentity.parseText(earlierId);
     CatalogVersion version =
         versions.versionsByName().getOrDefault(name, CatalogVersion.getDefaultInstance());
-    if (superseded.missingNames().contains(name) || PendingVersions.isPending(version)) {
+    if (superseded.isMissing(name) || PendingVersions.isPending(version)) {
       boolean hasOtherContent =
           earlier.coversWholeTable()
               && !version.getContentId().isEmpty()

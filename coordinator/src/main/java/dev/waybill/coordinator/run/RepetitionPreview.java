@@ -1,22 +1,21 @@
 package dev.waybill.coordinator.run;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.graph.Traverser;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CatalogVersion;
-import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
-import dev.waybill.coordinator.record.RepeatedWrite;
 import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.record.StatementOutcome;
-import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.run.ActiveStatement.Phase;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.ClockKeys;
 import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.state.QueryRecords;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,8 +63,17 @@ final class RepetitionPreview {
   /** The names that a CREATE is expected to compute from their current tables. */
   private final Set<String> rewrittenNames = new HashSet<>();
 
-  /** Whether an evaluated statement will modify a table again that keeps its earlier write. */
-  private boolean hasRepeatedModification;
+  /** The statements that will modify a table again that keeps their earlier write. */
+  private final List<ActiveStatement> repeatedModifications = new ArrayList<>();
+
+  /** The checks of the repeated row changes, which matter only beside such a modification. */
+  private final Map<ActiveStatement, RepetitionCheck> rowChanges = new LinkedHashMap<>();
+
+  /**
+   * Whether the latest rerun committed some writes before the commit of another was refused. A new
+   * rerun would add their rows again and end in the same way, so that one must be completed first.
+   */
+  private boolean hasRefusedCommit;
 
   /** Whether the evaluation has found that the named files must execute from their beginning. */
   private boolean requiresNewRerun;
@@ -106,34 +115,31 @@ final class RepetitionPreview {
   }
 
   private CompletableFuture<Void> chooseRerunKey() {
-    List<CompletableFuture<Optional<QuerySummary>>> commits =
-        statements.stream()
-            .filter(ActiveStatement::isInNamedFile)
-            .map(this::findLatestCommit)
-            .toList();
-    return CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new))
+    List<CompletableFuture<StatementHistory.Queries>> lookups =
+        statements.stream().filter(ActiveStatement::isInNamedFile).map(this::findHistory).toList();
+    return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
         .thenRun(() -> {
-          long key =
-              RerunKeys.findLatestKey(
-                  commits.stream().flatMap(commit -> commit.resultNow().stream()).toList());
+          List<StatementHistory.Queries> histories =
+              lookups.stream().map(CompletableFuture::resultNow).toList();
+          long key = RerunKeys.findLatestKey(histories);
           assignRerunKey(key);
+          hasRefusedCommit =
+              key != 0 && histories.stream().anyMatch(history -> history.refusedRerunKey() == key);
           requiresNewRerun =
-              key == 0
-                  || (!RerunKeys.isKeyInUse(statements) && RerunKeys.hasSkippedWrite(statements));
+              key == 0 || (allowsNewRerun() && RerunKeys.hasSkippedWrite(statements));
         });
   }
 
-  /** Includes a query that an earlier leader started for {@code statement}. */
-  private CompletableFuture<Optional<QuerySummary>> findLatestCommit(ActiveStatement statement) {
+  private boolean allowsNewRerun() {
+    return !hasRefusedCommit && !RerunKeys.isKeyInUse(statements);
+  }
+
+  private CompletableFuture<StatementHistory.Queries> findHistory(ActiveStatement statement) {
     return statement
         .run
         .commits
         .loadCommits(context, queries, statement)
-        .thenCompose(_ -> new StatementHistory(context.state(), queries, statement).findQueries())
-        .thenApply(history ->
-            Optional.ofNullable(history.unfinishedQuery())
-                .map(query -> QuerySummary.newBuilder().setSubmission(query.submission()).build())
-                .or(() -> history.committedQueries().stream().findFirst()));
+        .thenCompose(_ -> new StatementHistory(context.state(), queries, statement).findQueries());
   }
 
   private void assignRerunKey(long key) {
@@ -154,7 +160,8 @@ final class RepetitionPreview {
     expectedEntries.clear();
     repeatedCreations.clear();
     rewrittenNames.clear();
-    hasRepeatedModification = false;
+    repeatedModifications.clear();
+    rowChanges.clear();
     evaluateStatements(0, unrepeatableWrites.size());
   }
 
@@ -183,8 +190,29 @@ final class RepetitionPreview {
       startEvaluation();
     } else {
       comparisons.clear();
-      completion.complete(null);
+      context.addCallbacks(
+          verifyRowChanges(), completion::complete, completion::completeExceptionally);
     }
+  }
+
+  /**
+   * Refuses each DELETE, UPDATE and MERGE whose commit may be refused after a modification that
+   * does not wait for it has committed.
+   */
+  private CompletableFuture<Void> verifyRowChanges() {
+    CompletableFuture<Void> checks = CompletableFuture.completedFuture(null);
+    for (Map.Entry<ActiveStatement, RepetitionCheck> change : rowChanges.entrySet()) {
+      ActiveStatement statement = change.getKey();
+      if (refusals.isEmpty()
+          && !collectStatements(statement, later -> later.dependents.stream())
+              .containsAll(repeatedModifications)) {
+        checks =
+            checks.thenCompose(
+                _ -> recordRefusal(statement, change.getValue().verifyPossibleRowChanges()));
+      }
+    }
+    rowChanges.clear();
+    return checks;
   }
 
   private CompletableFuture<?> evaluateStatement(ActiveStatement statement) {
@@ -249,7 +277,8 @@ final class RepetitionPreview {
   private CompletableFuture<InputComparison> compareBesidePendingInputs(
       ActiveStatement statement, InputComparison inputs, List<QuerySummary> committed) {
     return statement.isInNamedFile() && inputs.planningError() != null && inputs.hasPendingInput()
-        ? planAfterPendingWriters(statement, inputs, committed)
+        ? createComparer(statement, inputs, committed)
+            .planAfterWriters(listPendingWriters(statement))
             .thenApply(plan -> plan.map(inputs::withPlan).orElse(inputs))
         : CompletableFuture.completedFuture(inputs);
   }
@@ -292,7 +321,7 @@ final class RepetitionPreview {
     if (!committed.isEmpty()
         && rules.requiresNewRerun(committed.getFirst())
         && statement.rerunKey != LoggedRun.getOrderKey(statement.run.logged.getRecord())
-        && !RerunKeys.isKeyInUse(statements)) {
+        && allowsNewRerun()) {
       requiresNewRerun = true;
       return CompletableFuture.completedFuture(null);
     }
@@ -326,20 +355,24 @@ final class RepetitionPreview {
           if (statement.record.getWrite().getKind() == TableWrite.Kind.CREATE) {
             repeatedCreations.putIfAbsent(target.getName(), statement);
           }
-          boolean followsModification = hasRepeatedModification;
-          hasRepeatedModification |=
-              !repetition.getIsTableRecreated()
-                  && !WriteTarget.removesName(statement)
-                  && statement.record.getSourceName().isEmpty();
+          if (!repetition.getIsTableRecreated()
+              && !WriteTarget.removesName(statement)
+              && statement.record.getSourceName().isEmpty()) {
+            repeatedModifications.add(statement);
+          }
           if (hasCurrentTable) {
-            return planWrite(statement, inputs, committed)
-                .thenCompose(planned -> refuseUnplannable(statement, planned, committed))
-                .thenCompose(
-                    plan -> verifyCommit(statement, repetition, plan.orElse(null), followsRewrite))
-                .thenCompose(_ ->
-                    followsModification
-                        ? verifyPossibleRowChanges(statement, repetition, inputs, committed)
-                        : CompletableFuture.completedFuture(null));
+            var check =
+                new RepetitionCheck(
+                    context,
+                    queries,
+                    statement,
+                    createComparer(statement, inputs, committed),
+                    listPendingWriters(statement),
+                    repetition);
+            if (statement.record.getWrite().getChangesSelectedRows()) {
+              rowChanges.put(statement, check);
+            }
+            return recordRefusal(statement, check.verifyPlan(inputs, followsRewrite));
           }
         }
       }
@@ -347,52 +380,9 @@ final class RepetitionPreview {
     return CompletableFuture.completedFuture(null);
   }
 
-  /** Plans a write whose decision needed no plan, because it was edited or has no inputs. */
-  private CompletableFuture<InputComparison> planWrite(
+  private InputComparer createComparer(
       ActiveStatement statement, InputComparison inputs, List<QuerySummary> committed) {
-    if (inputs.plan() != null || inputs.planningError() != null) {
-      return CompletableFuture.completedFuture(inputs);
-    }
-    var comparer = new InputComparer(context, queries, statement, inputs.versions(), committed);
-    // A statement that finishes meanwhile never receives its permit.
-    return statement
-        .run
-        .planner
-        .planWithPermit(statement, comparer::compareInAdvance)
-        .applyToEither(statement.started.thenApply(_ -> inputs), planned -> planned);
-  }
-
-  /**
-   * Returns the plan of a repeated write, which may read a column that a preceding write will add.
-   * An error that no preceding write can remove refuses it, so that a rerun does not end halfway.
-   */
-  private CompletableFuture<Optional<PlanRecord>> refuseUnplannable(
-      ActiveStatement statement, InputComparison inputs, List<QuerySummary> committed) {
-    WaybillException error = inputs.planningError();
-    if (error == null) {
-      return CompletableFuture.completedFuture(Optional.ofNullable(inputs.plan()));
-    }
-    return planAfterPendingWriters(statement, inputs, committed)
-        .thenApply(plan -> {
-          if (plan.isEmpty() && statement.awaitsRerun() && !inputs.hasPendingInput()) {
-            refusals.put(statement, error);
-            expectedVersions.remove(statement);
-          }
-          return plan;
-        });
-  }
-
-  /** Completes with nothing if planning fails, or {@code statement} finishes meanwhile. */
-  private CompletableFuture<Optional<PlanRecord>> planAfterPendingWriters(
-      ActiveStatement statement, InputComparison inputs, List<QuerySummary> committed) {
-    List<ActiveStatement> writers = listPendingWriters(statement);
-    var comparer = new InputComparer(context, queries, statement, inputs.versions(), committed);
-    return statement
-        .run
-        .planner
-        .planWithPermit(statement, () -> comparer.planAfterWriters(writers))
-        .handleAsync((plan, _) -> Optional.ofNullable(plan), context.eventLoop())
-        .applyToEither(statement.started.thenApply(_ -> Optional.empty()), plan -> plan);
+    return new InputComparer(context, queries, statement, inputs.versions(), committed);
   }
 
   private List<ActiveStatement> listPendingWriters(ActiveStatement statement) {
@@ -403,67 +393,13 @@ final class RepetitionPreview {
         .toList();
   }
 
-  /**
-   * Refuses a DELETE, UPDATE or MERGE whose commit may be refused. That refusal would leave a
-   * preceding modification committed, and the next rerun would repeat it.
-   */
-  private CompletableFuture<Void> verifyPossibleRowChanges(
-      ActiveStatement statement,
-      RepeatedWrite repetition,
-      InputComparison inputs,
-      List<QuerySummary> committed) {
-    if (!statement.record.getWrite().getChangesSelectedRows() || refusals.containsKey(statement)) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return recordRefusal(
-        statement,
-        new InputComparer(context, queries, statement, inputs.versions(), committed)
-            .verifyPossibleRowChanges(
-                createSubmission(statement, repetition), listPendingWriters(statement)));
-  }
-
-  private Submission createSubmission(ActiveStatement statement, RepeatedWrite repetition) {
-    return statement.createSubmission(queries.getClusterId()).setRepeatedWrite(repetition).build();
-  }
-
-  /** Performs the check of the commit in advance, as far as it does not depend on the new rows. */
-  private CompletableFuture<Void> verifyCommit(
-      ActiveStatement statement,
-      RepeatedWrite repetition,
-      @Nullable PlanRecord plan,
-      boolean followsRewrite) {
-    if (plan == null || !plan.hasWrite()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    Submission submission = createSubmission(statement, repetition);
-    CatalogEntry entry =
-        context.state().getCatalog().entries().get(submission.getWrite().getName());
-    return recordRefusal(
-        statement,
-        CompletableFuture.runAsync(
-            () ->
-                context
-                    .planner()
-                    .getCommitter()
-                    .verifyRepetition(submission, plan, entry, followsRewrite),
-            context.plannerPool()));
-  }
-
   private CompletableFuture<Void> recordRefusal(
-      ActiveStatement statement, CompletableFuture<Void> verification) {
-    return verification.handleAsync(
-        (_, failure) -> {
-          WaybillException error = failure == null ? null : WaybillException.from(failure);
-          // The commit itself repeats the check after any other error.
-          if (error != null
-              && (error.getCode() == ErrorCode.WRITE_ALREADY_COMMITTED
-                  || error.getCode() == ErrorCode.TABLE_ALREADY_EXISTS)) {
-            refusals.put(statement, error);
-            expectedVersions.remove(statement);
-          }
-          return null;
-        },
-        context.eventLoop());
+      ActiveStatement statement, CompletableFuture<Optional<WaybillException>> refusal) {
+    return refusal.thenAccept(found ->
+        found.ifPresent(error -> {
+          refusals.put(statement, error);
+          expectedVersions.remove(statement);
+        }));
   }
 
   private void expectExecution(ActiveStatement statement, boolean isChanged, String contentId) {
@@ -531,13 +467,20 @@ final class RepetitionPreview {
   }
 
   private static List<ActiveStatement> listConnectedStatements(ActiveStatement member) {
-    Set<ActiveStatement> reached = new HashSet<>(Set.of(member));
-    for (var pending = new ArrayDeque<>(reached); !pending.isEmpty(); ) {
-      ActiveStatement statement = pending.remove();
-      Stream.concat(statement.streamDependencies(), statement.dependents.stream())
-          .filter(reached::add)
-          .forEach(pending::add);
-    }
-    return reached.stream().sorted(Comparator.comparingInt(statement -> statement.index)).toList();
+    return collectStatements(
+            member,
+            statement ->
+                Stream.concat(statement.streamDependencies(), statement.dependents.stream()))
+        .stream()
+        .sorted(Comparator.comparingInt(statement -> statement.index))
+        .toList();
+  }
+
+  /** Returns {@code start} and the statements that are reachable from it. */
+  private static Set<ActiveStatement> collectStatements(
+      ActiveStatement start, Function<ActiveStatement, Stream<ActiveStatement>> neighbors) {
+    return ImmutableSet.copyOf(
+        Traverser.<ActiveStatement>forGraph(statement -> neighbors.apply(statement).toList())
+            .breadthFirst(start));
   }
 }

@@ -5,16 +5,14 @@ import com.google.common.collect.Streams;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.record.CatalogChange;
-import dev.waybill.coordinator.record.PlanRecord;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RepeatedWrite;
 import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
 import dev.waybill.coordinator.state.Catalog;
-import dev.waybill.coordinator.state.LogRepair;
-import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.coordinator.state.QueryRecords;
+import dev.waybill.coordinator.state.RecoveredTables;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -191,7 +189,7 @@ final class RepetitionRules {
         || isDroppedStagingTable(attempted)
         || (hasOnlyRecoveredTable(attempted) && canRepeat(attempted))) {
       return repeatWrite(attempted);
-    } else if (LogRepair.isRecoveredCreation(attempted) && target.lacksCreation(attempted)) {
+    } else if (RecoveredTables.isRecoveredCreation(attempted) && target.lacksCreation(attempted)) {
       if (record.getWrite().getKind() == TableWrite.Kind.MODIFY
           && target.exists()
           && !target.hasLaterWrite()) {
@@ -204,7 +202,7 @@ final class RepetitionRules {
               ErrorCode.COMMIT_STATE_UNKNOWN,
               "A repair kept the statement's table as %s, and it lacks the name that the run leaves it with. Rename it and use --keep-writes. If it is dropped, use --rerun %s or another run id"
                   .formatted(
-                      LogRepair.deriveRecoveredName(target.getName(), attempt.getQueryId()),
+                      RecoveredTables.deriveRecoveredName(target.getName(), attempt.getQueryId()),
                       record.getName()));
     }
     return keepsWrites()
@@ -220,7 +218,8 @@ final class RepetitionRules {
    */
   private boolean hasOnlyRecoveredTable(QuerySummary creation) {
     String recoveredName =
-        LogRepair.deriveRecoveredName(target.getName(), creation.getSubmission().getQueryId());
+        RecoveredTables.deriveRecoveredName(
+            target.getName(), creation.getSubmission().getQueryId());
     return target.isRemovedByStatement()
         && !target.exists()
         && catalog.entries().containsKey(recoveredName);
@@ -330,7 +329,10 @@ final class RepetitionRules {
     }
     return findObstacle(committed)
         .map(this::refuseRepetition)
-        .orElseGet(() -> executeIfReadable(describeRepetition(committed), isChanged(committed)));
+        .orElseGet(() ->
+            executeIfReadable(
+                RepeatedWrites.describeRepetition(statement, inputs, target, committed),
+                isChanged(committed)));
   }
 
   private Decision refuseRepetition(String cause) {
@@ -338,55 +340,6 @@ final class RepetitionRules {
         ErrorCode.WRITE_ALREADY_COMMITTED,
         "This run already wrote %s, and cannot do so again, because %s. Use another run id, or --keep-writes without --rerun %s"
             .formatted(target.getName(), cause, Scripts.getFileName(record)));
-  }
-
-  private RepeatedWrite describeRepetition(QuerySummary committed) {
-    boolean isUndone = target.isUndone(committed);
-    RepeatedWrite.Builder repetition =
-        RepeatedWrite.newBuilder()
-            .setSnapshotId(committed.getCatalogChange().getState().getSnapshotId())
-            .setWriteSeriesId(committed.getCatalogChange().getState().getWriteSeriesId())
-            .setIsTableRecreated(isUndone)
-            .setPrecedesRemoval(target.streamLaterRemovals().findAny().isPresent())
-            .setDiscardsOwnWrites(statement.awaitsRerun())
-            .putAllContentIdsByInput(inputs.deriveDefiningInputIds(committed));
-    RepeatedWrite previous = committed.getSubmission().getRepeatedWrite();
-    if (!isUndone
-        && committed.getSubmission().hasRepeatedWrite()
-        && !previous.getIsTableRecreated()
-        && !replacedOwnVersionInEarlierFormat(committed)) {
-      repetition.setFirstSnapshotId(
-          previous.hasFirstSnapshotId() ? previous.getFirstSnapshotId() : previous.getSnapshotId());
-      repetition.setWriteSeriesId(previous.getWriteSeriesId());
-    }
-    if (committed.getCatalogChange().getIsBlindOverwrite()
-        && !isUndone
-        && !statement.awaitsRerun()) {
-      target
-          .streamPrecedingWritersSince(committed)
-          .forEach(writer -> repetition.addPrecedingRunKeys(writer.record.getRunKey()));
-    }
-    PlanRecord plan = inputs.plan();
-    boolean advancesClock =
-        target.isRemovedByStatement()
-            && (inputs.hasOtherClock(committed)
-                || (statement.precedesRerun(committed)
-                    && plan != null
-                    && plan.getWrite().getReadsClock()));
-    repetition.setClockKey(
-        advancesClock
-            ? LoggedRun.getOrderKey(statement.run.logged.getRecord())
-            : previous.getClockKey());
-    return repetition.build();
-  }
-
-  /** Such a CREATE kept no history, but no write can lie between it and its previous execution. */
-  private boolean replacedOwnVersionInEarlierFormat(QuerySummary committed) {
-    CatalogChange change = committed.getCatalogChange();
-    return committed.getSubmission().getRunOwnerId().isEmpty()
-        && record.getWrite().getKind() == TableWrite.Kind.MODIFY
-        && change.getBaseContentId().isEmpty()
-        && target.isQueryOfStatement(change.getBaseQueryId());
   }
 
   private Decision executeIfReadable(@Nullable RepeatedWrite repetition, boolean isChanged) {
@@ -432,8 +385,7 @@ final class RepetitionRules {
                 committed.getCatalogChange().getName(),
                 QueryRecords.getQueryId(committed),
                 difference,
-                discardsForeignWrites(committed)
-                        || (statement.isInNamedFile() && !isChanged(committed))
+                discardsForeignWrites(committed) || statement.isInNamedFile()
                     ? "another run id"
                     : "--rerun %s to run its file again".formatted(Scripts.getFileName(record))));
   }

@@ -5,6 +5,7 @@ import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.record.TableWrite;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -17,10 +18,19 @@ final class RerunKeys {
   private RerunKeys() {}
 
   /**
-   * Returns the key of the latest rerun among {@code commits}, which are the last ones of the named
-   * statements, or 0 if there was none.
+   * Returns the key of the latest rerun in the {@code histories} of the named statements, or 0 if
+   * there was none. It includes the queries that an earlier leader started.
    */
-  static long findLatestKey(List<QuerySummary> commits) {
+  static long findLatestKey(List<StatementHistory.Queries> histories) {
+    List<QuerySummary> commits =
+        histories.stream()
+            .flatMap(history ->
+                Optional.ofNullable(history.unfinishedQuery())
+                    .map(query ->
+                        QuerySummary.newBuilder().setSubmission(query.submission()).build())
+                    .or(() -> history.committedQueries().stream().findFirst())
+                    .stream())
+            .toList();
     long key =
         commits.stream().mapToLong(commit -> commit.getSubmission().getRerunKey()).max().orElse(0);
     return key == 0 && commits.stream().anyMatch(RerunKeys::mayBelongToRerun)

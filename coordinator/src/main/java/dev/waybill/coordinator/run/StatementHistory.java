@@ -33,11 +33,14 @@ final class StatementHistory {
    * The queries of a run key.
    *
    * @param committedQueries newest first: the last committed write, or the recent saved results
+   * @param refusedRerunKey the key of the latest rerun in which the commit of the same text was
+   *     refused, or 0
    */
   record Queries(
       int generationCount,
       @Nullable UnfinishedQuery unfinishedQuery,
-      List<QuerySummary> committedQueries) {}
+      List<QuerySummary> committedQueries,
+      long refusedRerunKey) {}
 
   private final DurableState state;
   private final QueryRunner queries;
@@ -46,6 +49,7 @@ final class StatementHistory {
   private final Map<Integer, CompletableFuture<Optional<QuerySummary>>> summaries = new HashMap<>();
   private final List<QuerySummary> committedQueries = new ArrayList<>();
   private @Nullable UnfinishedQuery unfinishedQuery;
+  private long refusedRerunKey;
 
   StatementHistory(DurableState state, QueryRunner queries, ActiveStatement statement) {
     this(state, queries, statement, statement.getPrincipal());
@@ -68,7 +72,8 @@ final class StatementHistory {
                         ? 0
                         : Math.max(0, count - MAX_RESULT_GENERATION_COUNT))
                 .thenCompose(_ -> collectWriteOfRemovedUser())
-                .thenApply(_ -> new Queries(count, unfinishedQuery, committedQueries)));
+                .thenApply(
+                    _ -> new Queries(count, unfinishedQuery, committedQueries, refusedRerunKey)));
   }
 
   /** A user that was removed and added again has other query ids, but the same permanent tables. */
@@ -130,6 +135,11 @@ final class StatementHistory {
         return summary.thenCompose(_ -> collectQueries(pendingGeneration, firstGeneration));
       }
       summary.resultNow().filter(this::isCommitted).ifPresent(committedQueries::add);
+      summary
+          .resultNow()
+          .filter(this::isRefused)
+          .ifPresent(refused ->
+              refusedRerunKey = Math.max(refusedRerunKey, refused.getSubmission().getRerunKey()));
     }
     return committedQueries.isEmpty()
         ? collectVersion1Query().thenCompose(_ -> collectArchivedVersion1Write())
@@ -207,6 +217,12 @@ final class StatementHistory {
             || summary.getIsCommitUnknown()
             || isSkippedInVersion1(summary)
         : summary.hasResult();
+  }
+
+  private boolean isRefused(QuerySummary summary) {
+    return summary.hasFailure()
+        && RepetitionCheck.isRefusal(QueryRecords.decodeFailure(summary.getFailure()).toException())
+        && RunRecords.hasSameText(summary.getSubmission(), statement);
   }
 
   private boolean isSkippedInVersion1(QuerySummary summary) {

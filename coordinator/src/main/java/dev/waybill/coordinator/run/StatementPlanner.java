@@ -13,12 +13,14 @@ import dev.waybill.sql.bucket.BucketOffer;
 import dev.waybill.sql.bucket.LayoutSelector;
 import dev.waybill.sql.cost.ClusterShape;
 import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.storage.table.SnapshotSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -178,29 +180,37 @@ final class StatementPlanner {
 
   private CompletableFuture<ExecutablePlan> startPlanning(
       ActiveStatement statement, List<BucketOffer> bucketOffers) {
-    SourceSnapshots sources = getSnapshots();
     Catalog catalog = InputVersions.of(statement).createCatalog(context.state());
-    ClusterShape shape = queries.getClusterShape();
     plannedTables.put(statement, Map.copyOf(run.getTables()));
-    return planWithPermit(
+    return planWithPermit(statement, () -> planQuery(statement, catalog, bucketOffers));
+  }
+
+  CompletableFuture<ExecutablePlan> planQuery(
+      ActiveStatement statement, Catalog catalog, List<BucketOffer> bucketOffers) {
+    ClusterShape shape = queries.getClusterShape();
+    return runPlanner(
         statement,
-        () ->
-            sources
-                .resolveTables(statement.record.getReadNamesList())
-                .thenApplyAsync(
-                    _ ->
-                        Cancellation.runCancelable(
-                            () -> statement.isPlanningCanceled,
-                            () ->
-                                context
-                                    .planner()
-                                    .planQuery(
-                                        statement.submission,
-                                        sources.snapshotSet,
-                                        catalog,
-                                        shape,
-                                        bucketOffers)),
-                    context.plannerPool()));
+        statement.record.getReadNamesList(),
+        tables ->
+            context
+                .planner()
+                .planQuery(statement.submission, tables, catalog, shape, bucketOffers));
+  }
+
+  /**
+   * Resolves {@code tableNames}, then runs {@code planning} on a planner thread until {@code
+   * statement} ends.
+   */
+  <T> CompletableFuture<T> runPlanner(
+      ActiveStatement statement, List<String> tableNames, Function<SnapshotSet, T> planning) {
+    SourceSnapshots sources = getSnapshots();
+    return sources
+        .resolveTables(tableNames)
+        .thenApplyAsync(
+            _ ->
+                Cancellation.runCancelable(
+                    () -> statement.isPlanningCanceled, () -> planning.apply(sources.snapshotSet)),
+            context.plannerPool());
   }
 
   SourceSnapshots getSnapshots() {

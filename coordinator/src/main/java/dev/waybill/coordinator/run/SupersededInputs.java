@@ -1,12 +1,14 @@
 package dev.waybill.coordinator.run;
 
 import dev.waybill.common.id.QueryId;
+import dev.waybill.coordinator.planning.InputContentIds;
 import dev.waybill.coordinator.record.CatalogChange;
 import dev.waybill.coordinator.record.CatalogEntry;
 import dev.waybill.coordinator.record.CatalogVersion;
 import dev.waybill.coordinator.record.QuerySummary;
 import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.state.Catalog;
+import dev.waybill.storage.table.PathTable;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -33,7 +35,8 @@ record SupersededInputs(Set<String> missingNames, Set<String> rewrittenNames) {
                       !writer.record.getWrite().getKeepsRows() || version.getIsObserved());
           if (version.getIsSuperseded()) {
             inputs.missingNames.add(name);
-          } else if (version.getIsObserved()) {
+          } else if (version.getIsObserved() || PathTable.isPathName(name)) {
+            // A directory has only its current version.
             if (laterWriters.anyMatch(writer -> isInEffect(writer, name, catalog))) {
               inputs.missingNames.add(name);
             }
@@ -44,6 +47,10 @@ record SupersededInputs(Set<String> missingNames, Set<String> rewrittenNames) {
           }
         });
     return inputs;
+  }
+
+  boolean isMissing(String inputName) {
+    return missingNames.stream().anyMatch(name -> InputContentIds.isTarget(inputName, name));
   }
 
   List<String> listNames() {

@@ -107,6 +107,27 @@ final class DirectoryCommit {
         request.taskResult(), resultUri, files -> commit.stageFiles(request, resultUri, files));
   }
 
+  /**
+   * Verifies a repeated write in advance, as if it wrote the partitions that have files of its run.
+   */
+  static void verifyPlan(
+      TableLoader tables,
+      Submission submission,
+      PlanRecord plan,
+      TableChange.WriteDirectory change) {
+    var commit =
+        new DirectoryCommit(
+            openDirectory(
+                plan.getCatalogChange().getName(), tables.findProtectedLocations(submission)),
+            change,
+            "");
+    List<String> keys = commit.listExistingKeys();
+    String ownerTag = DirectoryOwnership.formatOwnerTag(submission);
+    var _ =
+        commit.selectDeletedKeys(
+            submission, keys, keys.stream().filter(key -> key.contains(ownerTag)).toList());
+  }
+
   static TableCommitter.AttemptStatus applyAttempt(
       TableLoader tables, Submission submission, CommitAttempt attempt) {
     ObjectStore directory =
@@ -178,12 +199,27 @@ final class DirectoryCommit {
           "The directory %s already has files".formatted(directory.getUri()));
     }
     boolean isSkipped = hasFiles && change.mode() == DirectoryMode.SKIP_IF_EXISTS;
+    Submission submission = request.submission();
+    String stagingKey = PublicationMarkers.STAGING_PREFIX + writeId + "/";
+    Map<String, String> targets =
+        isSkipped
+            ? Map.of()
+            : assignTargets(
+                files.streamFiles().toList(),
+                stagingKey,
+                DirectoryOwnership.formatOwnerTag(submission));
+    var manifest =
+        new Manifest(selectDeletedKeys(submission, existingKeys, targets.values()), targets);
     long sequenceNumber =
         request.entry() == null ? 1 : request.entry().getState().getSequenceNumber() + 1;
     TableState state =
         TableState.newBuilder()
             .setSnapshotId(TableVersion.NO_SNAPSHOT_ID)
             .setSequenceNumber(sequenceNumber)
+            .setOwnFileCount(
+                DirectoryOwnership.countOwnFiles(submission, existingKeys)
+                    + DirectoryOwnership.countOwnFiles(submission, targets.values())
+                    - DirectoryOwnership.countOwnFiles(submission, manifest.deletedKeys()))
             .build();
     QuerySummary outcome =
         QuerySummary.newBuilder()
@@ -199,14 +235,6 @@ final class DirectoryCommit {
     if (isSkipped) {
       return new TableCommitter.Complete(outcome);
     }
-    String stagingKey = PublicationMarkers.STAGING_PREFIX + writeId + "/";
-    Map<String, String> targets =
-        assignTargets(
-            files.streamFiles().toList(),
-            stagingKey,
-            DirectoryOwnership.formatOwnerTag(request.submission()));
-    var manifest = new Manifest(selectReplacedKeys(existingKeys, targets.values()), targets);
-    DirectoryOwnership.verifyDeletion(request.submission(), directory, manifest.deletedKeys());
     verifyNoLinks(Stream.concat(manifest.deletedKeys().stream(), targets.values().stream()));
     directory.putObject(stagingKey + PublicationMarkers.PENDING, writeId.getBytes(UTF_8));
     directory.putObject(stagingKey + PublicationMarkers.SUCCESS, writeId.getBytes(UTF_8));
@@ -286,6 +314,17 @@ final class DirectoryCommit {
           "%spart-%05d-%s%s%s".formatted(key, targets.size(), writeId, ownerTag, suffix));
     }
     return targets;
+  }
+
+  /** Throws if a repeated write would undo another writer's change. */
+  private List<String> selectDeletedKeys(
+      Submission submission, List<String> existingKeys, Collection<String> targetKeys) {
+    List<String> deletedKeys = selectReplacedKeys(existingKeys, targetKeys);
+    DirectoryOwnership.verifyDeletion(submission, directory, deletedKeys);
+    if (change.mode() != DirectoryMode.APPEND) {
+      DirectoryOwnership.verifyOwnFiles(submission, directory, existingKeys);
+    }
+    return deletedKeys;
   }
 
   private List<String> selectReplacedKeys(

@@ -33,18 +33,18 @@ final class HistoryGaps {
       Table table, CommitRequest request, TableChange change) {
     CatalogEntry entry = request.entry();
     long loggedId = entry == null ? TableVersion.NO_SNAPSHOT_ID : entry.getState().getSnapshotId();
-    List<Snapshot> history = LaterWrites.listSnapshotsAfter(table, loggedId);
+    List<Snapshot> history = SnapshotHistory.listSnapshotsAfter(table, loggedId);
     // A table that the log lacks may be the successor of the one that the run wrote.
     boolean isComplete =
         loggedId == TableVersion.NO_SNAPSHOT_ID
-            ? change instanceof TableChange.Append && LaterWrites.reachesCreation(history)
-            : LaterWrites.reachesSnapshot(table, history, loggedId);
+            ? change instanceof TableChange.Append && SnapshotHistory.reachesCreation(history)
+            : SnapshotHistory.reachesSnapshot(table, history, loggedId);
     if (isComplete) {
       return Optional.empty();
     }
     String clusterDigest = digestClusterId(request);
     return history.stream()
-        .map(LaterWrites::getSummary)
+        .map(SnapshotHistory::getSummary)
         .filter(summary -> clusterDigest.equals(summary.get(CLUSTER_PROPERTY)))
         .findFirst()
         .map(summary ->

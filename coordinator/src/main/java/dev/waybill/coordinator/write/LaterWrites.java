@@ -1,8 +1,14 @@
 package dev.waybill.coordinator.write;
 
+import static dev.waybill.coordinator.write.SnapshotHistory.getSummary;
+import static dev.waybill.coordinator.write.SnapshotHistory.isCompaction;
+import static dev.waybill.coordinator.write.SnapshotHistory.listSnapshotsAfter;
+import static dev.waybill.coordinator.write.SnapshotHistory.reachesCreation;
+import static dev.waybill.coordinator.write.SnapshotHistory.reachesSnapshot;
+import static dev.waybill.coordinator.write.SnapshotHistory.streamChangedFiles;
+
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
-import com.google.common.collect.ImmutableList;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.id.IdDigests;
@@ -20,7 +26,6 @@ import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.stage.TableChange;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.table.TableVersion;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,14 +34,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotChanges;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
@@ -141,6 +142,10 @@ public final class LaterWrites {
                 .map(table -> new StagedTable(table, "").getTable());
     if (change instanceof TableChange.Overwrite(var values)) {
       current.get().ifPresent(table -> verifyOverwrite(table, submission, entry, values));
+    } else if (change instanceof TableChange.ReplacePartitions) {
+      current.get().ifPresent(table -> verifyEarlierPartitions(table, submission, entry));
+    } else if (change instanceof TableChange.WriteDirectory directoryChange) {
+      DirectoryCommit.verifyPlan(tables, submission, plan, directoryChange);
     } else if (change instanceof TableChange.Create
         && plan.getCatalogChange().getIsExternal()
         && !plan.getWrite().hasReadSnapshotId()) {
@@ -174,7 +179,7 @@ public final class LaterWrites {
           : Catalog.createForeignTableError(submission.getWrite().getName());
     } else if (!hasEarlierWrite
         && !(reachesCreation(laterSnapshots) && mayStartHistory(submission))) {
-      throw createMissingHistoryError(submission);
+      throw createError(submission, MISSING_HISTORY_CAUSE, false);
     }
   }
 
@@ -231,12 +236,27 @@ public final class LaterWrites {
     } else if (!streamChangedFiles(table, earlier).allMatch(isReplaced)) {
       throw createError(submission, "it now has no rows for a partition that it wrote", true);
     }
-    PartitionSet earlierPartitions = PartitionSet.create(table.specs());
-    streamChangedFiles(table, earlier)
-        .forEach(file -> earlierPartitions.add(file.specId(), file.partition()));
-    if (partitions.size() > earlierPartitions.size()) {
+    if (partitions.size() > collectPartitions(table, earlier).size()) {
       verifyLaterOverwrites(table, submission, Map.of());
     }
+  }
+
+  /** Verifies a dynamic overwrite in advance, as if it wrote the same partitions again. */
+  private static void verifyEarlierPartitions(
+      Table table, Submission submission, @Nullable CatalogEntry entry) {
+    Snapshot earlier = table.snapshot(submission.getRepeatedWrite().getSnapshotId());
+    verifyReplacedPartitions(
+        table,
+        submission,
+        entry,
+        earlier == null ? PartitionSet.create(table.specs()) : collectPartitions(table, earlier));
+  }
+
+  private static PartitionSet collectPartitions(Table table, Snapshot snapshot) {
+    PartitionSet partitions = PartitionSet.create(table.specs());
+    streamChangedFiles(table, snapshot)
+        .forEach(file -> partitions.add(file.specId(), file.partition()));
+    return partitions;
   }
 
   /**
@@ -285,15 +305,16 @@ public final class LaterWrites {
 
   /**
    * Throws if {@link #verifyRowChanges} may throw for a statement that changes rows only in the
-   * files at the normalized {@code changeableUris}.
+   * files at the normalized {@code changeableUris}, or in any file if that is null.
    */
   public static void verifyPossibleRowChanges(
       TargetTable target,
       Submission submission,
       @Nullable CatalogEntry entry,
-      Set<String> changeableUris,
+      @Nullable Set<String> changeableUris,
       boolean mayInsertRows) {
-    if ((changeableUris.isEmpty() && !mayInsertRows) || hasNoForeignWrites(submission, entry)) {
+    if ((Set.of().equals(changeableUris) && !mayInsertRows)
+        || hasNoForeignWrites(submission, entry)) {
       return;
     }
     Table table = new StagedTable(target, "").getTable();
@@ -301,7 +322,7 @@ public final class LaterWrites {
     if (foreign
         .streamPaths()
         .map(path -> ObjectStores.open(target.resolvePath(path)).getUri())
-        .anyMatch(changeableUris::contains)) {
+        .anyMatch(uri -> changeableUris == null || changeableUris.contains(uri))) {
       throw createError(
           submission, "it may change rows in a file with another writer's later rows", false);
     } else if (mayInsertRows && foreign.mayHaveDeletedRows()) {
@@ -332,7 +353,7 @@ public final class LaterWrites {
     if (!repetition.getIsTableRecreated()
         && !reachesSnapshot(table, laterSnapshots, firstSnapshotId)
         && !reachesCreation(laterSnapshots)) {
-      throw createMissingHistoryError(submission);
+      throw createError(submission, MISSING_HISTORY_CAUSE, false);
     }
   }
 
@@ -414,10 +435,6 @@ public final class LaterWrites {
     return digests;
   }
 
-  static Map<String, String> getSummary(Snapshot snapshot) {
-    return Objects.requireNonNullElse(snapshot.summary(), Map.of());
-  }
-
   private static void verifyFiles(
       Table table,
       Submission submission,
@@ -454,58 +471,10 @@ public final class LaterWrites {
         .contains(getSummary(snapshot).getOrDefault(RUN_KEY_PROPERTY, ""));
   }
 
-  /**
-   * Returns the history of {@code table} after {@code snapshotId} or, without that snapshot, all
-   * that remains of it, newest first. It continues across a replacement of the table.
-   */
-  static List<Snapshot> listSnapshotsAfter(Table table, long snapshotId) {
-    List<Snapshot> allSnapshots = ImmutableList.copyOf(table.snapshots());
-    Set<Snapshot> history = new LinkedHashSet<>();
-    Snapshot snapshot = table.currentSnapshot();
-    while (snapshot != null && snapshot.snapshotId() != snapshotId && history.add(snapshot)) {
-      Long parentId = snapshot.parentId();
-      snapshot =
-          parentId != null ? table.snapshot(parentId) : findPredecessor(allSnapshots, snapshot);
-    }
-    return List.copyOf(history);
-  }
-
-  /** Format version 1 has no sequence numbers, but lists the snapshots in commit order. */
-  private static @Nullable Snapshot findPredecessor(List<Snapshot> snapshots, Snapshot root) {
-    if (root.sequenceNumber() == 0) {
-      int index = snapshots.indexOf(root);
-      return index > 0 ? snapshots.get(index - 1) : null;
-    }
-    return snapshots.reversed().stream()
-        .filter(snapshot -> snapshot.sequenceNumber() == root.sequenceNumber() - 1)
-        .findFirst()
-        .orElse(null);
-  }
-
-  static boolean reachesSnapshot(Table table, List<Snapshot> history, long snapshotId) {
-    if (history.isEmpty()) {
-      return table.currentSnapshot() != null;
-    } else if (history.getLast().parentId() != null) {
-      return history.getLast().parentId() == snapshotId;
-    }
-    Snapshot replaced = findPredecessor(ImmutableList.copyOf(table.snapshots()), history.getLast());
-    return replaced != null && replaced.snapshotId() == snapshotId;
-  }
-
-  static boolean reachesCreation(List<Snapshot> history) {
-    return !history.isEmpty()
-        && history.getLast().parentId() == null
-        && history.getLast().sequenceNumber() <= 1;
-  }
-
   private static long getFirstSnapshotId(RepeatedWrite repetition) {
     return repetition.hasFirstSnapshotId()
         ? repetition.getFirstSnapshotId()
         : repetition.getSnapshotId();
-  }
-
-  private static boolean isCompaction(Snapshot snapshot) {
-    return DataOperations.REPLACE.equals(snapshot.operation());
   }
 
   /** Snapshots and submissions before log format 4 have only a run key. */
@@ -515,17 +484,6 @@ public final class LaterWrites {
     return ownerId.isEmpty() || submission.getRunOwnerId().isEmpty()
         ? RunId.isSameRun(submission.getRunKey(), summary.getOrDefault(RUN_KEY_PROPERTY, ""))
         : ownerId.equals(submission.getRunOwnerId());
-  }
-
-  private static WaybillException createMissingHistoryError(Submission submission) {
-    return createError(submission, MISSING_HISTORY_CAUSE, false);
-  }
-
-  private static Stream<ContentFile<?>> streamChangedFiles(Table table, Snapshot snapshot) {
-    SnapshotChanges changes = SnapshotChanges.builderFor(table).snapshot(snapshot).build();
-    return Stream.<Iterable<? extends ContentFile<?>>>of(
-            changes.addedDataFiles(), changes.removedDataFiles(), changes.addedDeleteFiles())
-        .flatMap(files -> StreamSupport.stream(files.spliterator(), false));
   }
 
   private static WaybillException createError(

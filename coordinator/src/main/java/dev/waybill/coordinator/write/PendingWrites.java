@@ -52,13 +52,13 @@ public record PendingWrites(Set<String> commitIds, String runOwnerId, Set<String
 
   /** Returns the retained snapshot that directly precedes the first commit of a later statement. */
   Optional<Snapshot> findPrecedingSnapshot(Table table) {
-    List<Snapshot> history = LaterWrites.listSnapshotsAfter(table, TableVersion.NO_SNAPSHOT_ID);
+    List<Snapshot> history = SnapshotHistory.listSnapshotsAfter(table, TableVersion.NO_SNAPSHOT_ID);
     return findFirstCommit(history)
         .flatMap(first -> history.stream().skip(history.indexOf(first) + 1L).findFirst());
   }
 
   private Optional<Snapshot> findFirstCommit(Table table) {
-    return findFirstCommit(LaterWrites.listSnapshotsAfter(table, TableVersion.NO_SNAPSHOT_ID));
+    return findFirstCommit(SnapshotHistory.listSnapshotsAfter(table, TableVersion.NO_SNAPSHOT_ID));
   }
 
   /** {@code history} starts with the newest snapshot. */

@@ -2,8 +2,6 @@ package dev.waybill.shuffle.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waybill.shuffle.output.FetchStatus;
-import java.io.OutputStream;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.LongVector;
@@ -11,6 +9,7 @@ import dev.waybill.metadata.StageId;
 import dev.waybill.shuffle.ShuffleLimits;
 import dev.waybill.shuffle.ShuffleService;
 import dev.waybill.shuffle.output.FetchListener;
+import dev.waybill.shuffle.output.FetchStatus;
 import dev.waybill.shuffle.output.OutputSet;
 import dev.waybill.shuffle.output.OutputWriter;
 import dev.waybill.shuffle.output.ShuffleOutputs;
@@ -24,6 +23,7 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -49,7 +49,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class ShuffleServerTest {
   private static final StageId SHUFFLE_ID = new StageId(1);
-  private static final int MEMORY_BYTES = 32 << 20; private static final int KEEP_ALIVES_PER_STALL_TIMEOUT = 24;
+  private static final int MEMORY_BYTES = 32 << 20;
+  private static final int KEEP_ALIVES_PER_STALL_TIMEOUT = 24;
   private static final Duration FETCH_TIMEOUT = ShuffleLimits.DEFAULT_FETCH_TIMEOUT;
 
   @TempDir Path directory;
@@ -59,7 +60,7 @@ class ShuffleServerTest {
   private byte[] requestFrame;
 
   /** Starts a server whose output is larger than the socket buffers. */
- private void startServer(int memoryBytes, Duration fetchTimeout) throws IOException {
+  private void startServer(int memoryBytes, Duration fetchTimeout) throws IOException {
     diskSpace = new DiskSpace(List.of(directory), Long.MAX_VALUE);
     var limits =
         new ShuffleLimits(memoryBytes, 1 << 20, 1 << 20, 16 << 20, 1 << 22, 1, 0, 0, fetchTimeout);
@@ -85,9 +86,12 @@ class ShuffleServerTest {
                 new ChunkRequest(PartitionRange.ofSingleSlice(0, 1), 0, Integer.MAX_VALUE),
                 outputSet)
             .encodeFrame();
-    connectSocket(); }
+    connectSocket();
+  }
 
- private void connectSocket() throws IOException { socket.close(); socket = new Socket(InetAddress.getLoopbackAddress(), service.getPort());
+  private void connectSocket() throws IOException {
+    socket.close();
+    socket = new Socket(InetAddress.getLoopbackAddress(), service.getPort());
     socket.setSoTimeout(30_000);
   }
 
@@ -106,11 +110,13 @@ class ShuffleServerTest {
     }
     // A response that was read from a file no longer holds the file.
     if (memoryBytes > 0) {
-      assertThat(socket.getInputStream().transferTo(OutputStream.nullOutputStream())).isLessThan(header.bodyLength());
+      assertThat(socket.getInputStream().transferTo(OutputStream.nullOutputStream()))
+          .isLessThan(header.bodyLength());
     }
   }
 
-  @ParameterizedTest @ValueSource(ints = {MEMORY_BYTES, 0})
+  @ParameterizedTest
+  @ValueSource(ints = {MEMORY_BYTES, 0})
   void freesReleasedShuffleAlthoughReaderIsPaused(int memoryBytes) throws Exception {
     startServer(memoryBytes, FETCH_TIMEOUT);
     var writtenBytes = new AtomicLong();
@@ -148,7 +154,7 @@ class ShuffleServerTest {
     assertThat(socket.getInputStream().read()).isEqualTo(-1);
   }
 
-    /**
+  /**
    * Requests the output and reads only the header of the response. Like a worker, it reconnects if
    * the server's stall timeout closes the connection before the response exists.
    */

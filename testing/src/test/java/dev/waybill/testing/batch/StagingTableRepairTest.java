@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waybill.common.id.QueryId;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
-import dev.waybill.coordinator.state.LogRepair;
+import dev.waybill.coordinator.state.RecoveredTables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,7 +37,7 @@ class StagingTableRepairTest extends RepairFixture {
     RunInfo run = runForDay("monday", 1, "load: FROM feed; " + script);
     stopAndRecordLog();
     String recoveredName =
-        LogRepair.deriveRecoveredName("events", run.statements().getLast().queryId().value());
+        RecoveredTables.deriveRecoveredName("events", run.statements().getLast().queryId().value());
 
     verifyRepairs(
         selectRunTails(run),

@@ -1,6 +1,5 @@
 package dev.waybill.testing.client;
 
-import dev.waybill.testing.TestPorts;
 import dev.waybill.cli.client.LeaderConnection;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.coordinator.CoordinatorConfig;
@@ -12,6 +11,7 @@ import dev.waybill.server.ListenerConfig;
 import dev.waybill.server.TableAccessPolicy;
 import dev.waybill.server.http.HttpApiServer;
 import dev.waybill.testing.Polling;
+import dev.waybill.testing.TestPorts;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;

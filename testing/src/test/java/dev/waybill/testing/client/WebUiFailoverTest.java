@@ -2,21 +2,21 @@ package dev.waybill.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.Map;
-import dev.waybill.testing.ProcessCluster;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.common.id.RunId;
 import dev.waybill.coordinator.access.UserInfo;
 import dev.waybill.coordinator.query.RunInfo;
 import dev.waybill.testing.CommandProcess;
 import dev.waybill.testing.Polling;
+import dev.waybill.testing.ProcessCluster;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
@@ -82,14 +82,16 @@ class WebUiFailoverTest extends BrowserFixture {
     }
   }
 
-  @Test void signsATokenOutOnAFormerLeaderThatWasPaused() throws IOException {
+  @Test
+  void signsATokenOutOnAFormerLeaderThatWasPaused() throws IOException {
     try (var cluster = new TlsCluster(directory, directory, 2)) {
       long formerLeaderPid = cluster.startCoordinator(0).getHandle().pid();
       WaybillClient client = cluster.createClient(TlsCluster.SECRET);
       client.getAccess().putUser("traveler", List.of());
       String token = client.getAccess().createToken("traveler", null).secret();
       signIn(cluster.getUrl(0), token, "Running queries");
-      cluster.startCoordinator(1); ProcessCluster.sendSignal("STOP", formerLeaderPid);
+      cluster.startCoordinator(1);
+      ProcessCluster.sendSignal("STOP", formerLeaderPid);
       client.listRuns();
       ProcessCluster.sendSignal("CONT", formerLeaderPid);
       signIn(cluster.getUrl(1), token, "Running queries");

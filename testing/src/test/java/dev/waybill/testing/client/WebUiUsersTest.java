@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waybill.cli.client.WaybillClient;
 import dev.waybill.coordinator.query.QueryState;
 import dev.waybill.coordinator.query.RunInfo;
-import dev.waybill.testing.TestPorts;
 import dev.waybill.testing.TestRuns;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -160,5 +158,4 @@ class WebUiUsersTest extends BrowserFixture {
     submitSecret(credential);
     waitForText("Sign out", expectedText);
   }
-
 }

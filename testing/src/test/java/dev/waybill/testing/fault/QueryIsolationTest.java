@@ -73,17 +73,19 @@ class QueryIsolationTest {
     assertThat(getQuery(runawayId).state().isTerminal()).isFalse();
   }
 
-  @Test void finishesQueriesThatFitOnDiskOnlyOneAtATime() {
+  @Test
+  void finishesQueriesThatFitOnDiskOnlyOneAtATime() {
     addSmallWorker(24 * MIB);
 
     List<QueryId> queryIds = Stream.generate(() -> submitWindow(3)).limit(3).toList();
 
     queryIds.forEach(queryId -> assertWindowSucceeds(queryId, 3));
     assertThat(cluster.getService().getMetrics()).containsEntry(Metric.TASKS_FAILED, 0L);
-assertThat(cluster.getService().getMetrics().get(Metric.DISK_WAITS)).isPositive();
+    assertThat(cluster.getService().getMetrics().get(Metric.DISK_WAITS)).isPositive();
   }
 
-  @Test void failsOnlyTheQueryThatExceedsTheDisk() {
+  @Test
+  void failsOnlyTheQueryThatExceedsTheDisk() {
     addSmallWorker(24 * MIB);
     QueryId oversizedId = submitWindow(100);
     Polling.waitUntil(
@@ -95,12 +97,11 @@ assertThat(cluster.getService().getMetrics().get(Metric.DISK_WAITS)).isPositive(
                 > 5 * MIB);
 
     List<QueryId> queryIds = List.of(submitWindow(1), submitWindow(1));
- assertThat(getQuery(oversizedId).state().isTerminal()).as("the queries overlap").isFalse();
+    assertThat(getQuery(oversizedId).state().isTerminal()).as("the queries overlap").isFalse();
 
     queryIds.forEach(queryId -> assertWindowSucceeds(queryId, 1));
     assertThat(awaitQuery(oversizedId).error().code()).isEqualTo(ErrorCode.DISK_FULL);
     assertThat(cluster.getService().getMetrics().get(Metric.OUTPUTS_LOST)).isZero();
- 
   }
 
   private void addSmallWorker(long diskLimitBytes) {

@@ -1,9 +1,7 @@
 package dev.waybill.testing.spark;
 
-import static dev.waybill.testing.TestRuns.describeOutcomes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waybill.coordinator.query.RunRequest;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +64,19 @@ class DirectoryRerunTest extends SparkScriptFixture {
 
   @ParameterizedTest
   @FieldSource("OVERWRITES")
+  void restoresNoRowThatAnotherWriterDeleted(String overwrite) {
+    String script = "INSERT INTO history SELECT v FROM feed; " + overwrite;
+    runScripts("CREATE TABLE history (v INT)");
+    runNight(script);
+    runScripts("INSERT OVERWRITE t SELECT 0, 1 WHERE false; UPDATE feed SET v = 2");
+
+    assertThat(runNight(script, "f0"))
+        .containsExactly("f0#1 DEPENDENCY_FAILED", "f0 WRITE_ALREADY_COMMITTED");
+    assertThat(runScripts("SELECT v FROM t UNION ALL SELECT -v FROM history")).isEqualTo("[[-1]]");
+  }
+
+  @ParameterizedTest
+  @FieldSource("OVERWRITES")
   void ignoresAPartitionThatItDoesNotReplace(String overwrite) {
     runNight(overwrite);
     runScripts("INSERT INTO t VALUES (99, 2); UPDATE feed SET v = 2");
@@ -75,11 +86,5 @@ class DirectoryRerunTest extends SparkScriptFixture {
         .containsExactly(replacesAll ? "f0 WRITE_ALREADY_COMMITTED" : "f0 executed");
     assertThat(runScripts("SELECT v FROM t"))
         .isEqualTo(replacesAll ? "[[1], [99]]" : "[[2], [99]]");
-  }
-
-  private List<String> runNight(String script, String... rerunNames) {
-    return describeOutcomes(
-        executeRun(
-            "night", Map.of(), new RunRequest.Repetition(false, List.of(rerunNames)), script));
   }
 }

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -86,6 +87,12 @@ abstract class SparkScriptFixture {
             Map.of(),
             repetition,
             Map.of("root", root.toString(), "schema", "s" + testCount)));
+  }
+
+  List<String> runNight(String script, String... rerunNames) {
+    return TestRuns.describeOutcomes(
+        executeRun(
+            "night", Map.of(), new RunRequest.Repetition(false, List.of(rerunNames)), script));
   }
 
   /** Returns the sorted rows of the last statement to run, or throws the first error. */

@@ -4,6 +4,7 @@ import static dev.waybill.testing.TestRuns.describeOutcomes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +85,48 @@ class ForeignWriteRerunTest extends WriteFixture {
           .endsWith("a WRITE_ALREADY_COMMITTED");
       assertThat(runSql("FROM h ORDER BY v")).isEqualTo("[[1], [2]]");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a: INSERT INTO h SELECT v FROM feed; INSERT OVERWRITE t FROM feed",
+        "a: INSERT INTO h SELECT v FROM feed; ALTER TABLE t ADD added INTEGER; UPDATE t SET added = 1",
+        "a: DELETE FROM t WHERE v > 5|b: INSERT INTO h SELECT v FROM feed|c: FROM t, h"
+      })
+  void repeatsNoAppendBesideAWriteThatWillBeRefused(String files) {
+    runSql(PARTITIONED, "CREATE TABLE h (v BIGINT)");
+    String[] night = files.split("\\|", -1);
+    writeFeed(1, 1);
+    runNight(1, files.replace("added", "first_added").split("\\|", -1));
+    runSql("INSERT INTO t (v, p) VALUES (7, 1)");
+    writeFeed(1, 2);
+
+    assertThat(
+            describeOutcomes(
+                runNight(1, Stream.of(night).map(file -> file.substring(0, 1)).toList(), night)))
+        .anyMatch(outcome -> outcome.endsWith("WRITE_ALREADY_COMMITTED"));
+    assertThat(runSql("FROM h")).isEqualTo("[[1]]");
+  }
+
+  /** Only its rows show that the overwrite reaches the other writer's partition. */
+  @Test
+  void beginsNoRerunAfterOneWhoseCommitWasRefused() {
+    runSql(PARTITIONED, "CREATE TABLE h (v BIGINT)");
+    String script = "a: INSERT INTO h SELECT v FROM feed; INSERT OVERWRITE t FROM feed";
+    writeFeed(1, 1);
+    runNight(1, script);
+    runSql("INSERT INTO t VALUES (7, 2)");
+    writeFeed(2, 2);
+    assertThat(describeOutcomes(runNight(1, List.of("a"), script)))
+        .containsExactly("a#1 executed", "a WRITE_ALREADY_COMMITTED");
+
+    writeFeed(2, 3);
+    assertThat(describeOutcomes(runNight(1, List.of("a"), script)))
+        .containsExactly("a#1 WRITE_ALREADY_COMMITTED", "a DEPENDENCY_FAILED");
+    assertThat(describeOutcomes(runNight(1, List.of("a", "--keep-writes"), script)))
+        .containsExactly("a#1 reused", "a WRITE_ALREADY_COMMITTED");
+    assertThat(runSql("FROM h ORDER BY v")).isEqualTo("[[1], [1], [2]]");
   }
 
   @Test

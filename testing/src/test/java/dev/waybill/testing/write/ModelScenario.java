@@ -245,6 +245,7 @@ final class ModelScenario {
                 file -> file.stream().map(this::getName).anyMatch(options.rerunNames()::contains))
             .toList();
     model.startSubmission(
+        List.copyOf(outcomes.keySet()),
         namedFiles.stream().flatMap(List::stream).collect(Collectors.toSet()),
         fault == Fault.MISSING_FEED);
     for (List<Integer> file : namedFiles) {

@@ -63,6 +63,9 @@ final class RepetitionModel {
   /** Whether the current submission cannot compare a feed, which then repeats no write. */
   private boolean hasMissingFeed;
 
+  /** Whether the named files were rerun before, and no statement has changed since its commit. */
+  private boolean isUnchangedRetry;
+
   private int sequence;
   private boolean hasForcedWrite;
   private boolean hasRerun;
@@ -125,10 +128,31 @@ final class RepetitionModel {
     }
   }
 
-  void startSubmission(Set<Integer> newNamedIndexes, boolean lacksFeed) {
+  void startSubmission(
+      List<Integer> submittedIndexes, Set<Integer> newNamedIndexes, boolean lacksFeed) {
     hasMissingFeed = lacksFeed;
     namedIndexes = newNamedIndexes;
     hasRerun |= !newNamedIndexes.isEmpty();
+    isUnchangedRetry =
+        rerunIndexes.containsAll(newNamedIndexes)
+            && submittedIndexes.stream().allMatch(index -> isUnchanged(index, submittedIndexes));
+  }
+
+  /**
+   * Returns whether the last execution has the current text and input, and follows its
+   * predecessors.
+   */
+  private boolean isUnchanged(int index, List<Integer> submittedIndexes) {
+    Commit commit = commits.get(index);
+    return commit != null
+        && commit.statement.equals(statements.get(index))
+        && findInput(index, submittedIndexes)
+            .filter(input -> !input.lineage.equals(commit.input.lineage))
+            .isEmpty()
+        && IntStream.range(0, index)
+            .filter(
+                other -> hasCommit(other) && statements.get(other).isOrderedWith(commit.statement))
+            .allMatch(other -> commits.get(other).sequence < commit.sequence);
   }
 
   /**
@@ -246,6 +270,9 @@ final class RepetitionModel {
           .isSubsetOf(statement.computeRows(target.rows, input.rows, isPartitioned));
     }
     if (target.writeIndexes.contains(index) && !statement.kind().isPlainCreation()) {
+      assertThat(isUnchangedRetry && isAppliedTwice(index))
+          .as("the retry of an unchanged rerun applied modification %d again", index)
+          .isFalse();
       boolean isEdited = !commit.statement.equals(statement);
       boolean isAutomatic = statement.kind().isOverwrite() && !isEdited && !keepsWrites;
       assertThat(isNamed || (isAutomatic && !input.lineage.equals(commit.input.lineage)))

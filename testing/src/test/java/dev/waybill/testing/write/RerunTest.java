@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rerun executes a named file as written, and its retry repeats nothing. */
@@ -210,6 +211,29 @@ class RerunTest extends WriteFixture {
     runSql("INSERT INTO s (v) VALUES (3)", "OPTIMIZE s");
     assertThat(runNight(1, script)).endsWith("a WRITE_ALREADY_COMMITTED");
     assertThat(runSql("SELECT count(*) FROM t")).isEqualTo("[[2]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE s RENAME COLUMN w TO x                                                           | a reused                  | [[1], [1]]
+          ALTER TABLE s RENAME COLUMN v TO x; ALTER TABLE s RENAME COLUMN w TO v                              | a executed                | [[1], [1], [2], [2]]
+          OPTIMIZE s; ALTER TABLE s ADD x INTEGER; ALTER TABLE s DROP COLUMN w; VACUUM s RETAIN 0 DAYS | a WRITE_ALREADY_COMMITTED | [[1], [1]]
+          """)
+  void appendsAgainOnlyIfTheHistoryShowsOtherRows(
+      String change, String expectedOutcome, String expectedRows) {
+    runSql(
+        "CREATE TABLE s AS SELECT 1 AS v, 2 AS w",
+        "INSERT INTO s FROM s",
+        "CREATE TABLE t (v INTEGER)");
+    String append = "a: INSERT INTO t SELECT v FROM s";
+    rerunFiles("a", append);
+    runSql(change.split(";", -1));
+
+    assertThat(rerunFiles("a", append)).containsExactly(expectedOutcome);
+    assertThat(runSql("FROM t ORDER BY v")).isEqualTo(expectedRows);
   }
 
   @Test
