@@ -10,6 +10,7 @@ public final class RangeInputStream extends InputStream {
 
   private final ObjectReader reader;
   private final long endOffset;
+  private final int maxBlockBytes;
   private long nextOffset;
   private ByteBuffer block = ByteBuffer.allocate(0);
 
@@ -20,6 +21,8 @@ public final class RangeInputStream extends InputStream {
     this.reader = reader;
     this.endOffset = endOffset;
     nextOffset = startOffset;
+    // The small blocks of a local file stay in the processor cache.
+    maxBlockBytes = reader.getUri().isEmpty() ? MIN_BLOCK_BYTES : MAX_BLOCK_BYTES;
   }
 
   @Override
@@ -52,7 +55,7 @@ public final class RangeInputStream extends InputStream {
           (int)
               Math.min(
                   endOffset - nextOffset,
-                  Math.clamp(4L * block.capacity(), MIN_BLOCK_BYTES, MAX_BLOCK_BYTES));
+                  Math.clamp(4L * block.capacity(), MIN_BLOCK_BYTES, maxBlockBytes));
       block = length > block.capacity() ? ByteBuffer.allocate(length) : block.clear().limit(length);
       reader.readFully(nextOffset, block.array(), 0, length);
       nextOffset += length;

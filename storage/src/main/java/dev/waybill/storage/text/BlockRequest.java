@@ -4,7 +4,6 @@ import com.google.common.io.ByteStreams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +54,7 @@ record BlockRequest(
         next = input.read();
       }
       var records = new RecordStream(input, endOffset - offset, syntax);
-      RecordReader reader = syntax.openRecords(records, offset == syntax.markLength(), List.of());
+      RecordReader reader = syntax.openReader(records, offset == syntax.markLength());
       long rowCount = 0;
       int footerRowCount = 0;
       TotalLabel totalLabel = null;

@@ -22,7 +22,7 @@ final class ColumnProfile {
   static final String ELEMENT = "";
 
   /** No typed value is longer. */
-  private static final int MAX_VALUE_LENGTH = 64;
+  static final int MAX_VALUE_LENGTH = 64;
 
   /** Up to this length, each integer has every numeric format. */
   private static final int MAX_SHORT_INTEGER_LENGTH = 15;
@@ -117,12 +117,25 @@ final class ColumnProfile {
       if (format.parseValue(text) == null) {
         formatMask &= ~format.getMask();
       } else {
-        untestedMask &= ~getImpliedFormats(format, text);
+        untestedMask &= ~getImpliedFormats(format, text.length());
         if (YEAR_LAST_FORMATS.contains(format)) {
           recordDateSeparator(text);
         }
       }
     }
+  }
+
+  /**
+   * Returns true only if {@link #addText} would change nothing for {@code data[start, end)} and
+   * {@code mask}. It is much faster.
+   */
+  boolean isUnchangedBy(byte[] data, int start, int end, int mask) {
+    ValueFormat format = getFormat();
+    int certainFormats =
+        format.getMask() | getImpliedFormats(format, end - start) | UNPARSED_FORMATS;
+    return (formatMask & ~(certainFormats & mask)) == 0
+        && (!requiresParsing()
+            || CanonicalValues.parseWord(format, data, start, end) != CanonicalValues.OTHER);
   }
 
   private void recordDateSeparator(String date) {
@@ -206,14 +219,21 @@ final class ColumnProfile {
         rival.parseValue(text));
   }
 
-  /** Returns formats that are certain to parse a {@code text} that {@code format} parses. */
-  private static int getImpliedFormats(ValueFormat format, String text) {
+  /**
+   * Returns formats that are certain to parse a text of {@code length} that {@code format} parses.
+   */
+  private static int getImpliedFormats(ValueFormat format, int length) {
     return switch (format) {
       case INTEGER ->
-          text.length() <= MAX_SHORT_INTEGER_LENGTH
+          length <= MAX_SHORT_INTEGER_LENGTH
               ? NUMERIC_FORMATS
               : ValueFormat.LARGE_INTEGER.getMask() | ValueFormat.GROUPED_INTEGER.getMask();
       case NUMBER -> ValueFormat.GROUPED_NUMBER.getMask();
+      case SPARK_INTEGER, SPARK_BIGINT ->
+          ValueFormat.SPARK_BIGINT.getMask()
+              | ValueFormat.SPARK_DECIMAL.getMask()
+              | ValueFormat.SPARK_DOUBLE.getMask();
+      case SPARK_DATE -> ValueFormat.SPARK_LOCAL_TIME.getMask();
       case DATE, TIMESTAMP -> ValueFormat.TIMESTAMP.getMask() | ValueFormat.TIMESTAMPTZ.getMask();
       default -> 0;
     };

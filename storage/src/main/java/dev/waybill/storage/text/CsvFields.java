@@ -3,97 +3,108 @@ package dev.waybill.storage.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
-import de.siegmar.fastcsv.reader.CsvCallbackHandler;
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import de.siegmar.fastcsv.reader.RecordType;
-import dev.waybill.common.error.WaybillException;
-import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.vector.BytesVectorBuilder;
+import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Iterator;
-import java.util.Objects;
 
 /**
- * The fields of the current CSV record, as bytes. The parser receives one character per byte, which
- * spares decoding and encoding text: no byte of a multibyte UTF-8 character is a delimiter or
- * quote.
+ * The fields of the current RFC 4180 record, as ranges of the input's bytes. No byte of a multibyte
+ * UTF-8 character is a delimiter or quote, so nothing is decoded. A quote within an unquoted field
+ * is text, and an unclosed one extends to the end of the input.
  */
-final class CsvFields extends CsvCallbackHandler<CsvFields> {
-  private final Iterator<CsvFields> records;
-  private final ByteOutput bytes = new ByteOutput();
-  private final BitSet quotedFields = new BitSet();
-  private int[] offsets = new int[64];
+final class CsvFields {
+  private static final int INCOMPLETE = -1;
+
+  private final RecordBuffer buffer;
+  private final char delimiter;
+  private int[] starts = new int[64];
+  private int[] ends = new int[64];
+  private boolean[] quotedFields = new boolean[64];
   private int fieldCount;
   private long lineNumber;
+  private long nextLineNumber = 1;
+  private int quotedLineCount;
+  private boolean hasEscapedQuotes;
 
   CsvFields(InputStream input, char delimiter) {
-    records =
-        CsvReader.builder()
-            .fieldSeparator(delimiter)
-            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .maxBufferSize(2 * RecordStream.MAX_RECORD_BYTES)
-            .build(this, new InputStreamReader(input, StandardCharsets.ISO_8859_1))
-            .iterator();
+    buffer = new RecordBuffer(input);
+    this.delimiter = delimiter;
   }
 
   /** Advances to the next record that has a value, and returns false if there is none. */
   boolean nextRecord() {
-    try {
-      while (records.hasNext()) {
-        if (!records.next().isBlankRecord()) {
-          return true;
+    while (buffer.position < buffer.limit || !buffer.isAtEnd) {
+      lineNumber = nextLineNumber;
+      int end = splitRecord();
+      if (end == INCOMPLETE) {
+        try {
+          buffer.readMore(lineNumber);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
         }
+        continue;
       }
-      return false;
-    } catch (CsvParseException e) {
-      throw switch (Objects.requireNonNullElse(e.getCause(), e)) {
-        case RecordException cause -> cause;
-        case WaybillException cause -> cause;
-        case Throwable cause -> new RecordException(lineNumber, String.valueOf(cause.getMessage()));
-      };
+      buffer.position = end;
+      nextLineNumber += 1 + quotedLineCount;
+      for (int fieldIndex = 0; hasEscapedQuotes && fieldIndex < fieldCount; fieldIndex++) {
+        unescapeField(fieldIndex);
+      }
+      if (!isBlankRecord()) {
+        return true;
+      }
     }
+    return false;
   }
 
   long getLineNumber() {
     return lineNumber;
   }
 
-  @Override
-  public int getFieldCount() {
+  int getFieldCount() {
     return fieldCount;
   }
 
   boolean isQuoted(int fieldIndex) {
-    return quotedFields.get(fieldIndex);
+    return fieldIndex < fieldCount && quotedFields[fieldIndex];
   }
 
   boolean startsWithDigit(int fieldIndex) {
-    return !isEmpty(fieldIndex) && Character.isDigit(bytes.getArray()[offsets[fieldIndex]]);
+    return !isEmpty(fieldIndex) && Character.isDigit(buffer.data[starts[fieldIndex]]);
   }
 
   boolean isEmpty(int fieldIndex) {
-    return fieldIndex >= fieldCount || offsets[fieldIndex] == offsets[fieldIndex + 1];
+    return fieldIndex >= fieldCount || starts[fieldIndex] == ends[fieldIndex];
   }
 
   /** Returns a field without the whitespace around it. */
   String getTrimmedText(int fieldIndex) {
-    return new String(bytes.getArray(), offsets[fieldIndex], getLength(fieldIndex), UTF_8).trim();
+    return isEmpty(fieldIndex)
+        ? ""
+        : new String(buffer.data, starts[fieldIndex], getLength(fieldIndex), UTF_8).trim();
+  }
+
+  /** See {@link CanonicalValues#parseWord}. */
+  long parseWord(int fieldIndex, ValueFormat format) {
+    return CanonicalValues.parseWord(format, buffer.data, starts[fieldIndex], ends[fieldIndex]);
+  }
+
+  /** See {@link ColumnProfile#isUnchangedBy}. */
+  boolean fitsProfile(int fieldIndex, ColumnProfile profile, int formatMask) {
+    return profile.isUnchangedBy(buffer.data, starts[fieldIndex], ends[fieldIndex], formatMask);
   }
 
   void appendField(int fieldIndex, BytesVectorBuilder builder) {
-    builder.appendBytes(bytes.getArray(), offsets[fieldIndex], getLength(fieldIndex));
+    builder.appendBytes(buffer.data, starts[fieldIndex], getLength(fieldIndex));
   }
 
   void verifyEncoding() {
+    if (ByteSearch.isAscii(buffer.data, starts[0], ends[fieldCount - 1])) {
+      return;
+    }
     for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
-      if (!Utf8.isWellFormed(bytes.getArray(), offsets[fieldIndex], getLength(fieldIndex))) {
+      if (!Utf8.isWellFormed(buffer.data, starts[fieldIndex], getLength(fieldIndex))) {
         throw new RecordException(
             lineNumber,
             "field %d is not valid UTF-8; save the file with the UTF-8 encoding"
@@ -102,56 +113,98 @@ final class CsvFields extends CsvCallbackHandler<CsvFields> {
     }
   }
 
-  @Override
-  protected void beginRecord(long startingLineNumber) {
-    lineNumber = startingLineNumber;
+  /** Finds the fields of the next record, and returns the index after it or INCOMPLETE. */
+  private int splitRecord() {
+    byte[] data = buffer.data;
+    int limit = buffer.limit;
     fieldCount = 0;
-    bytes.setSize(0);
-    quotedFields.clear();
+    quotedLineCount = 0;
+    hasEscapedQuotes = false;
+    for (int index = buffer.position; ; index++) {
+      if (index < limit && data[index] == '"') {
+        int end = findClosingQuote(index + 1);
+        addField(index + 1, end, /* isQuoted= */ true);
+        index = Math.min(limit, end + 1);
+      } else {
+        int end = ByteSearch.findByte(data, index, limit, delimiter, '\n', '\r');
+        addField(index, end, /* isQuoted= */ false);
+        index = end;
+      }
+      if (index == limit) {
+        return buffer.isAtEnd ? limit : INCOMPLETE;
+      } else if (data[index] != (byte) delimiter) {
+        return skipLineBreak(index);
+      }
+    }
   }
 
-  @Override
-  protected void addField(char[] buffer, int offset, int length, boolean isQuoted) {
-    byte[] target = bytes.reserveBytes(length);
-    int start = bytes.getSize();
-    for (int index = 0; index < length; index++) {
-      target[start + index] = (byte) buffer[offset + index];
+  private int skipLineBreak(int index) {
+    byte[] data = buffer.data;
+    if (data[index] == '\n') {
+      return index + 1;
+    } else if (data[index] != '\r') {
+      throw new RecordException(
+          lineNumber,
+          "field %d has text after its closing quote; double the quotes within a quoted value"
+              .formatted(fieldCount));
+    } else if (index + 1 == buffer.limit) {
+      return buffer.isAtEnd ? index + 1 : INCOMPLETE;
     }
-    bytes.setSize(start + length);
-    if (isQuoted) {
-      quotedFields.set(fieldCount);
-    }
-    if (++fieldCount == offsets.length) {
-      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
-    }
-    offsets[fieldCount] = start + length;
+    return data[index + 1] == '\n' ? index + 2 : index + 1;
   }
 
-  @Override
-  protected RecordType getRecordType() {
-    return RecordType.DATA;
+  /** Returns the limit of the buffer if the field does not end before it. */
+  private int findClosingQuote(int start) {
+    byte[] data = buffer.data;
+    int limit = buffer.limit;
+    for (int index = start; ; index++) {
+      index = ByteSearch.findByte(data, index, limit, '"', '\n', '\r');
+      if (index == limit) {
+        return limit;
+      } else if (data[index] != '"') {
+        quotedLineCount += data[index] == '\n' && data[index - 1] == '\r' ? 0 : 1;
+      } else if (index + 1 < limit && data[index + 1] == '"') {
+        hasEscapedQuotes = true;
+        index++;
+      } else {
+        return index;
+      }
+    }
   }
 
-  @Override
-  protected void setComment(char[] buffer, int offset, int length) {}
+  private void addField(int start, int end, boolean isQuoted) {
+    if (fieldCount == starts.length) {
+      starts = Arrays.copyOf(starts, 2 * fieldCount);
+      ends = Arrays.copyOf(ends, 2 * fieldCount);
+      quotedFields = Arrays.copyOf(quotedFields, 2 * fieldCount);
+    }
+    starts[fieldCount] = start;
+    ends[fieldCount] = end;
+    quotedFields[fieldCount++] = isQuoted;
+  }
 
-  @Override
-  protected void setEmpty() {}
-
-  @Override
-  protected CsvFields buildRecord() {
-    return this;
+  private void unescapeField(int fieldIndex) {
+    if (quotedFields[fieldIndex]) {
+      byte[] data = buffer.data;
+      int end = starts[fieldIndex];
+      for (int index = end; index < ends[fieldIndex]; index += data[index] == '"' ? 2 : 1) {
+        data[end++] = data[index];
+      }
+      ends[fieldIndex] = end;
+    }
   }
 
   private int getLength(int fieldIndex) {
-    return offsets[fieldIndex + 1] - offsets[fieldIndex];
+    return ends[fieldIndex] - starts[fieldIndex];
   }
 
   /** Writers of a single column quote an empty value, to distinguish it from an empty line. */
   private boolean isBlankRecord() {
-    for (int index = 0; index < bytes.getSize(); index++) {
-      if (bytes.getArray()[index] != ' ' && bytes.getArray()[index] != '\t') {
-        return false;
+    for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
+      for (int index = starts[fieldIndex]; index < ends[fieldIndex]; index++) {
+        if (buffer.data[index] != ' ' && buffer.data[index] != '\t') {
+          return false;
+        }
       }
     }
     return fieldCount != 1 || !isQuoted(0);

@@ -1,6 +1,7 @@
 package dev.waybill.storage.text;
 
 import dev.waybill.common.vector.BytesVectorBuilder;
+import dev.waybill.common.vector.LongVectorBuilder;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.VectorBuilder;
 import java.io.InputStream;
@@ -13,7 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of a delimited file. An empty field is NULL. */
-final class CsvRecordReader implements RecordReader {
+final class CsvRecordReader implements RecordReader, RecordScanner {
   private static final int ALL_FORMATS =
       ValueFormat.createMask(
           EnumSet.range(ValueFormat.BOOLEAN, ValueFormat.TEXT).toArray(ValueFormat[]::new));
@@ -28,6 +29,9 @@ final class CsvRecordReader implements RecordReader {
   /** The index of each of {@code columns} in a record, or -1 if the file lacks it. */
   private final int[] fieldIndexes;
 
+  /** The children of the rows' profile, by field index. */
+  private final @Nullable ColumnProfile[] profiles;
+
   private @Nullable TotalLabel totalLabel;
 
   CsvRecordReader(
@@ -38,6 +42,7 @@ final class CsvRecordReader implements RecordReader {
     infersTypes = !syntax.getOptions().isEnabled(TextOptions.KEEPS_TEXT);
     this.headerLineNumber = headerLineNumber;
     this.columns = columns;
+    profiles = new ColumnProfile[syntax.columnNames().size()];
     Map<String, Integer> indexesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     IntStream.range(0, syntax.columnNames().size())
         .forEach(index -> indexesByName.put(syntax.columnNames().get(index), index));
@@ -65,7 +70,12 @@ final class CsvRecordReader implements RecordReader {
         continue;
       }
       if (index < names.size() && !names.get(index).isEmpty()) {
-        profileField(index, rows.getChild(names.get(index)));
+        ColumnProfile profile = profiles[index];
+        if (profile == null) {
+          profile = rows.getChild(names.get(index));
+          profiles[index] = profile;
+        }
+        profileField(index, profile);
       } else if (!fields.getTrimmedText(index).isEmpty()) {
         throw createMismatchError(
             "field %d has a value, but %s has no name for it"
@@ -110,14 +120,21 @@ final class CsvRecordReader implements RecordReader {
       } else if (column.format() == ValueFormat.TEXT) {
         fields.appendField(fieldIndex, (BytesVectorBuilder) builders[columnIndex]);
       } else {
-        String text = fields.getTrimmedText(fieldIndex);
-        Values.appendValue(
-            column.getType(),
-            builders[columnIndex],
-            text.isEmpty() ? null : column.parseValue(text));
+        appendValue(fieldIndex, column, builders[columnIndex]);
       }
     }
     return true;
+  }
+
+  private void appendValue(int fieldIndex, TextColumn column, VectorBuilder builder) {
+    long word = fields.parseWord(fieldIndex, column.format());
+    if (word != CanonicalValues.OTHER) {
+      ((LongVectorBuilder) builder).appendLong(word);
+    } else {
+      String text = fields.getTrimmedText(fieldIndex);
+      Values.appendValue(
+          column.getType(), builder, text.isEmpty() ? null : column.parseValue(text));
+    }
   }
 
   private boolean nextRow() {
@@ -130,7 +147,11 @@ final class CsvRecordReader implements RecordReader {
   }
 
   private void profileField(int fieldIndex, ColumnProfile profile) {
-    String text = infersTypes && profile.requiresParsing() ? fields.getTrimmedText(fieldIndex) : "";
+    // The first value has removed a decimal comma if the delimiter excludes it.
+    if (!infersTypes || fields.fitsProfile(fieldIndex, profile, ALL_FORMATS)) {
+      return;
+    }
+    String text = profile.requiresParsing() ? fields.getTrimmedText(fieldIndex) : "";
     if (!text.isEmpty()) {
       profile.addText(
           text,

@@ -96,6 +96,18 @@ final class LineFields {
     return new String(line.getArray(), bounds[2 * index], getLength(index), UTF_8);
   }
 
+  /** See {@link CanonicalValues#parseWord}. */
+  long parseWord(int index, ValueFormat format) {
+    return CanonicalValues.parseWord(
+        format, line.getArray(), bounds[2 * index], bounds[2 * index + 1]);
+  }
+
+  /** See {@link ColumnProfile#isUnchangedBy}. */
+  boolean fitsProfile(int index, ColumnProfile profile, int formatMask) {
+    return profile.isUnchangedBy(
+        line.getArray(), bounds[2 * index], bounds[2 * index + 1], formatMask);
+  }
+
   void appendField(int index, BytesVectorBuilder builder) {
     builder.appendBytes(line.getArray(), bounds[2 * index], getLength(index));
   }
@@ -199,9 +211,7 @@ final class LineFields {
     lineNumber++;
     do {
       int start = position;
-      while (position < limit && buffer[position] != '\n' && buffer[position] != '\r') {
-        position++;
-      }
+      position = ByteSearch.findByte(buffer, position, limit, '\n', '\r', '\r');
       line.writeBytes(buffer, start, position - start);
       if (position < limit) {
         if (buffer[position++] == '\r' && fillBuffer() && buffer[position] == '\n') {

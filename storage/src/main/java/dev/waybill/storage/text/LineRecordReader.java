@@ -3,6 +3,7 @@ package dev.waybill.storage.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waybill.common.vector.BytesVectorBuilder;
+import dev.waybill.common.vector.LongVectorBuilder;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.VectorBuilder;
 import java.io.IOException;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Reads Spark's CSV and text files. Fields correspond to columns by position, and missing ones are
  * NULL.
  */
-final class LineRecordReader implements RecordReader {
+final class LineRecordReader implements RecordReader, RecordScanner {
   private static final int INFERRED_FORMATS =
       ValueFormat.createMask(
               EnumSet.range(ValueFormat.SPARK_INTEGER, ValueFormat.BOOLEAN)
@@ -91,7 +92,9 @@ final class LineRecordReader implements RecordReader {
                 .formatted(index + 1));
       } else if (infersTypes && !isNull(index) && fields.getLength(index) > 0) {
         ColumnProfile profile = rows.getChild(names.get(index));
-        profile.addText(profile.requiresParsing() ? fields.getText(index) : "", INFERRED_FORMATS);
+        if (!fields.fitsProfile(index, profile, INFERRED_FORMATS)) {
+          profile.addText(profile.requiresParsing() ? fields.getText(index) : "", INFERRED_FORMATS);
+        }
       }
     }
     return true;
@@ -110,13 +113,22 @@ final class LineRecordReader implements RecordReader {
       } else if (column.format() == ValueFormat.TEXT) {
         fields.appendField(index, (BytesVectorBuilder) builders[columnIndex]);
       } else {
-        Values.appendValue(
-            column.getType(),
-            builders[columnIndex],
-            fields.getLength(index) == 0 ? null : column.parseValue(fields.getText(index)));
+        appendValue(index, column, builders[columnIndex]);
       }
     }
     return true;
+  }
+
+  private void appendValue(int index, TextColumn column, VectorBuilder builder) {
+    long word = fields.parseWord(index, column.format());
+    if (word != CanonicalValues.OTHER) {
+      ((LongVectorBuilder) builder).appendLong(word);
+    } else {
+      Values.appendValue(
+          column.getType(),
+          builder,
+          fields.getLength(index) == 0 ? null : column.parseValue(fields.getText(index)));
+    }
   }
 
   private boolean isNull(int index) {

@@ -1,6 +1,5 @@
 package dev.waybill.storage.text;
 
-import dev.waybill.common.vector.VectorBuilder;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -9,11 +8,11 @@ import org.jspecify.annotations.Nullable;
  * RecordException}.
  */
 interface RecordReader {
-  /** Validates the next record and adds its values to the children of {@code rows}. */
+  /**
+   * Validates the next record and adds its values to the children of {@code rows}, which is the
+   * same in every call.
+   */
   boolean profileRecord(ColumnProfile rows) throws IOException;
-
-  /** Appends the next record's value of each requested column to its builder. */
-  boolean appendRecord(VectorBuilder[] builders) throws IOException;
 
   /** Returns the label of the latest profiled record, or null if it has none. */
   default @Nullable TotalLabel getTotalLabel() {

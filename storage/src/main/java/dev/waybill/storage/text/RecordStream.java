@@ -65,9 +65,26 @@ final class RecordStream extends InputStream {
     }
     int count = 0;
     char delimiter = syntax.delimiter();
+    boolean verifiesEncoding =
+        syntax.isJson()
+            && (nonAsciiBytes.getSize() > 0
+                || !ByteSearch.isAscii(target, offset, offset + readCount));
     while (count < readCount && !isFinished) {
+      if (!verifiesEncoding) {
+        // Of the bytes before the next quote or line break, only the last one matters.
+        int end =
+            ByteSearch.findByte(
+                target,
+                offset + count,
+                offset + readCount - 1,
+                '\n',
+                '\r',
+                tracksQuotes ? '"' : '\n');
+        canOpenQuotes = end > offset + count ? target[end - 1] == delimiter : canOpenQuotes;
+        count = end - offset;
+      }
       byte next = target[offset + count++];
-      if (syntax.isJson()) {
+      if (verifiesEncoding) {
         verifyEncoding(next);
       }
       if (next == '"' && tracksQuotes) {

@@ -41,13 +41,13 @@ final class TextBlocks implements RowBlockReader.BlockOpener {
     var file = new TextFile(split.uri(), split.fileSize(), split.version(), syntax.getOptions());
     InputStream input = file.openRange(startOffset, endOffset);
     return new RowBlockReader.RowSource() {
-      private @Nullable RecordReader records;
+      private @Nullable RecordScanner records;
 
       @Override
       public boolean appendRow(VectorBuilder[] builders) throws IOException {
         try {
           if (records == null) {
-            records = syntax.openRecords(input, startOffset == syntax.markLength(), fields);
+            records = syntax.openScanner(input, startOffset == syntax.markLength(), fields);
           }
           return records.appendRecord(builders);
         } catch (CharConversionException e) {

@@ -60,19 +60,24 @@ record TextSyntax(
   /**
    * Returns a reader of whole records. {@code isFileStart} says whether they include the header.
    */
-  RecordReader openRecords(InputStream input, boolean isFileStart, List<ScannedField> fields)
-      throws IOException {
+  RecordReader openReader(InputStream input, boolean isFileStart) throws IOException {
     if (getOptions().readsLines()) {
-      return new LineRecordReader(
-          input, getOptions(), isFileStart, fields.stream().map(ScannedField::column).toList());
+      return new LineRecordReader(input, getOptions(), isFileStart, List.of());
     }
     return isJson
-        ? new JsonRecordReader(input, fields, !getOptions().hasKind("spark-json"))
-        : new CsvRecordReader(
-            input,
-            this,
-            isFileStart ? headerLineNumber : 0,
-            fields.stream().map(ScannedField::column).toList());
+        ? new JsonRecordReader(input, !getOptions().hasKind("spark-json"))
+        : new CsvRecordReader(input, this, isFileStart ? headerLineNumber : 0, List.of());
+  }
+
+  /** The same for the values of {@code fields}. */
+  RecordScanner openScanner(InputStream input, boolean isFileStart, List<ScannedField> fields) {
+    List<TextColumn> columns = fields.stream().map(ScannedField::column).toList();
+    if (getOptions().readsLines()) {
+      return new LineRecordReader(input, getOptions(), isFileStart, columns);
+    }
+    return isJson
+        ? new JsonScanner(input, fields)
+        : new CsvRecordReader(input, this, isFileStart ? headerLineNumber : 0, columns);
   }
 
   RecordException createMissingHeaderError(String name) {
