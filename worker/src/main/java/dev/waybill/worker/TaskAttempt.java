@@ -99,7 +99,7 @@ final class TaskAttempt implements TaskContext {
         resources.addResource(
             new TaskBuckets(
                 this,
-                environment.cache(),
+                environment.heldEntries(),
                 environment.frameCache(),
                 environment.shuffle(),
                 assignment.input()));

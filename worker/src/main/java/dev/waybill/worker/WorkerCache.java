@@ -23,6 +23,12 @@ final class WorkerCache implements DiskSpace.Cache, CacheSpace, AutoCloseable {
   /** Exceeds what the other workers of a host write between two refreshes. */
   private static final long MIN_FREE_BYTES = 512L << 20;
 
+  /** The rest holds the buckets that running tasks have downloaded. */
+  private static final double MAX_PINNED_CACHE_SHARE = 0.85;
+
+  /** The rest is for the shuffles of the queries that read the buckets. */
+  private static final double MAX_PINNED_DISK_SHARE = 0.65;
+
   private final long limitBytes;
   private final DataDirectories directories;
   private final DiskSpace diskSpace;
@@ -76,6 +82,14 @@ final class WorkerCache implements DiskSpace.Cache, CacheSpace, AutoCloseable {
     return Math.min(
         Math.min(limitBytes, diskSpace.getCacheCapacity(usedBytes, MIN_FREE_BYTES)),
         directories.readCacheDiskFreeBytes() + usedBytes - MIN_FREE_BYTES);
+  }
+
+  @Override
+  public long computePreferredPinnedBytes(long capacityBytes) {
+    return (long)
+        Math.min(
+            MAX_PINNED_CACHE_SHARE * (double) capacityBytes,
+            MAX_PINNED_DISK_SHARE * (double) diskSpace.getLimitBytes());
   }
 
   @Override

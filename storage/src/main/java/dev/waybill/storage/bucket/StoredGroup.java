@@ -48,7 +48,7 @@ public record StoredGroup(ObjectStore store, String name) {
   /** No object spans two blocks, so a listing has few keys whatever the number of workers. */
   private static final int BUCKETS_PER_BLOCK = 256;
 
-  private static final int MAX_REQUEST_BYTES = 4 << 20;
+  private static final int MAX_REQUEST_BYTES = 2 << 20;
   private static final int MAX_SOURCE_BYTES = 16 << 20;
   private static final int FILE_BUFFER_BYTES = 256 << 10;
   private static final Pattern OBJECT_NAME = Pattern.compile(".*/(\\d{1,9})-(\\d{1,9})");
@@ -93,7 +93,7 @@ public record StoredGroup(ObjectStore store, String name) {
 
   /**
    * Uploads the entries of {@code [start, end)} that {@code cache} has and {@code ranges} lack, and
-   * returns their size.
+   * returns their size. It {@link ContentCache#markStored marks} all that the store then has.
    */
   public long uploadEntries(
       ContentCache cache,
@@ -102,9 +102,13 @@ public record StoredGroup(ObjectStore store, String name) {
       int end,
       IntFunction<CacheKey> keys) {
     BitSet bucketIndexes = findMissingBuckets(ranges, start, end);
-    IntStream.range(start, end)
-        .filter(index -> !cache.containsEntry(keys.apply(index)))
-        .forEach(bucketIndexes::clear);
+    for (int index = start; index < end; index++) {
+      if (!bucketIndexes.get(index)) {
+        cache.markStored(keys.apply(index));
+      } else if (!cache.containsEntry(keys.apply(index))) {
+        bucketIndexes.clear(index);
+      }
+    }
     long byteCount = 0;
     for (int index = bucketIndexes.nextSetBit(0); index >= 0; ) {
       int blockIndex = index / BUCKETS_PER_BLOCK;
@@ -220,7 +224,9 @@ public record StoredGroup(ObjectStore store, String name) {
           writer.write(buffer.array(), 0, buffer.position());
         }
       }
-      return writer.commit().size();
+      long byteCount = writer.commit().size();
+      keys.forEach(cache::markStored);
+      return byteCount;
     }
   }
 
@@ -263,6 +269,7 @@ public record StoredGroup(ObjectStore store, String name) {
     if (!cache.verifyEntry(key)) {
       throw new DamagedObjectException("The entry " + key + " has a wrong key or checksum");
     }
+    cache.markStored(key);
   }
 
   private static int computeChecksum(byte[] data) {

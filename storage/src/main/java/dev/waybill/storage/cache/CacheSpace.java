@@ -6,6 +6,11 @@ public interface CacheSpace {
   /** Returns the space that all entries may use, given that they now use {@code usedBytes}. */
   long computeCapacity(long usedBytes);
 
+  /** Returns the part of {@code capacityBytes} for pinned entries, if the store has the others. */
+  default long computePreferredPinnedBytes(long capacityBytes) {
+    return capacityBytes;
+  }
+
   /**
    * Returns whether {@code addedBytes} of a pinned entry may be written. It may wait for space.
    *

@@ -14,9 +14,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,7 +39,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Callers report each use of a key with {@link #recordAccess}, hit or miss. The {@link
  * CachePolicy} admits keys by those uses, and the least recently used entries are evicted. The
- * entries of {@link #pinLayouts pinned layouts} are never evicted.
+ * entries of {@link #pinLayouts pinned layouts} are evicted only if the store has them too.
  */
 public final class ContentCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(ContentCache.class);
@@ -64,6 +67,12 @@ public final class ContentCache {
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
   private final Map<CacheKey, Long> pinnedEntries = new HashMap<>();
+
+  /** The entries that the store has too, and those of them that are pinned, in pinning order. */
+  private final Set<CacheKey> storedKeys = new HashSet<>();
+
+  private final SequencedSet<CacheKey> pinnedStoredKeys = new LinkedHashSet<>();
+
   private final Map<Integer, Long> pinnedBytesByTag = new HashMap<>();
   private final Map<CacheKey, CompletableFuture<Boolean>> pendingWrites = new HashMap<>();
   private Set<String> pinnedLayoutIds = Set.of();
@@ -75,6 +84,7 @@ public final class ContentCache {
   private final AtomicLong pinnedBytes = new AtomicLong();
 
   private long capacityBytes;
+  private long preferredPinnedBytes;
   private boolean hasLoggedFailure;
 
   /**
@@ -152,7 +162,10 @@ public final class ContentCache {
   /** Makes an existing entry of a pinned layout evictable, or pins it again. */
   public synchronized void setPinned(CacheKey key, boolean isPinned) {
     Long fileSize = (isPinned ? entries : pinnedEntries).get(key);
-    if (fileSize != null) {
+    if (fileSize != null
+        && !(isPinned
+            && storedKeys.contains(key)
+            && getPinnedBytes() + fileSize > preferredPinnedBytes)) {
       removeFromIndex(key);
       addEntry(key, fileSize, isPinned);
     }
@@ -168,11 +181,28 @@ public final class ContentCache {
     keys.forEach(key -> setPinned(key, true));
   }
 
+  /**
+   * Records that the store has the entry of {@code key}, if it exists. Such entries are unpinned
+   * while the pinned ones exceed {@link CacheSpace#computePreferredPinnedBytes}. The latest goes
+   * first, because a cycle through more entries than fit would miss every least recently used one.
+   */
+  public synchronized void markStored(CacheKey key) {
+    if (containsEntry(key)) {
+      storedKeys.add(key);
+      if (pinnedEntries.containsKey(key)) {
+        pinnedStoredKeys.add(key);
+      }
+    }
+  }
+
   /** Computes the capacity again, and evicts the entries that no longer fit. */
   public void refreshCapacity() {
     long newCapacityBytes = Math.max(0, space.computeCapacity(getUsedBytes()));
+    long newPreferredBytes = space.computePreferredPinnedBytes(newCapacityBytes);
     synchronized (this) {
       capacityBytes = newCapacityBytes;
+      preferredPinnedBytes = newPreferredBytes;
+      unpinStoredEntries(0);
     }
     evictExcessEntries();
   }
@@ -205,6 +235,11 @@ public final class ContentCache {
   /** Records the duration of a read of an entry's file. */
   public void recordRead(long byteCount, long durationNanos) {
     congestion.recordRead(byteCount, durationNanos);
+  }
+
+  /** Returns whether a further pinned entry would only displace one that the store has. */
+  public synchronized boolean isFullOfPinnedEntries() {
+    return getPinnedBytes() >= preferredPinnedBytes - preferredPinnedBytes / 16;
   }
 
   public synchronized boolean isFull() {
@@ -304,7 +339,7 @@ public final class ContentCache {
   }
 
   public void removeEntry(CacheKey key) {
-    if (removeFromIndex(key)) {
+    if (forgetEntry(key)) {
       deleteFile(directory.getEntryPath(key));
     }
   }
@@ -347,6 +382,7 @@ public final class ContentCache {
   /** Like {@link #tryReserveBytes} for a planned entry. Other files see the charge first. */
   boolean tryReservePinnedBytes(long addedBytes) {
     synchronized (this) {
+      unpinStoredEntries(addedBytes);
       if (pinnedEntries.size() >= maxEntryCount) {
         return false;
       }
@@ -405,9 +441,24 @@ public final class ContentCache {
     boolean isPinned = allowsPinning && pinnedBytesByTag.containsKey(key.getLayoutTag());
     (isPinned ? pinnedEntries : entries).put(key.withSourceUri(""), fileSize);
     chargeEntry(key, getDiskBytes(fileSize), isPinned);
+    if (isPinned && storedKeys.contains(key)) {
+      pinnedStoredKeys.add(key);
+    }
+  }
+
+  private void unpinStoredEntries(long addedBytes) {
+    while (!pinnedStoredKeys.isEmpty() && getPinnedBytes() + addedBytes > preferredPinnedBytes) {
+      setPinned(pinnedStoredKeys.getLast(), false);
+    }
+  }
+
+  private synchronized boolean forgetEntry(CacheKey key) {
+    storedKeys.remove(key);
+    return removeFromIndex(key);
   }
 
   private synchronized boolean removeFromIndex(CacheKey key) {
+    pinnedStoredKeys.remove(key);
     boolean isPinned = pinnedEntries.containsKey(key);
     Long fileSize = (isPinned ? pinnedEntries : entries).remove(key);
     if (fileSize != null) {
@@ -451,7 +502,7 @@ public final class ContentCache {
           && (getUsedBytes() > capacityBytes || getEntryCount() > maxEntryCount)) {
         victims.add(entries.firstEntry().getKey());
         evictedBytes.add(entries.firstEntry().getValue());
-        removeFromIndex(victims.getLast());
+        forgetEntry(victims.getLast());
       }
     }
     victims.forEach(key -> deleteFile(directory.getEntryPath(key)));

@@ -66,6 +66,27 @@ class ContentCacheTest {
     assertThat(cache.getPinnedBytes()).isEqualTo(2L * ENTRY_DISK_BYTES);
   }
 
+  @Test
+  void displacesTheLatestPinnedEntriesThatTheStoreHas() {
+    List<CacheKey> keys =
+        IntStream.range(0, 30).mapToObj(index -> createKey(index).withLayout("a")).toList();
+    ContentCache cache = openCache("build");
+    cache.pinLayouts(Set.of("a"));
+    for (CacheKey key : keys) {
+      assertThat(writePlannedEntry(cache, key)).isTrue();
+      if (keys.indexOf(key) >= 2) {
+        cache.markStored(key);
+      }
+    }
+    cache.pinOnly("a", Set.copyOf(keys));
+    assertThat(cache.copyEntrySizes()).hasSize(10).containsKeys(keys.get(2), keys.get(8));
+
+    capacityBytes = 0;
+    cache.refreshCapacity();
+
+    assertThat(cache.copyEntrySizes()).containsOnlyKeys(keys.subList(0, 2));
+  }
+
   private static boolean writePlannedEntry(ContentCache cache, CacheKey key) {
     try (EntryWriter writer = cache.createPlannedEntry(key)) {
       writer.appendFrame(createValue(0), 0, VALUE_BYTES);

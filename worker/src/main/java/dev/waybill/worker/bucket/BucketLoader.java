@@ -20,12 +20,15 @@ import dev.waybill.shuffle.ShuffleService;
 import dev.waybill.shuffle.write.WriterFactory;
 import dev.waybill.storage.cache.CacheKey;
 import dev.waybill.storage.cache.ContentCache;
+import dev.waybill.worker.bucket.EntryDownloader.Listing;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Runs one task of a {@link StageOutput.Cache} stage. If it succeeds, the worker's cache has every
- * entry of the task's range of buckets.
+ * entry of the task's range of buckets, except those that it has no room for and the store has.
  */
 public final class BucketLoader {
   /** Reads one partition of a shuffle. */
@@ -78,23 +81,43 @@ public final class BucketLoader {
 
   private void copyEntries() {
     output.groups().forEach(group -> buckets.forEach(bucket -> bucket.verifyEntry(cache, group)));
-    var copier = new EntryCopier(cache, shuffle);
-    buckets.forEach(bucket ->
-        copier.copyBucket(input.bucketPeers(), bucket, output.groups(), context::checkCanceled));
-    List<FileGroup> missingGroups = listIncompleteGroups();
-    if (context.getSettings().get(QuerySettings.REUSE_STORE_BUCKETS)
-        == QuerySettings.Policy.ALWAYS) {
-      List<FileGroup> absentGroups =
-          new EntryDownloader(context, heldEntries, output.layout(), range)
-              .downloadGroups(missingGroups);
-      missingGroups = absentGroups.isEmpty() ? listIncompleteGroups() : absentGroups;
-    }
+    List<FileGroup> missingGroups = listIncompleteGroups(output.groups());
+    missingGroups =
+        context.getSettings().get(QuerySettings.REUSE_STORE_BUCKETS) == QuerySettings.Policy.ALWAYS
+            ? downloadGroups(missingGroups)
+            : copyGroups(missingGroups);
     List<String> groupKeys =
         missingGroups.stream().map(group -> output.layout().getGroupKey(group.id())).toList();
     if (!groupKeys.isEmpty()) {
       throw new MissingBucketException(
           "Cannot copy %d file groups of %s".formatted(groupKeys.size(), range), groupKeys);
     }
+  }
+
+  /** Copies {@code groups} from their holders, and returns those that are still incomplete. */
+  private List<FileGroup> copyGroups(List<FileGroup> groups) {
+    var copier = new EntryCopier(cache, shuffle);
+    buckets.forEach(bucket ->
+        copier.copyBucket(input.bucketPeers(), bucket, groups, () -> {}, context::checkCanceled));
+    return listIncompleteGroups(groups);
+  }
+
+  /**
+   * Asks the holders only for the groups that the store lacks. If they lack one too, it downloads
+   * nothing, so that the scan of that group starts at once.
+   */
+  private List<FileGroup> downloadGroups(List<FileGroup> groups) {
+    var downloader = new EntryDownloader(context, heldEntries, output.layout(), range);
+    Map<Boolean, List<Listing>> listings =
+        downloader.listObjects(groups).stream()
+            .collect(Collectors.groupingBy(downloader::isComplete));
+    List<FileGroup> missingGroups =
+        copyGroups(listings.getOrDefault(false, List.of()).stream().map(Listing::group).toList());
+    return missingGroups.isEmpty()
+        ? copyGroups(
+            downloader.downloadGroups(
+                listings.getOrDefault(true, List.of()), () -> !cache.isFullOfPinnedEntries()))
+        : missingGroups;
   }
 
   private void buildEntries(ShuffleRead read, PartitionFetcher fetcher) {
@@ -121,17 +144,17 @@ public final class BucketLoader {
           read.stageId(), Column.getTypes(read.outputs()), input.partitionStart(), writer);
       writer.commitEntries();
     }
-    if (!listIncompleteGroups().isEmpty()) {
+    if (!listIncompleteGroups(output.groups()).isEmpty()) {
       throw new WaybillException(
           ErrorCode.DISK_FULL,
           "The cache cannot store %s of %s".formatted(range, output.layout().tableUri()));
     }
   }
 
-  private List<FileGroup> listIncompleteGroups() {
+  private List<FileGroup> listIncompleteGroups(List<FileGroup> groups) {
     // Another attempt on this worker may be writing some of the entries.
-    listKeys(output.groups()).forEach(cache::awaitWrite);
-    return output.groups().stream()
+    listKeys(groups).forEach(cache::awaitWrite);
+    return groups.stream()
         .filter(group -> !listKeys(List.of(group)).stream().allMatch(cache::containsEntry))
         .toList();
   }

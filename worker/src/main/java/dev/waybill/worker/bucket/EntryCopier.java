@@ -39,9 +39,15 @@ public record EntryCopier(ContentCache cache, ShuffleService shuffle) {
   /**
    * Copies the missing entries of {@code bucket}, and returns their keys. Tasks that need the same
    * ones copy them once.
+   *
+   * @param fallback runs if {@code peers} lack some
    */
   List<CacheKey> copyBucket(
-      List<WorkerEntry> peers, Bucket bucket, List<FileGroup> groups, Runnable cancellationCheck) {
+      List<WorkerEntry> peers,
+      Bucket bucket,
+      List<FileGroup> groups,
+      Runnable fallback,
+      Runnable cancellationCheck) {
     Lock lock = BUCKET_LOCKS.get(List.of(cache, bucket));
     try (var _ = TaskTimer.enterState(TaskState.OTHER_TASK)) {
       while (!Uninterruptibles.tryLockUninterruptibly(lock, CANCELLATION_CHECK_INTERVAL)) {
@@ -54,6 +60,9 @@ public record EntryCopier(ContentCache cache, ShuffleService shuffle) {
       keys.stream().map(cache::openEntry).filter(Objects::nonNull).forEach(EntryReader::close);
       List<CacheKey> missingKeys = keys.stream().filter(key -> !cache.containsEntry(key)).toList();
       peers.forEach(peer -> copyMissingEntries(peer, missingKeys, cancellationCheck));
+      if (!missingKeys.stream().allMatch(cache::containsEntry)) {
+        fallback.run();
+      }
       return missingKeys;
     } finally {
       lock.unlock();

@@ -10,6 +10,7 @@ import dev.waybill.storage.bucket.StoredGroup.StoredRange;
 import dev.waybill.storage.store.BackgroundThreads;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,72 +19,85 @@ record EntryDownloader(
     TaskContext context, HeldEntries held, BucketLayout layout, BucketRange range) {
   private static final Logger LOGGER = LoggerFactory.getLogger(EntryDownloader.class);
 
-  /** Each has a buffer of at most 4 MiB. */
-  private static final int DOWNLOAD_THREAD_COUNT = 4;
+  /** Each has a buffer of at most 2 MiB. */
+  private static final int DOWNLOAD_THREAD_COUNT = 8;
 
   private static final int LISTING_THREAD_COUNT = 16;
 
-  private record Listing(FileGroup group, StoredGroup stored, List<StoredRange> objects) {}
+  /** The objects of one group that have some of the buckets. */
+  record Listing(FileGroup group, StoredGroup stored, List<StoredRange> objects) {}
+
+  List<Listing> listObjects(List<FileGroup> groups) {
+    return BackgroundThreads.mapConcurrently(groups, LISTING_THREAD_COUNT, this::listObjects);
+  }
+
+  /** Returns whether the store or the cache has each entry of the listed group. */
+  boolean isComplete(Listing listing) {
+    return StoredGroup.findMissingBuckets(listing.objects(), range.start(), range.end()).stream()
+        .mapToObj(Bucket.createKeyFunction(layout, listing.group()))
+        .allMatch(held.cache::containsEntryOrWrite);
+  }
 
   /**
-   * Returns the groups of which the store lacks a required entry. If there are any, it downloads
-   * nothing, so that their scan starts at once. A failed download only leaves entries missing.
+   * Downloads the listed groups for which {@code shouldDownload} is true at their turn. Returns
+   * those with an object that could not be read, whose entries another object may have supplied.
    */
-  List<FileGroup> downloadGroups(List<FileGroup> groups) {
-    List<Listing> listings =
-        BackgroundThreads.mapConcurrently(groups, LISTING_THREAD_COUNT, this::listObjects);
-    List<FileGroup> missingGroups =
-        listings.stream().filter(this::lacksEntry).map(Listing::group).toList();
-    if (missingGroups.isEmpty()) {
-      var _ =
-          BackgroundThreads.mapConcurrently(listings, DOWNLOAD_THREAD_COUNT, this::downloadGroup);
-    }
-    return missingGroups;
+  List<FileGroup> downloadGroups(List<Listing> listings, BooleanSupplier shouldDownload) {
+    return BackgroundThreads.mapConcurrently(
+            listings,
+            DOWNLOAD_THREAD_COUNT,
+            listing ->
+                !shouldDownload.getAsBoolean() || tryDownloadGroup(listing)
+                    ? List.<FileGroup>of()
+                    : List.of(listing.group()))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   private Listing listObjects(FileGroup group) {
     StoredGroup stored =
         StoredGroup.of(held.store, held.cache.getNamespace(), layout.id(), group.id());
     var listing = new Listing(group, stored, new ArrayList<>());
-    runRequests(() -> listing.objects().addAll(stored.listRanges(range.start(), range.end())));
+    boolean _ =
+        tryRunRequests(
+            () -> listing.objects().addAll(stored.listRanges(range.start(), range.end())));
     return listing;
   }
 
-  private boolean lacksEntry(Listing listing) {
-    return !StoredGroup.findMissingBuckets(listing.objects(), range.start(), range.end()).stream()
-        .mapToObj(Bucket.createKeyFunction(layout, listing.group()))
-        .allMatch(held.cache::containsEntryOrWrite);
-  }
-
-  private Listing downloadGroup(Listing listing) {
+  private boolean tryDownloadGroup(Listing listing) {
+    boolean hasSucceeded = true;
     for (StoredRange object : listing.objects()) {
-      runRequests(() ->
-          listing
-              .stored()
-              .downloadEntries(
-                  object,
-                  held.cache,
-                  range.start(),
-                  range.end(),
-                  Bucket.createKeyFunction(layout, listing.group()),
-                  byteCount -> {
-                    context.checkCanceled();
-                    held.downloadedBytes.add(byteCount);
-                  }));
+      hasSucceeded &=
+          tryRunRequests(() ->
+              listing
+                  .stored()
+                  .downloadEntries(
+                      object,
+                      held.cache,
+                      range.start(),
+                      range.end(),
+                      Bucket.createKeyFunction(layout, listing.group()),
+                      byteCount -> {
+                        context.checkCanceled();
+                        held.downloadedBytes.add(byteCount);
+                      }));
     }
-    return listing;
+    return hasSucceeded;
   }
 
   /** Fails the task only if a repetition or a scan of the table would meet the same error. */
-  private void runRequests(Runnable requests) {
+  private boolean tryRunRequests(Runnable requests) {
     try {
       requests.run();
+      return true;
     } catch (WaybillException e) {
       switch (e.getCode()) {
         case CANCELED, DISK_FULL, STORE_UNAVAILABLE -> throw e;
         default ->
             LOGGER.warn("Cannot download buckets of {}: {}", layout.tableUri(), e.getMessage());
       }
+      return false;
     }
   }
 }

@@ -36,6 +36,8 @@ public final class HeldEntries {
   private final StoreUploader uploader;
   private final LongAdder uploadedBytes = new LongAdder();
 
+  private final Set<String> storedLayoutIds = new HashSet<>();
+
   /** By layout and group id, the held buckets whose upload was submitted. */
   private final Map<String, Map<String, BitSet>> submittedBuckets = new HashMap<>();
 
@@ -61,6 +63,7 @@ public final class HeldEntries {
 
   public synchronized void pinLayouts(Set<String> layoutIds) {
     cache.pinLayouts(layoutIds);
+    storedLayoutIds.retainAll(layoutIds);
     submittedBuckets.keySet().retainAll(layoutIds);
     builtBuckets.keySet().retainAll(layoutIds);
   }
@@ -68,6 +71,11 @@ public final class HeldEntries {
   /** Makes the entries of a layout evictable, except those of {@code held}. */
   public synchronized void holdEntries(HeldBuckets held) {
     BucketLayout layout = PlanCodec.decodeLayout(held.getLayout().toByteArray());
+    if (held.getIsStored()) {
+      storedLayoutIds.add(layout.id());
+    } else {
+      storedLayoutIds.remove(layout.id());
+    }
     Set<CacheKey> keys = new HashSet<>();
     Set<String> groupIds = new HashSet<>();
     Map<String, BitSet> bucketsByGroupId = new LinkedHashMap<>();
@@ -97,6 +105,10 @@ public final class HeldEntries {
         start = addedIndexes.nextSetBit(end);
       }
     });
+  }
+
+  synchronized boolean isStored(BucketLayout layout) {
+    return storedLayoutIds.contains(layout.id());
   }
 
   synchronized void recordBuild(BucketLayout layout, List<FileGroup> groups, BucketRange range) {

@@ -2,6 +2,7 @@ package dev.waybill.worker.bucket;
 
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.TaskContext;
+import dev.waybill.plan.bucket.BucketRange;
 import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.plan.bucket.MissingBucketException;
 import dev.waybill.plan.node.BucketSource;
@@ -19,9 +20,13 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 
-/** The buckets that one attempt reads from the worker's cache, or copies there from a holder. */
+/**
+ * The buckets that one attempt reads from the worker's cache, or copies there from a holder or the
+ * store.
+ */
 public final class TaskBuckets implements AutoCloseable {
   private final TaskContext context;
+  private final HeldEntries heldEntries;
   private final ContentCache cache;
   private final FrameCache frameCache;
   private final ArrayPool pool;
@@ -34,12 +39,13 @@ public final class TaskBuckets implements AutoCloseable {
 
   public TaskBuckets(
       TaskContext context,
-      ContentCache cache,
+      HeldEntries heldEntries,
       FrameCache frameCache,
       ShuffleService shuffle,
       TaskInput input) {
     this.context = context;
-    this.cache = cache;
+    this.heldEntries = heldEntries;
+    cache = heldEntries.cache;
     this.frameCache = frameCache;
     pool = shuffle.getWriterFactory().pool();
     copier = new EntryCopier(cache, shuffle);
@@ -94,13 +100,29 @@ public final class TaskBuckets implements AutoCloseable {
     EntryReader entry = cache.openEntry(key);
     if (entry == null) {
       copiedKeys.addAll(
-          copier.copyBucket(input.bucketPeers(), bucket, source.groups(), context::checkCanceled));
+          copier.copyBucket(
+              input.bucketPeers(),
+              bucket,
+              source.groups(),
+              () -> downloadBucket(bucket, source.groups()),
+              context::checkCanceled));
       entry = cache.openEntry(key);
     }
     if (entry == null) {
       throw describeMissingEntries();
     }
     return entry;
+  }
+
+  private void downloadBucket(Bucket bucket, List<FileGroup> groups) {
+    if (heldEntries.isStored(bucket.layout())) {
+      var downloader =
+          new EntryDownloader(
+              context, heldEntries, bucket.layout(), new BucketRange(bucketIndex, bucketIndex + 1));
+      List<FileGroup> missingGroups =
+          groups.stream().filter(group -> !cache.containsEntry(bucket.computeKey(group))).toList();
+      var _ = downloader.downloadGroups(downloader.listObjects(missingGroups), () -> true);
+    }
   }
 
   /** Verifies all entries of the task, so that one fill can replace those that are damaged. */

@@ -100,6 +100,10 @@ public final class BucketFills {
 
   private BucketDemands demands;
   private boolean isPlanningDue;
+
+  /** As of the last planning, which has told the workers to upload if so. */
+  private boolean isOvercommitted;
+
   private long nextCopyMillis;
 
   BucketFills(
@@ -143,6 +147,7 @@ public final class BucketFills {
   /** Returns whether {@code worker} holds buckets that another worker can take. */
   public boolean holdsMovableBuckets(WorkerState worker) {
     return worker.getCacheId() != TaskLayout.NO_CACHE_ID
+        && !isOvercommitted
         && placement.hasEligibleCache()
         && !listLayoutsHeldBy(cacheId -> cacheId == worker.getCacheId()).isEmpty();
   }
@@ -255,6 +260,7 @@ public final class BucketFills {
     }
     Set<BucketLayout> layouts = new LinkedHashSet<>(policies.keySet());
     placement.updateWorkers();
+    isOvercommitted = stages.disks.isOvercommitted();
     layouts.forEach(layout -> recordRead(layout, policies.get(layout)));
     sweeper.sweepLayouts(policies.keySet());
     if (workers.getWorkers().stream()
@@ -274,6 +280,7 @@ public final class BucketFills {
     List.copyOf(waves).stream()
         .filter(wave -> wave.source != Source.HOLDERS && listWaitingQueries(wave).isEmpty())
         .forEach(this::stopWave);
+    failOvercommittedQueries();
     if (placement.hasEligibleCache()) {
       var planner =
           new WavePlanner(context, stages, placement, demands, workers.getClusterShape(), waves);
@@ -288,6 +295,23 @@ public final class BucketFills {
       demands.demands.forEach(demand -> demand.query().fail(error));
     }
     pins.sendHeldBuckets(waves);
+  }
+
+  /** Lost buckets that may not be stored and have no room are not built again. */
+  private void failOvercommittedQueries() {
+    for (Demand demand : isOvercommitted ? demands.demands : List.<Demand>of()) {
+      BucketLayout layout = demand.source().layout();
+      if (!log.isStored(layout)
+          && demand.lostGroups().stream()
+              .anyMatch(group -> log.getHolders(layout).containsKey(group.id()))) {
+        demand
+            .query()
+            .fail(
+                new WaybillException(
+                    ErrorCode.SHARED_SHUFFLE_FAILED,
+                    "The remaining caches cannot hold the buckets of " + layout.tableUri()));
+      }
+    }
   }
 
   /** Decides whether to store {@code layout}, whose readers have {@code policies}. */
@@ -309,13 +333,15 @@ public final class BucketFills {
 
   /**
    * An upload costs about as much as the scan after one loss (journal/stored-buckets.md). A
-   * directory is often on the workers' own disks, and ends with them.
+   * directory is often on the workers' own disks, and ends with them. Any store can hold the
+   * buckets for which the caches have no room.
    */
   private boolean isWorthStoring(BucketLayout layout) {
-    return ObjectStores.isRemote(context.environment.store().getUri())
-        && (workers.getLossesPerSecond() * LAYOUT_LIFETIME_SECONDS >= 1
-            || isHeldBy(
-                layout, id -> id > 0 && (placement.isLost(id) || placement.isDraining(id))));
+    return isOvercommitted
+        || (ObjectStores.isRemote(context.environment.store().getUri())
+            && (workers.getLossesPerSecond() * LAYOUT_LIFETIME_SECONDS >= 1
+                || isHeldBy(
+                    layout, id -> id > 0 && (placement.isLost(id) || placement.isDraining(id)))));
   }
 
   private void finishWave(Wave wave) {

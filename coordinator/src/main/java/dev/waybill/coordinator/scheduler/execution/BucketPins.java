@@ -70,7 +70,9 @@ final class BucketPins {
     ByteString encodedLayout = ByteString.copyFrom(PlanCodec.encodeLayout(layout));
     Map<Long, HeldBuckets.Builder> messagesByCacheId = new HashMap<>();
     for (WorkerState worker : receivers) {
-      messagesByCacheId.put(worker.getCacheId(), HeldBuckets.newBuilder().setLayout(encodedLayout));
+      messagesByCacheId.put(
+          worker.getCacheId(),
+          HeldBuckets.newBuilder().setLayout(encodedLayout).setIsStored(log.isStored(layout)));
     }
     Map<BucketHolders, List<String>> groupIdsByHolders = new LinkedHashMap<>();
     log.getHolders(layout)

@@ -86,6 +86,7 @@ public final class DiskLedger {
   private boolean isLayoutRefreshDue = true;
   private boolean isRefreshDue;
   private long capacityBytes;
+  private long cacheCapacityBytes;
   private long heldBytes;
   private long reservedBytes;
   private long measuredShuffleBytes;
@@ -120,6 +121,18 @@ public final class DiskLedger {
 
   long getLayoutBytes() {
     return layouts.sumReservedBytes();
+  }
+
+  /**
+   * Returns whether the reserved layouts do not fit on the workers that stay, because the cluster
+   * has shrunk or an estimate was too low. An estimate counts once half of that space is filled.
+   */
+  boolean isOvercommitted() {
+    long maxBytes = Math.min(cacheCapacityBytes, getUsableBytes());
+    long layoutBytes = layouts.sumReservedBytes();
+    return maxBytes > 0
+        && layoutBytes > maxBytes
+        && layoutBytes - layouts.sumMissingBytes() > maxBytes / 2;
   }
 
   /** Returns whether {@code query} has a stage that waits for space. */
@@ -181,6 +194,11 @@ public final class DiskLedger {
             disks,
             workerCount,
             disk -> disk.worker().getHeartbeat().getIsDraining() ? 0 : disk.capacityBytes());
+    cacheCapacityBytes =
+        WorkerDisk.sumBytes(
+            disks,
+            workerCount,
+            disk -> disk.worker().getHeartbeat().getIsDraining() ? 0 : disk.cacheCapacityBytes());
     Set<StageExecution> chargedStages = new HashSet<>();
     List<DiskDemand> demands =
         Lists.map(queries, query -> DiskDemand.measureQuery(query, chargedStages));
