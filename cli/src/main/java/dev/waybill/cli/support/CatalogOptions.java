@@ -6,12 +6,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import picocli.CommandLine.Option;
 
-/** The Iceberg REST catalogs of a cluster or a command. */
+/** The catalogs of a cluster or a command. */
 public final class CatalogOptions {
   @Option(
       names = "--catalog",
       paramLabel = "NAME=URL",
-      description = "Adds an Iceberg REST catalog, whose tables are NAME.NAMESPACE.TABLE")
+      description = "Adds an Iceberg REST catalog, glue://REGION or the Hive Metastore thrift://HOST:PORT, whose tables are NAME.NAMESPACE.TABLE")
   Map<String, String> urlsByName = new LinkedHashMap<>();
 
   public Map<String, String> getUrls() {

@@ -1,5 +1,7 @@
 package dev.waybill.coordinator.planning;
 
+import dev.waybill.storage.table.HiveTable;
+
 import com.google.common.collect.Maps;
 import dev.waybill.common.type.TableDefinition;
 import dev.waybill.coordinator.access.Grant;
@@ -34,10 +36,17 @@ record AuthorizedCatalog(
   @Override
   public Optional<TableSnapshot> findTable(String name) {
     if (PathTable.isPathName(name)) {
-      return paths.findTable(name);
+      Optional<HiveTable> table =
+          Optional.ofNullable(PathTable.decodeName(name).options().get(PathTable.METASTORE_TABLE)).flatMap(this::findHiveTable);
+      return paths.findTable(name, file -> table.isEmpty() || table.get().containsFile(file.key()));
     }
     checkPrivilege(Privilege.READ, name);
     return tables.findTable(name).map(snapshot -> locations.confineSnapshot(name, snapshot));
+  }
+
+  @Override
+  public Optional<HiveTable> findHiveTable(String name) {
+    return isReadable(name) ? tables.findHiveTable(name) : Optional.empty();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.waybill.coordinator.planning;
 
+import dev.waybill.storage.store.ObjectInfo;
+import java.util.function.Predicate;
+
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.access.Privilege;
@@ -19,7 +22,7 @@ import java.util.stream.Stream;
  */
 record PathAccess(FileCatalog files, List<String> tableRoots, Rights rights) {
   /** Lists the files of the {@link PathTable} {@code name}. Each planning lists them again. */
-  Optional<TableSnapshot> findTable(String name) {
+  Optional<TableSnapshot> findTable(String name, Predicate<ObjectInfo> filter) {
     PathTable path = PathTable.decodeName(name);
     if (path.isAbsolute()) {
       rights.checkLocation(path.getBaseUri());
@@ -30,7 +33,7 @@ record PathAccess(FileCatalog files, List<String> tableRoots, Rights rights) {
     } else {
       rights.checkPrivilege(Privilege.READ, path.findSourceName().orElseThrow());
     }
-    return files.resolvePath(name, !rights.isAdministrator());
+    return files.resolvePath(name, filter, !rights.isAdministrator());
   }
 
   void checkWrite(String name) {

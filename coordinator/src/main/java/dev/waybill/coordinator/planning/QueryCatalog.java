@@ -1,5 +1,7 @@
 package dev.waybill.coordinator.planning;
 
+import dev.waybill.storage.table.HiveTable;
+
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.TableDefinition;
@@ -103,6 +105,11 @@ final class QueryCatalog implements TableCatalog {
                       object.version(),
                       file.getFooter().getRowCount()))));
     }
+  }
+
+  @Override
+  public Optional<HiveTable> findHiveTable(String name) {
+    return sourceTables.findHiveTable(name);
   }
 
   @Override

@@ -39,7 +39,7 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides one logged commit to a REST catalog.
+ * Decides one logged commit to a REST catalog or a metastore.
  *
  * <p>The request asserts its base snapshot, so at most one of its copies is applied, whichever
  * leader sends them and however late they arrive. While the base is current, a copy may still be in
@@ -121,7 +121,7 @@ final class ExternalCommit {
       UpdateTableRequest request = createRequest(Objects.requireNonNull(operations).current());
       isUncertain = true;
       try {
-        CatalogTable.sendUpdate(operations, request);
+        table.sendUpdate(operations, request);
         return AttemptStatus.APPLIED;
       } catch (RuntimeException e) {
         // A gateway may have repeated the request, so even a rejection is checked.

@@ -17,7 +17,8 @@ import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
-import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.catalog.SupportsNamespaces;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,11 +57,11 @@ final class ExternalDrop {
   /**
    * Returns the name of a new namespace for a tombstone, or empty if the catalog refuses its use.
    */
-  static Optional<String> tryCreateNamespace(RESTCatalog catalog) {
+  static Optional<String> tryCreateNamespace(Catalog catalog) {
     String name = TOMBSTONE_PREFIX + IdDigests.deriveId(List.of(UUID.randomUUID().toString()));
     boolean isCreated = false;
     try {
-      catalog.createNamespace(Namespace.of(name));
+      ((SupportsNamespaces) catalog).createNamespace(Namespace.of(name));
       isCreated = true;
       // The creator of a namespace may have no privilege on its tables.
       var _ = new CatalogTable(catalog, TableIdentifier.of(name, name)).loadMetadata();
@@ -196,9 +197,9 @@ final class ExternalDrop {
   }
 
   /** Returns whether {@code namespace} is known to be absent afterwards. */
-  private static boolean tryDropNamespace(RESTCatalog catalog, Namespace namespace) {
+  private static boolean tryDropNamespace(Catalog catalog, Namespace namespace) {
     try {
-      catalog.dropNamespace(namespace);
+      ((SupportsNamespaces) catalog).dropNamespace(namespace);
       return true;
     } catch (RuntimeException e) {
       LOGGER.warn("Cannot drop the namespace {}: {}", namespace, e.getMessage());

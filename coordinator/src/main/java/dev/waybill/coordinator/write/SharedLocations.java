@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.catalog.Catalog;
 
 /** Detects the tables of a REST catalog whose locations overlap. Thread-safe; methods block. */
 final class SharedLocations {
@@ -39,7 +39,7 @@ final class SharedLocations {
    * A rename precedes the creation of a table with the former name, so a list that has the new
    * table also has the renamed one.
    */
-  private final Cache<RESTCatalog, List<TableLocation>> locationsByCatalog =
+  private final Cache<Catalog, List<TableLocation>> locationsByCatalog =
       Caffeine.newBuilder().expireAfterWrite(Duration.ofHours(1)).build();
 
   /** See {@link TableLoader#overlapsOtherTable}. */

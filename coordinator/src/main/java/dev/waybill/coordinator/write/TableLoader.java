@@ -1,5 +1,7 @@
 package dev.waybill.coordinator.write;
 
+import dev.waybill.storage.metastore.Metastore;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -119,6 +121,10 @@ public final class TableLoader {
 
   public boolean isExternal(String name) {
     return PathTable.isPathName(name) || catalogs.ownsName(name);
+  }
+
+  public Optional<Metastore> findMetastore(String name) {
+    return catalogs.findMetastore(name);
   }
 
   /** Returns the version of {@code entry} for a built-in table, and the current one otherwise. */

@@ -1,5 +1,7 @@
 package dev.waybill.storage.container;
 
+import java.util.function.Predicate;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.collect.Maps;
 import com.google.gson.Gson;
@@ -102,9 +104,9 @@ public abstract class ContainerFormat implements RowFormat {
 
   @Override
   public Optional<TableSnapshot> resolvePath(
-      PathTable path, String tableName, ObjectStore location, FileIndex index) {
+      PathTable path, Predicate<ObjectInfo> filter, String tableName, ObjectStore location, FileIndex index) {
     return createSnapshot(
-        tableName, location, index.listDataFiles(location, path.createFileFilter()), index);
+        tableName, location, index.listDataFiles(location, filter), index);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.waybill.storage.iceberg;
 
+import dev.waybill.storage.metastore.Metastore;
+import dev.waybill.storage.metastore.Metastores;
+import java.util.Objects;
+
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import java.io.IOException;
@@ -19,6 +23,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.ForbiddenException;
@@ -34,13 +39,13 @@ import org.apache.iceberg.rest.auth.OAuth2Properties;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One REST catalog, which is contacted at its first use. Thread-safe.
+ * One REST catalog or metastore, which is contacted at its first use. Thread-safe.
  *
  * <p>The query of its URL holds client properties, such as {@code warehouse}. Secrets come from the
  * variables {@code WAYBILL_CATALOG_NAME_TOKEN} and {@code WAYBILL_CATALOG_NAME_CREDENTIAL}.
  */
 final class CatalogClient {
-  private static final Pattern URL = Pattern.compile("(https?://[^?@\\s]+)(?:\\?(.+))?");
+  private static final Pattern URL = Pattern.compile("((?:https?|glue|thrift)://[^?@\\s]+)(?:\\?(.+))?");
   private static final List<String> SECRET_KEYS =
       List.of(OAuth2Properties.TOKEN, OAuth2Properties.CREDENTIAL);
   private static final Map<String, String> DEFAULT_PROPERTIES =
@@ -60,6 +65,7 @@ final class CatalogClient {
   private final String url;
   private final Map<String, String> environment;
   private @Nullable RESTCatalog catalog;
+  private @Nullable MetastoreCatalog metastoreCatalog;
 
   CatalogClient(String name, String url, Map<String, String> environment) {
     this.name = name.toLowerCase(Locale.ROOT);
@@ -76,7 +82,7 @@ final class CatalogClient {
     if (!name.matches("[A-Za-z_]\\w*") || !parts.matches()) {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT,
-          "The catalog '%s' requires a name of letters, digits and underscores, and an http:// or https:// URL without a user name"
+          "The catalog '%s' requires a name of letters, digits and underscores, and an http://, https://, glue:// or thrift:// URL without a user name"
               .formatted(name));
     }
     if (name.matches("(?i)main|public")) {
@@ -94,6 +100,9 @@ final class CatalogClient {
           ErrorCode.INVALID_ARGUMENT,
           "The URL of the catalog %s has a malformed query; expected KEY=VALUE&..."
               .formatted(name));
+    }
+    if (Metastores.isMetastoreUri(url)) {
+      Metastores.validateUri(name, parts.group(1), properties);
     }
     properties.put(CatalogProperties.URI, parts.group(1));
     RequestSigner.validateProperties(name, properties);
@@ -117,6 +126,10 @@ final class CatalogClient {
    * has the spelling of its namespace.
    */
   CatalogTable locateTable(List<String> parts) {
+    if (Metastores.isMetastoreUri(url)) {
+      return new CatalogTable(
+          openMetastore(), TableIdentifier.of(parts.stream().map(part -> part.toLowerCase(Locale.ROOT)).toArray(String[]::new)));
+    }
     return runRequests(client -> {
       TableIdentifier requested = TableIdentifier.of(parts.toArray(String[]::new));
       List<Namespace> namespaces = listSpellings(client, requested.namespace());
@@ -180,11 +193,32 @@ final class CatalogClient {
   }
 
   List<String> listTableNames() {
-    return runRequests(client ->
-        listTables(client, Namespace.empty()).stream().map(table -> name + "." + table).toList());
+    List<TableIdentifier> tables =
+        Metastores.isMetastoreUri(url) ? listAllTables(openMetastore()) : runRequests(CatalogClient::listAllTables);
+    return tables.stream().map(table -> name + "." + table).toList();
   }
 
-  static List<TableIdentifier> listTables(RESTCatalog client, Namespace parent) {
+  static List<TableIdentifier> listAllTables(Catalog catalog) {
+    return catalog instanceof RESTCatalog client ? listTables(client, Namespace.empty()) : catalog.listTables(Namespace.empty());
+  }
+
+  Optional<Metastore> findMetastore() {
+    return Metastores.isMetastoreUri(url) ? Optional.of(openMetastore().getMetastore()) : Optional.empty();
+  }
+
+  private synchronized MetastoreCatalog openMetastore() {
+    if (metastoreCatalog == null) {
+      Map<String, String> properties = createProperties();
+      metastoreCatalog =
+          new MetastoreCatalog(
+              name,
+              Metastores.openMetastore(
+                  name, Objects.requireNonNull(properties.get(CatalogProperties.URI)), properties, () -> RequestSigner.extractCredentials(name, properties)));
+    }
+    return metastoreCatalog;
+  }
+
+  private static List<TableIdentifier> listTables(RESTCatalog client, Namespace parent) {
     List<TableIdentifier> tables = new ArrayList<>();
     if (!parent.isEmpty()) {
       tables.addAll(listVisible(() -> client.listTables(parent)));

@@ -5,7 +5,8 @@ import java.util.Optional;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
-import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.rest.CatalogHandlers;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
@@ -13,8 +14,8 @@ import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 
-/** The name of a table in a REST catalog. The table need not exist. */
-public record CatalogTable(RESTCatalog catalog, TableIdentifier identifier) {
+/** The name of a table in a REST catalog or a metastore. The table need not exist. */
+public record CatalogTable(Catalog catalog, TableIdentifier identifier) {
   /** Returns the current metadata, or empty if the table does not exist. It blocks. */
   public Optional<TableMetadata> loadMetadata() {
     return IcebergErrors.runRead(
@@ -40,7 +41,7 @@ public record CatalogTable(RESTCatalog catalog, TableIdentifier identifier) {
     return IcebergErrors.runRead(
         "the catalog " + catalog.name(),
         () ->
-            CatalogClient.listCandidates(() -> CatalogClient.listTables(catalog, Namespace.empty()))
+            CatalogClient.listCandidates(() -> CatalogClient.listAllTables(catalog))
                 .stream()
                 .filter(other -> !other.equals(identifier))
                 .map(other -> new CatalogTable(catalog, other))
@@ -51,7 +52,12 @@ public record CatalogTable(RESTCatalog catalog, TableIdentifier identifier) {
    * Sends {@code request} once, through the {@code operations} of a loaded table. The library alone
    * asserts no reference for an expiry, and validates timestamps against this host's clock.
    */
-  public static void sendUpdate(TableOperations operations, UpdateTableRequest request) {
+  public void sendUpdate(TableOperations operations, UpdateTableRequest request) {
+    if (catalog instanceof MetastoreCatalog) {
+      // This validates the requirements on the version that it replaces, as a server does.
+      var _ = CatalogHandlers.updateTable(catalog, identifier, request);
+      return;
+    }
     ScopedValue.where(CatalogHttpClient.REQUEST_BODY, UpdateTableRequestParser.toJson(request))
         .run(() -> operations.commit(operations.current(), operations.current()));
   }

@@ -1,5 +1,9 @@
 package dev.waybill.storage.iceberg;
 
+import dev.waybill.storage.table.HiveTable;
+import dev.waybill.storage.metastore.Metastore;
+import dev.waybill.storage.metastore.Metastores;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.waybill.common.error.ErrorCode;
@@ -13,7 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The Iceberg REST catalogs of a cluster or a submission. Thread-safe. */
+/** The Iceberg REST catalogs and the metastores of a cluster or a submission. Thread-safe. */
 public final class IcebergCatalogs implements ExternalCatalogs {
   private static final int MAX_ADDED_CATALOG_COUNT = 64;
 
@@ -43,7 +47,11 @@ public final class IcebergCatalogs implements ExternalCatalogs {
 
   /** Throws INVALID_ARGUMENT unless a submission can add this catalog. */
   public static void validateAddedCatalog(String name, String url) {
-    if (!SUBMITTED_PROPERTIES.containsAll(CatalogClient.parseUrl(name, url).keySet())) {
+    if (Metastores.isGlueUri(url)) {
+      throw new WaybillException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The catalog %s would use the coordinator's AWS credentials, so --catalog must be given when the cluster starts".formatted(name));
+    } else if (!SUBMITTED_PROPERTIES.containsAll(CatalogClient.parseUrl(name, url).keySet())) {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT,
           "The URL of the catalog %s can have only the parameters warehouse and prefix, unless --catalog is given when the cluster starts"
@@ -97,6 +105,25 @@ public final class IcebergCatalogs implements ExternalCatalogs {
     return findTable(name)
         .flatMap(CatalogTable::loadMetadata)
         .map(metadata -> IcebergSnapshots.createSnapshot(name, metadata, index));
+  }
+
+  /** Returns the metastore of the table {@code name}, if it is in one, without I/O. */
+  public Optional<Metastore> findMetastore(String name) {
+    return Optional.ofNullable(clients.get(splitName(name).getFirst()))
+        .filter(_ -> ownsName(name))
+        .flatMap(CatalogClient::findMetastore);
+  }
+
+  @Override
+  public Optional<HiveTable> findHiveTable(String name) {
+    List<String> parts = splitName(name);
+    return findMetastore(name)
+        .filter(_ -> parts.size() == 3)
+        .flatMap(metastore ->
+            metastore
+                .findTable(parts.get(1), parts.get(2))
+                .filter(entry -> entry.findIcebergMetadata().isEmpty())
+                .map(entry -> new HiveTable(entry, metastore)));
   }
 
   @Override

@@ -64,14 +64,22 @@ record RequestSigner(String serviceName, String region, AwsCredentialsProvider c
     }
     properties.remove(ENABLED_KEY);
     properties.put(AuthProperties.AUTH_TYPE, AuthProperties.AUTH_TYPE_NONE);
+    return Optional.of(
+        new RequestSigner(
+            properties.getOrDefault(SERVICE_KEY, "execute-api"),
+            properties.getOrDefault(REGION_KEY, ""),
+            extractCredentials(catalogName, properties)));
+  }
+
+  /** Removes the secrets from {@code properties}. Without any, the credentials are the default ones. */
+  static AwsCredentialsProvider extractCredentials(String catalogName, Map<String, String> properties) {
     String accessKey = properties.remove(OAuth2Properties.CREDENTIAL);
     String token = properties.remove(OAuth2Properties.TOKEN);
-    AwsCredentialsProvider credentials;
     if (accessKey == null && token == null) {
-      credentials = DefaultCredentialsProvider.builder().build();
+      return DefaultCredentialsProvider.builder().build();
     } else if (accessKey != null && accessKey.matches("[^:\\s]+:\\S+")) {
       String[] parts = accessKey.split(":", 2);
-      credentials =
+      return
           StaticCredentialsProvider.create(
               token == null
                   ? AwsBasicCredentials.create(parts[0], parts[1])
@@ -82,11 +90,6 @@ record RequestSigner(String serviceName, String region, AwsCredentialsProvider c
           "With SigV4, the credential of the catalog %s must have the form ACCESS_KEY_ID:SECRET_ACCESS_KEY"
               .formatted(catalogName));
     }
-    return Optional.of(
-        new RequestSigner(
-            properties.getOrDefault(SERVICE_KEY, "execute-api"),
-            properties.getOrDefault(REGION_KEY, ""),
-            credentials));
   }
 
   /** Adds the signature's headers to {@code request}, whose entity must be repeatable. */

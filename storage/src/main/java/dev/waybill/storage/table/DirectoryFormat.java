@@ -1,5 +1,8 @@
 package dev.waybill.storage.table;
 
+import dev.waybill.storage.store.ObjectInfo;
+import java.util.function.Predicate;
+
 import dev.waybill.common.io.TableHandle;
 import dev.waybill.storage.listing.TableFiles;
 import dev.waybill.storage.scan.FileInterpreter;
@@ -41,12 +44,12 @@ final class DirectoryFormat implements ParquetTableFormat {
 
   @Override
   public Optional<TableSnapshot> resolvePath(
-      PathTable path, String tableName, ObjectStore location, FileIndex index) {
+      PathTable path, Predicate<ObjectInfo> filter, String tableName, ObjectStore location, FileIndex index) {
     return index.createSnapshot(
         tableName,
         location,
         (counter, visitor) ->
-            TableFiles.visitDataFiles(location, counter, path.createFileFilter(), visitor));
+            TableFiles.visitDataFiles(location, counter, filter, visitor));
   }
 
   @Override

@@ -21,6 +21,9 @@ public interface ExternalCatalogs {
   /** Returns the current snapshot of a table, or empty if it does not exist. It blocks. */
   Optional<TableSnapshot> resolveSnapshot(String name, FileIndex index);
 
+  /** Returns the table of a metastore with this name, unless it is an Iceberg table. It blocks. */
+  Optional<HiveTable> findHiveTable(String name);
+
   /** Returns the full names of all tables, with requests for each namespace. */
   List<String> listTableNames();
 }

@@ -1,5 +1,8 @@
 package dev.waybill.storage.table;
 
+import dev.waybill.storage.store.ObjectInfo;
+import java.util.function.Predicate;
+
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.storage.listing.LogBasedFormats;
@@ -91,12 +94,12 @@ public final class FileCatalog {
   }
 
   /**
-   * Lists the files of the {@link PathTable} {@code name}, and returns empty if there are none. The
+   * Lists the files of the {@link PathTable} {@code name} that {@code filter} accepts, and returns empty if there are none. The
    * caller must have authorized its location. It blocks.
    *
    * @param isConfined whether to refuse {@link ExternalFiles} and symbolic links
    */
-  public Optional<TableSnapshot> resolvePath(String name, boolean isConfined) {
+  public Optional<TableSnapshot> resolvePath(String name, Predicate<ObjectInfo> filter, boolean isConfined) {
     PathTable path = PathTable.decodeName(name);
     Optional<String> baseUri =
         path.isAbsolute()
@@ -114,7 +117,7 @@ public final class FileCatalog {
                     formatName == null
                         ? TableFormats.findSnapshot(name, location, tables)
                         : TableFormats.getFormat(formatName)
-                            .resolvePath(path, name, location, tables)));
+                            .resolvePath(path, path.createFileFilter().and(filter), name, location, tables)));
   }
 
   /** {@code text} is the name of a table or of its file. */

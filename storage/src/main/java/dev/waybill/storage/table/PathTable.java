@@ -40,6 +40,9 @@ public record PathTable(String uri, Map<String, String> options) {
   /** A pattern for the names of the files. */
   public static final String NAME_PATTERN = "names";
 
+  /** The name of a {@link HiveTable}, outside whose conventional partitions files are skipped. */
+  public static final String METASTORE_TABLE = "metastore_table";
+
   private static final String PREFIX = "path:";
   private static final Pattern ENCODED_NAME =
       Pattern.compile("(?:[^%&]|%\\p{XDigit}{2})*+(?:&\\w++=(?:[^%&]|%\\p{XDigit}{2})*+)*+");

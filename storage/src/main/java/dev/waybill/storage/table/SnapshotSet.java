@@ -1,5 +1,7 @@
 package dev.waybill.storage.table;
 
+import java.util.concurrent.ConcurrentHashMap;
+
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.storage.store.BackgroundReads;
@@ -34,6 +36,7 @@ public final class SnapshotSet implements TableCatalog {
   private final boolean confinesExtraTables;
   private final Map<String, CompletableFuture<Optional<TableSnapshot>>> snapshots =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<String, Optional<HiveTable>> hiveTables = new ConcurrentHashMap<>();
   private @Nullable CompletableFuture<Map<String, List<TableLocation>>> allLocations;
 
   SnapshotSet(
@@ -65,6 +68,13 @@ public final class SnapshotSet implements TableCatalog {
   @Override
   public Optional<TableSnapshot> findTable(String name) {
     return BackgroundReads.awaitResult(resolveTable(name));
+  }
+
+  @Override
+  public Optional<HiveTable> findHiveTable(String name) {
+    return externalCatalogs
+        .filter(catalogs -> catalogs.ownsName(name) && !extraLocations.containsKey(name))
+        .flatMap(catalogs -> hiveTables.computeIfAbsent(name.toLowerCase(Locale.ROOT), catalogs::findHiveTable));
   }
 
   @Override

@@ -12,6 +12,11 @@ public interface TableCatalog {
    */
   Optional<TableSnapshot> findTable(String name);
 
+  /** Returns the table of a metastore with this name, unless it is an Iceberg table. It may block. */
+  default Optional<HiveTable> findHiveTable(String name) {
+    return Optional.empty();
+  }
+
   /** Returns the sorted names of the tables outside external catalogs, without reading them. */
   List<String> listTableNames();
 

@@ -1,5 +1,8 @@
 package dev.waybill.storage.table;
 
+import dev.waybill.storage.store.ObjectInfo;
+import java.util.function.Predicate;
+
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.io.TableHandle;
 import dev.waybill.common.type.Field;
@@ -41,10 +44,10 @@ public interface TableFormat {
   Optional<TableSnapshot> resolveSnapshot(String tableName, ObjectStore location, FileIndex index);
 
   /**
-   * Like {@link #resolveSnapshot}, for the files that {@code path} selects and with its options.
+   * Like {@link #resolveSnapshot}, for the files that {@code filter} accepts, with the options of {@code path}.
    */
   default Optional<TableSnapshot> resolvePath(
-      PathTable path, String tableName, ObjectStore location, FileIndex index) {
+      PathTable path, Predicate<ObjectInfo> filter, String tableName, ObjectStore location, FileIndex index) {
     return resolveSnapshot(tableName, location, index);
   }
 

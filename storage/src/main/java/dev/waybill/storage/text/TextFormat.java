@@ -1,5 +1,7 @@
 package dev.waybill.storage.text;
 
+import java.util.function.Predicate;
+
 import com.google.gson.Gson;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -67,8 +69,8 @@ public final class TextFormat implements RowFormat {
 
   @Override
   public Optional<TableSnapshot> resolvePath(
-      PathTable path, String tableName, ObjectStore location, FileIndex index) {
-    List<ObjectInfo> objects = index.listDataFiles(location, path.createFileFilter());
+      PathTable path, Predicate<ObjectInfo> filter, String tableName, ObjectStore location, FileIndex index) {
+    List<ObjectInfo> objects = index.listDataFiles(location, filter);
     var options = new TextOptions(path.options());
     if (!options.readsLines() || options.findColumnNames().isPresent()) {
       return objects.isEmpty()

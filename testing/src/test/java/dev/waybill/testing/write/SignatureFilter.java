@@ -27,7 +27,7 @@ final class SignatureFilter extends Filter {
       Pattern.compile(
           "AWS4-HMAC-SHA256 Credential="
               + ACCESS_KEY
-              + "/(\\d{8}/eu-west-1/glue/aws4_request), SignedHeaders=(host;\\S+), Signature=(\\w+)");
+              + "/(\\d{8}/eu-west-1/glue/aws4_request), SignedHeaders=((?:\\S+;)?host;\\S+), Signature=(\\w+)");
 
   volatile String sessionToken = "";
 

@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.binder;
 
+import dev.waybill.storage.table.HiveTable;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -111,7 +113,12 @@ final class BindingState {
   }
 
   @Nullable String findViewText(String name) {
-    return views.get(name);
+    String text = views.get(name);
+    return text != null ? text : findHiveTable(name).map(table -> HiveTables.createViewText(this, name, table)).orElse(null);
+  }
+
+  Optional<HiveTable> findHiveTable(String name) {
+    return tables.findHiveTable(name);
   }
 
   SeriesPlanner getSeriesPlanner() {

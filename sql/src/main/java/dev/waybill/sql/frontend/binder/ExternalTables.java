@@ -110,17 +110,21 @@ final class ExternalTables {
 
   private static RootQueryBinder.BoundView createView(
       BindingState state, FileClauses clauses, List<Field> fields) {
-    var text = new StringJoiner(", ", MARKER + "SELECT * FROM read_files(", ")");
-    text.add(quoteText(state, clauses.path()))
-        .add("format => " + quoteText(state, clauses.format()));
-    clauses
-        .options()
-        .forEach((name, value) -> text.add("'" + name + "' => " + quoteText(state, value)));
-    return new RootQueryBinder.BoundView(text.toString(), fields, Map.of());
+    return new RootQueryBinder.BoundView(formatQuery(state.getOptions(), clauses), fields, Map.of());
   }
 
-  static String quoteText(BindingState state, String text) {
-    return state.getOptions().language() == DialectOptions.Language.SPARK
+  static String formatQuery(DialectOptions dialect, FileClauses clauses) {
+    var text = new StringJoiner(", ", MARKER + "SELECT * FROM read_files(", ")");
+    text.add(quoteText(dialect, clauses.path()))
+        .add("format => " + quoteText(dialect, clauses.format()));
+    clauses
+        .options()
+        .forEach((name, value) -> text.add("'" + name + "' => " + quoteText(dialect, value)));
+    return text.toString();
+  }
+
+  static String quoteText(DialectOptions dialect, String text) {
+    return dialect.language() == DialectOptions.Language.SPARK
         ? "'"
             + text.replace("\\", "\\\\")
                 .replace("'", "\\'")

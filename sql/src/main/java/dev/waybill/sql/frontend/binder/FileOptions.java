@@ -33,7 +33,7 @@ final class FileOptions {
   static final String PARTITION_COUNT = "partition_count";
 
   private static final String COMMON_NAMES =
-      "schema partition_count hive_table compression recursivefilelookup pathglobfilter mode partitionoverwritemode maxrecordsperfile ";
+      "schema partition_count hive_table metastore_table compression recursivefilelookup pathglobfilter mode partitionoverwritemode maxrecordsperfile ";
   private static final String TIME_NAMES =
       "dateformat timestampformat timestampntzformat encoding charset linesep ";
   private static final Map<String, String> NAMES_BY_FORMAT =
@@ -167,6 +167,7 @@ final class FileOptions {
     if (!clauses.format().startsWith("plain_") && !getFlag("recursivefilelookup", false)) {
       options.put(PathTable.SKIPS_SUBDIRECTORIES, "");
     }
+    findValue(PathTable.METASTORE_TABLE).ifPresent(name -> options.put(PathTable.METASTORE_TABLE, name));
     findValue("pathglobfilter").ifPresent(pattern -> options.put(PathTable.NAME_PATTERN, pattern));
     if ("lines".equals(kind)) {
       options.putAll(

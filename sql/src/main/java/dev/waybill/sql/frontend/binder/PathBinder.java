@@ -51,10 +51,12 @@ final class PathBinder {
   }
 
   static SparkDialect createSparkDialect(BindingState state) {
+    return new SparkDialect(createSparkOptions(state));
+  }
+
+  static DialectOptions createSparkOptions(BindingState state) {
     DialectOptions current = state.getOptions();
-    return new SparkDialect(
-        new DialectOptions(
-            DialectOptions.Language.SPARK, true, current.zone(), true, current.schema(), false));
+    return new DialectOptions(DialectOptions.Language.SPARK, true, current.zone(), true, current.schema(), false);
   }
 
   /** Returns the fields of a list of names with types, or none for an empty {@code text}. */
@@ -78,6 +80,13 @@ final class PathBinder {
   }
 
   Relation bindFiles() {
+    Relation files = bindLocation();
+    return options.findValue(PathTable.METASTORE_TABLE)
+        .map(name -> HiveTables.addIrregularPartitions(queries, name, files, clauses))
+        .orElse(files);
+  }
+
+  private Relation bindLocation() {
     String columnList = options.findValue(FileOptions.SCHEMA, "columns").orElse("");
     List<String> untypedNames =
         options.hasFormat(FileClauses.PLAIN_CSV) ? findUntypedNames(columnList) : List.of();

@@ -280,7 +280,7 @@ public final class ShowBinder {
   }
 
   private String quoteText(String text) {
-    return ExternalTables.quoteText(state, text);
+    return ExternalTables.quoteText(state.getOptions(), text);
   }
 
   static String getComment(Optional<TableHistory> history, String columnName) {

@@ -131,7 +131,9 @@ public final class WriteBinder {
     // This also checks the right to write the name of an external table.
     Optional<TableDefinition> managedTable = state.findWritableTable(name);
     Optional<ViewDefinition> externalTable = ExternalTables.findView(state, name);
-    if (externalTable.isPresent()) {
+    if (state.findHiveTable(name).isPresent()) {
+      throw SqlException.createUnsupported(syntax, "Writing to the Hive table %s of a metastore".formatted(name));
+    } else if (externalTable.isPresent()) {
       return bindExternalInsert(syntax, externalTable.get());
     }
     TableDefinition table =

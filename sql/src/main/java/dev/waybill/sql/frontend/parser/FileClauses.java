@@ -1,5 +1,7 @@
 package dev.waybill.sql.frontend.parser;
 
+import dev.waybill.sql.frontend.parser.SqlParser;
+
 import dev.waybill.sql.frontend.parser.SqlParser.ArgumentContext;
 import dev.waybill.sql.frontend.parser.SqlParser.BooleanLiteralContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ComparisonContext;
@@ -137,6 +139,17 @@ public record FileClauses(String path, String format, Map<String, String> option
         "hive");
   }
 
+  /** Combines the members of a metastore's entry. The keys of {@code properties} are in lower case. */
+  public static FileClauses ofHiveTable(String path, String inputFormat, String serde, Map<String, String> properties) {
+    String format = findHiveFormat(inputFormat);
+    if (format.equals("hive") && !serde.isEmpty()) {
+      format = findHiveFormat(serde);
+    }
+    Map<String, String> options = new TreeMap<>(Map.of(IS_HIVE_TABLE, "true"));
+    addHiveOptions(format, properties, options);
+    return new FileClauses(path, format, options);
+  }
+
   /** Returns the key of {@code property} in its original letter case. */
   public static String getKey(PropertyKeyContext key) {
     return key.label().stream().map(Syntax::getIdentifier).collect(Collectors.joining("."));
@@ -196,10 +209,8 @@ public record FileClauses(String path, String format, Map<String, String> option
     if (!serde.isEmpty() && (format == null || format.equals("hive"))) {
       format = findHiveFormat(serde);
     }
-    if (options.containsKey(IS_HIVE_TABLE) && Set.of("hive", "opencsv").contains(format)) {
-      HIVE_PROPERTIES.forEach((property, key) ->
-          Optional.ofNullable(hiveProperties.get(property))
-              .ifPresent(value -> options.put(key, value)));
+    if (format != null && options.containsKey(IS_HIVE_TABLE)) {
+      addHiveOptions(format, hiveProperties, options);
     }
     String optionPath = Objects.requireNonNullElse(options.remove("path"), path);
     if (!path.isEmpty() && !path.equals(optionPath)) {
@@ -209,11 +220,20 @@ public record FileClauses(String path, String format, Map<String, String> option
     return new FileClauses(optionPath, Objects.requireNonNullElse(format, defaultFormat), options);
   }
 
+  private static void addHiveOptions(String format, Map<String, String> properties, Map<String, String> options) {
+    if (Set.of("hive", "opencsv").contains(format)) {
+      HIVE_PROPERTIES.forEach((property, key) ->
+          Optional.ofNullable(properties.get(property)).ifPresent(value -> options.put(key, value)));
+    }
+  }
+
   /** {@code name} is a keyword, or the class of an input format or a serializer. */
   private static String findHiveFormat(String name) {
     String className = Syntax.foldCase(name.substring(name.lastIndexOf('.') + 1));
     if (className.matches("text(file|inputformat)|lazysimpleserde")) {
       return "hive";
+    } else if (className.startsWith("hoodie")) {
+      return "hudi";
     }
     return Stream.of("parquet", "avro", "orc", "json", "opencsv")
         .filter(className::contains)
