@@ -11,7 +11,8 @@ public final class CatalogOptions {
   @Option(
       names = "--catalog",
       paramLabel = "NAME=URL",
-      description = "Adds an Iceberg REST catalog, glue://REGION or the Hive Metastore thrift://HOST:PORT, whose tables are NAME.NAMESPACE.TABLE")
+      description =
+          "Adds an Iceberg REST catalog, glue://REGION or the Hive Metastore thrift://HOST:PORT, whose tables are NAME.NAMESPACE.TABLE")
   Map<String, String> urlsByName = new LinkedHashMap<>();
 
   public Map<String, String> getUrls() {

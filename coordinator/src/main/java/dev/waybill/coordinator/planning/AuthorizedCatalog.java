@@ -1,7 +1,5 @@
 package dev.waybill.coordinator.planning;
 
-import dev.waybill.storage.table.HiveTable;
-
 import com.google.common.collect.Maps;
 import dev.waybill.common.type.TableDefinition;
 import dev.waybill.coordinator.access.Grant;
@@ -13,6 +11,7 @@ import dev.waybill.coordinator.state.QueryRecords;
 import dev.waybill.coordinator.state.SessionNames;
 import dev.waybill.coordinator.state.TemporaryNames;
 import dev.waybill.sql.frontend.parser.TableReferences;
+import dev.waybill.storage.table.HiveTable;
 import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
@@ -37,7 +36,8 @@ record AuthorizedCatalog(
   public Optional<TableSnapshot> findTable(String name) {
     if (PathTable.isPathName(name)) {
       Optional<HiveTable> table =
-          Optional.ofNullable(PathTable.decodeName(name).options().get(PathTable.METASTORE_TABLE)).flatMap(this::findHiveTable);
+          Optional.ofNullable(PathTable.decodeName(name).options().get(PathTable.METASTORE_TABLE))
+              .flatMap(this::findHiveTable);
       return paths.findTable(name, file -> table.isEmpty() || table.get().containsFile(file.key()));
     }
     checkPrivilege(Privilege.READ, name);

@@ -35,12 +35,15 @@ final class NameChanges {
     refuseIf(
         !change.getIsDrop() && Catalog.isInSchema(change.getName(), "information_schema.*"),
         "Writing to information_schema");
-    tables.getLoader().findMetastore(change.getName()).ifPresent(metastore -> {
-      refuseIf(!metastore.isWritable(), "Writing to a Hive Metastore");
-      refuseIf(
-          change.getIsDrop() || tables.loadTarget(change.getName()).isEmpty(),
-          "Creating or dropping a table through the API of AWS Glue, instead of its Iceberg REST endpoint,");
-    });
+    tables
+        .getLoader()
+        .findMetastore(change.getName())
+        .ifPresent(metastore -> {
+          refuseIf(!metastore.isWritable(), "Writing to a Hive Metastore");
+          refuseIf(
+              change.getIsDrop() || tables.loadTarget(change.getName()).isEmpty(),
+              "Creating or dropping a table through the API of AWS Glue, instead of its Iceberg REST endpoint,");
+        });
     if (Catalog.isSchema(change.getName())) {
       checkSchema(change, tables);
     } else if (!change.getSourceName().isEmpty()) {

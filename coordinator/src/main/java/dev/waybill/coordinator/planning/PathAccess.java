@@ -1,19 +1,18 @@
 package dev.waybill.coordinator.planning;
 
-import dev.waybill.storage.store.ObjectInfo;
-import java.util.function.Predicate;
-
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.coordinator.access.Privilege;
 import dev.waybill.coordinator.access.Rights;
 import dev.waybill.storage.store.Locations;
+import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.table.FileCatalog;
 import dev.waybill.storage.table.PathTable;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**

@@ -1,7 +1,5 @@
 package dev.waybill.coordinator.planning;
 
-import dev.waybill.storage.table.HiveTable;
-
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.TableDefinition;
@@ -24,6 +22,7 @@ import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.table.DataFile;
 import dev.waybill.storage.table.FileIndex;
 import dev.waybill.storage.table.FileList;
+import dev.waybill.storage.table.HiveTable;
 import dev.waybill.storage.table.NumericTextColumn;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSchema;

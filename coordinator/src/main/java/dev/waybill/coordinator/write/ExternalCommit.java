@@ -96,7 +96,8 @@ final class ExternalCommit {
     return switch (update) {
       case MetadataUpdate.AddSnapshot addition ->
           new MetadataUpdate.AddSnapshot(clock.toTableTime(addition.snapshot()));
-      case MetadataUpdate.SetSnapshotRef branch when main != null ->
+      case MetadataUpdate.SetSnapshotRef branch
+          when main != null && branch.name().equals(SnapshotRef.MAIN_BRANCH) ->
           new MetadataUpdate.SetSnapshotRef(
               branch.name(),
               branch.snapshotId(),

@@ -1,7 +1,5 @@
 package dev.waybill.coordinator.write;
 
-import dev.waybill.storage.metastore.Metastore;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -19,6 +17,7 @@ import dev.waybill.storage.iceberg.CatalogTable;
 import dev.waybill.storage.iceberg.IcebergCatalogs;
 import dev.waybill.storage.iceberg.IcebergSnapshots;
 import dev.waybill.storage.iceberg.StoredTypes;
+import dev.waybill.storage.metastore.Metastore;
 import dev.waybill.storage.parquet.ParquetFile;
 import dev.waybill.storage.store.BackgroundThreads;
 import dev.waybill.storage.store.ObjectStore;

@@ -1,7 +1,5 @@
 package dev.waybill.storage.container;
 
-import java.util.function.Predicate;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.collect.Maps;
 import com.google.gson.Gson;
@@ -37,6 +35,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /**
@@ -104,9 +103,12 @@ public abstract class ContainerFormat implements RowFormat {
 
   @Override
   public Optional<TableSnapshot> resolvePath(
-      PathTable path, Predicate<ObjectInfo> filter, String tableName, ObjectStore location, FileIndex index) {
-    return createSnapshot(
-        tableName, location, index.listDataFiles(location, filter), index);
+      PathTable path,
+      Predicate<ObjectInfo> filter,
+      String tableName,
+      ObjectStore location,
+      FileIndex index) {
+    return createSnapshot(tableName, location, index.listDataFiles(location, filter), index);
   }
 
   @Override

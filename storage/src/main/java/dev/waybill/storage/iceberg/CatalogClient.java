@@ -1,11 +1,9 @@
 package dev.waybill.storage.iceberg;
 
-import dev.waybill.storage.metastore.Metastore;
-import dev.waybill.storage.metastore.Metastores;
-import java.util.Objects;
-
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.storage.metastore.Metastore;
+import dev.waybill.storage.metastore.Metastores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URL;
@@ -15,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  * variables {@code WAYBILL_CATALOG_NAME_TOKEN} and {@code WAYBILL_CATALOG_NAME_CREDENTIAL}.
  */
 final class CatalogClient {
-  private static final Pattern URL = Pattern.compile("((?:https?|glue|thrift)://[^?@\\s]+)(?:\\?(.+))?");
+  private static final Pattern URL =
+      Pattern.compile("((?:https?|glue|thrift)://[^?@\\s]+)(?:\\?(.+))?");
   private static final List<String> SECRET_KEYS =
       List.of(OAuth2Properties.TOKEN, OAuth2Properties.CREDENTIAL);
   private static final Map<String, String> DEFAULT_PROPERTIES =
@@ -128,7 +128,9 @@ final class CatalogClient {
   CatalogTable locateTable(List<String> parts) {
     if (Metastores.isMetastoreUri(url)) {
       return new CatalogTable(
-          openMetastore(), TableIdentifier.of(parts.stream().map(part -> part.toLowerCase(Locale.ROOT)).toArray(String[]::new)));
+          openMetastore(),
+          TableIdentifier.of(
+              parts.stream().map(part -> part.toLowerCase(Locale.ROOT)).toArray(String[]::new)));
     }
     return runRequests(client -> {
       TableIdentifier requested = TableIdentifier.of(parts.toArray(String[]::new));
@@ -194,16 +196,22 @@ final class CatalogClient {
 
   List<String> listTableNames() {
     List<TableIdentifier> tables =
-        Metastores.isMetastoreUri(url) ? listAllTables(openMetastore()) : runRequests(CatalogClient::listAllTables);
+        Metastores.isMetastoreUri(url)
+            ? listAllTables(openMetastore())
+            : runRequests(CatalogClient::listAllTables);
     return tables.stream().map(table -> name + "." + table).toList();
   }
 
   static List<TableIdentifier> listAllTables(Catalog catalog) {
-    return catalog instanceof RESTCatalog client ? listTables(client, Namespace.empty()) : catalog.listTables(Namespace.empty());
+    return catalog instanceof RESTCatalog client
+        ? listTables(client, Namespace.empty())
+        : catalog.listTables(Namespace.empty());
   }
 
   Optional<Metastore> findMetastore() {
-    return Metastores.isMetastoreUri(url) ? Optional.of(openMetastore().getMetastore()) : Optional.empty();
+    return Metastores.isMetastoreUri(url)
+        ? Optional.of(openMetastore().getMetastore())
+        : Optional.empty();
   }
 
   private synchronized MetastoreCatalog openMetastore() {
@@ -213,7 +221,10 @@ final class CatalogClient {
           new MetastoreCatalog(
               name,
               Metastores.openMetastore(
-                  name, Objects.requireNonNull(properties.get(CatalogProperties.URI)), properties, () -> RequestSigner.extractCredentials(name, properties)));
+                  name,
+                  Objects.requireNonNull(properties.get(CatalogProperties.URI)),
+                  properties,
+                  () -> RequestSigner.extractCredentials(name, properties)));
     }
     return metastoreCatalog;
   }

@@ -6,11 +6,10 @@ import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.catalog.Catalog;
-import org.apache.iceberg.rest.CatalogHandlers;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
-import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.rest.CatalogHandlers;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 
@@ -41,8 +40,7 @@ public record CatalogTable(Catalog catalog, TableIdentifier identifier) {
     return IcebergErrors.runRead(
         "the catalog " + catalog.name(),
         () ->
-            CatalogClient.listCandidates(() -> CatalogClient.listAllTables(catalog))
-                .stream()
+            CatalogClient.listCandidates(() -> CatalogClient.listAllTables(catalog)).stream()
                 .filter(other -> !other.equals(identifier))
                 .map(other -> new CatalogTable(catalog, other))
                 .toList());

@@ -1,15 +1,14 @@
 package dev.waybill.storage.iceberg;
 
-import dev.waybill.storage.table.HiveTable;
-import dev.waybill.storage.metastore.Metastore;
-import dev.waybill.storage.metastore.Metastores;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
+import dev.waybill.storage.metastore.Metastore;
+import dev.waybill.storage.metastore.Metastores;
 import dev.waybill.storage.table.ExternalCatalogs;
 import dev.waybill.storage.table.FileIndex;
+import dev.waybill.storage.table.HiveTable;
 import dev.waybill.storage.table.TableSnapshot;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +49,8 @@ public final class IcebergCatalogs implements ExternalCatalogs {
     if (Metastores.isGlueUri(url)) {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT,
-          "The catalog %s would use the coordinator's AWS credentials, so --catalog must be given when the cluster starts".formatted(name));
+          "The catalog %s would use the coordinator's AWS credentials, so --catalog must be given when the cluster starts"
+              .formatted(name));
     } else if (!SUBMITTED_PROPERTIES.containsAll(CatalogClient.parseUrl(name, url).keySet())) {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT,

@@ -1,33 +1,32 @@
 package dev.waybill.storage.iceberg;
 
-import org.apache.iceberg.exceptions.BadRequestException;
-import org.apache.iceberg.exceptions.CommitFailedException;
-import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.exceptions.ForbiddenException;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.storage.metastore.Metastore;
+import dev.waybill.storage.metastore.MetastoreTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Matcher;
-import dev.waybill.storage.metastore.Metastore;
-import dev.waybill.storage.metastore.MetastoreTable;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableOperations;
 import java.util.UUID;
-import dev.waybill.common.error.WaybillException;
-
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.iceberg.BaseMetastoreCatalog;
 import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
 import org.apache.iceberg.util.LocationUtil;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Iceberg tables of a {@link Metastore}. A commit writes a metadata file, and replaces the
@@ -60,9 +59,12 @@ final class MetastoreCatalog extends BaseMetastoreCatalog {
   /** Returns the tables of any format. The empty {@code namespace} stands for all. */
   @Override
   public List<TableIdentifier> listTables(Namespace namespace) {
-    return (namespace.isEmpty() ? metastore.listDatabases() : List.of(namespace.toString())).stream()
-        .flatMap(database -> metastore.listTables(database).stream().map(table -> TableIdentifier.of(database, table)))
-        .toList();
+    return (namespace.isEmpty() ? metastore.listDatabases() : List.of(namespace.toString()))
+        .stream()
+            .flatMap(database ->
+                metastore.listTables(database).stream()
+                    .map(table -> TableIdentifier.of(database, table)))
+            .toList();
   }
 
   @Override
@@ -114,7 +116,11 @@ final class MetastoreCatalog extends BaseMetastoreCatalog {
     @Override
     public @Nullable TableMetadata refresh() {
       entry = findEntry(identifier);
-      metadata = entry.flatMap(MetastoreTable::findIcebergMetadata).map(IcebergSnapshots::readMetadata).orElse(null);
+      metadata =
+          entry
+              .flatMap(MetastoreTable::findIcebergMetadata)
+              .map(IcebergSnapshots::readMetadata)
+              .orElse(null);
       return metadata;
     }
 
@@ -123,7 +129,11 @@ final class MetastoreCatalog extends BaseMetastoreCatalog {
       Matcher number = FILE_NUMBER.matcher(base.metadataFileLocation());
       String location =
           metadataFileLocation(
-              String.format(Locale.ROOT, "%05d-%s.metadata.json", number.matches() ? Integer.parseInt(number.group(1)) + 1 : 0, UUID.randomUUID()));
+              String.format(
+                  Locale.ROOT,
+                  "%05d-%s.metadata.json",
+                  number.matches() ? Integer.parseInt(number.group(1)) + 1 : 0,
+                  UUID.randomUUID()));
       TableMetadataParser.write(updated, io().newOutputFile(location));
       Map<String, String> parameters = new HashMap<>(entry.orElseThrow().parameters());
       parameters.put(MetastoreTable.METADATA_LOCATION, location);
@@ -151,7 +161,10 @@ final class MetastoreCatalog extends BaseMetastoreCatalog {
     @Override
     public String metadataFileLocation(String fileName) {
       TableMetadata table = Objects.requireNonNull(metadata);
-      String directory = table.property(TableProperties.WRITE_METADATA_LOCATION, LocationUtil.stripTrailingSlash(table.location()) + "/metadata");
+      String directory =
+          table.property(
+              TableProperties.WRITE_METADATA_LOCATION,
+              LocationUtil.stripTrailingSlash(table.location()) + "/metadata");
       return LocationUtil.stripTrailingSlash(directory) + "/" + fileName;
     }
 

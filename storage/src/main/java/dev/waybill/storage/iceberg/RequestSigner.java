@@ -71,19 +71,21 @@ record RequestSigner(String serviceName, String region, AwsCredentialsProvider c
             extractCredentials(catalogName, properties)));
   }
 
-  /** Removes the secrets from {@code properties}. Without any, the credentials are the default ones. */
-  static AwsCredentialsProvider extractCredentials(String catalogName, Map<String, String> properties) {
+  /**
+   * Removes the secrets from {@code properties}. Without any, the credentials are the default ones.
+   */
+  static AwsCredentialsProvider extractCredentials(
+      String catalogName, Map<String, String> properties) {
     String accessKey = properties.remove(OAuth2Properties.CREDENTIAL);
     String token = properties.remove(OAuth2Properties.TOKEN);
     if (accessKey == null && token == null) {
       return DefaultCredentialsProvider.builder().build();
     } else if (accessKey != null && accessKey.matches("[^:\\s]+:\\S+")) {
       String[] parts = accessKey.split(":", 2);
-      return
-          StaticCredentialsProvider.create(
-              token == null
-                  ? AwsBasicCredentials.create(parts[0], parts[1])
-                  : AwsSessionCredentials.create(parts[0], parts[1], token));
+      return StaticCredentialsProvider.create(
+          token == null
+              ? AwsBasicCredentials.create(parts[0], parts[1])
+              : AwsSessionCredentials.create(parts[0], parts[1], token));
     } else {
       throw new WaybillException(
           ErrorCode.INVALID_ARGUMENT,

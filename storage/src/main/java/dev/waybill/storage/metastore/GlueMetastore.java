@@ -1,20 +1,20 @@
 package dev.waybill.storage.metastore;
 
-import java.time.Duration;
-import dev.waybill.common.error.ErrorCode;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
 import com.google.common.base.Strings;
-import java.util.function.Supplier;
-import java.net.URI;
+import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
-
 import dev.waybill.storage.metastore.MetastoreTable.Column;
 import dev.waybill.storage.metastore.MetastoreTable.Partition;
 import dev.waybill.storage.metastore.MetastoreTable.Storage;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -30,7 +30,6 @@ import software.amazon.awssdk.services.glue.model.EntityNotFoundException;
 import software.amazon.awssdk.services.glue.model.SerDeInfo;
 import software.amazon.awssdk.services.glue.model.StorageDescriptor;
 import software.amazon.awssdk.services.glue.model.Table;
-import java.util.function.Function;
 
 /** The AWS Glue Data Catalog of one region, through its own API. */
 final class GlueMetastore implements Metastore {
@@ -50,7 +49,11 @@ final class GlueMetastore implements Metastore {
    * @param catalogId null for the account of {@code credentials}
    */
   GlueMetastore(
-      String name, String region, @Nullable URI endpoint, @Nullable String catalogId, AwsCredentialsProvider credentials) {
+      String name,
+      String region,
+      @Nullable URI endpoint,
+      @Nullable String catalogId,
+      AwsCredentialsProvider credentials) {
     description = "the catalog %s in AWS Glue of %s".formatted(name, region);
     this.catalogId = catalogId;
     SdkHttpClient transport = Apache5HttpClient.create();
@@ -61,7 +64,8 @@ final class GlueMetastore implements Metastore {
                 .endpointOverride(endpoint)
                 .credentialsProvider(credentials)
                 .httpClient(transport)
-                .overrideConfiguration(options -> options.apiCallAttemptTimeout(ATTEMPT_TIMEOUT).retryStrategy(retries))
+                .overrideConfiguration(options ->
+                    options.apiCallAttemptTimeout(ATTEMPT_TIMEOUT).retryStrategy(retries))
                 .build();
     reader = createClient.apply(AwsRetryStrategy.standardRetryStrategy());
     writer = createClient.apply(AwsRetryStrategy.doNotRetry());
@@ -80,7 +84,9 @@ final class GlueMetastore implements Metastore {
   @Override
   public List<String> listTables(String database) {
     return sendRequests(() ->
-            reader.getTablesPaginator(request -> request.catalogId(catalogId).databaseName(database)).stream()
+            reader
+                .getTablesPaginator(request -> request.catalogId(catalogId).databaseName(database))
+                .stream()
                 .flatMap(page -> page.tableList().stream())
                 .map(Table::name)
                 .toList())
@@ -96,7 +102,10 @@ final class GlueMetastore implements Metastore {
                 name,
                 Strings.nullToEmpty(table.tableType()),
                 table.parameters(),
-                convertColumns(table.storageDescriptor() == null ? List.of() : table.storageDescriptor().columns()),
+                convertColumns(
+                    table.storageDescriptor() == null
+                        ? List.of()
+                        : table.storageDescriptor().columns()),
                 convertColumns(table.partitionKeys()),
                 convertStorage(table.storageDescriptor()),
                 Strings.nullToEmpty(table.versionId())));
@@ -107,14 +116,22 @@ final class GlueMetastore implements Metastore {
     return sendRequests(() ->
             reader
                 .getPartitionsPaginator(request ->
-                    request.catalogId(catalogId).databaseName(table.database()).tableName(table.name()).excludeColumnSchema(true))
+                    request
+                        .catalogId(catalogId)
+                        .databaseName(table.database())
+                        .tableName(table.name())
+                        .excludeColumnSchema(true))
                 .stream()
                 .flatMap(page -> page.partitions().stream())
-                .map(partition -> new Partition(partition.values(), convertStorage(partition.storageDescriptor())))
+                .map(partition ->
+                    new Partition(
+                        partition.values(), convertStorage(partition.storageDescriptor())))
                 .toList())
         .orElseThrow(() ->
             new WaybillException(
-                ErrorCode.TABLE_NOT_FOUND, "%s.%s was dropped from %s".formatted(table.database(), table.name(), description)));
+                ErrorCode.TABLE_NOT_FOUND,
+                "%s.%s was dropped from %s"
+                    .formatted(table.database(), table.name(), description)));
   }
 
   @Override
@@ -128,37 +145,42 @@ final class GlueMetastore implements Metastore {
     if (table.version().isEmpty()) {
       throw new WaybillException(
           ErrorCode.UNSUPPORTED_FEATURE,
-          "A commit requires the VersionId of %s, which %s does not return".formatted(table.name(), description));
+          "A commit requires the VersionId of %s, which %s does not return"
+              .formatted(table.name(), description));
     }
-    return sendRequests(() -> {
-          Table current = getTable(table.database(), table.name());
-          try {
-            writer.updateTable(request ->
-                request
-                    .catalogId(catalogId)
-                    .databaseName(table.database())
-                    .versionId(table.version())
-                    .skipArchive(true)
-                    .tableInput(input ->
-                        input
-                            .name(current.name())
-                            .description(current.description())
-                            .owner(current.owner())
-                            .retention(current.retention())
-                            .tableType(current.tableType())
-                            .storageDescriptor(current.storageDescriptor())
-                            .partitionKeys(current.hasPartitionKeys() ? current.partitionKeys() : null)
-                            .parameters(parameters)));
-            return true;
-          } catch (ConcurrentModificationException _) {
-            return false;
-          }
-        })
+    return sendRequests(
+            () -> {
+              Table current = getTable(table.database(), table.name());
+              try {
+                writer.updateTable(request ->
+                    request
+                        .catalogId(catalogId)
+                        .databaseName(table.database())
+                        .versionId(table.version())
+                        .skipArchive(true)
+                        .tableInput(input ->
+                            input
+                                .name(current.name())
+                                .description(current.description())
+                                .owner(current.owner())
+                                .retention(current.retention())
+                                .tableType(current.tableType())
+                                .storageDescriptor(current.storageDescriptor())
+                                .partitionKeys(
+                                    current.hasPartitionKeys() ? current.partitionKeys() : null)
+                                .parameters(parameters)));
+                return true;
+              } catch (ConcurrentModificationException _) {
+                return false;
+              }
+            })
         .orElse(false);
   }
 
   private Table getTable(String database, String name) {
-    return reader.getTable(request -> request.catalogId(catalogId).databaseName(database).name(name)).table();
+    return reader
+        .getTable(request -> request.catalogId(catalogId).databaseName(database).name(name))
+        .table();
   }
 
   /** Returns empty if the database or table of a request does not exist. */
@@ -168,12 +190,17 @@ final class GlueMetastore implements Metastore {
     } catch (EntityNotFoundException _) {
       return Optional.empty();
     } catch (SdkException e) {
-      throw new WaybillException(classifyFailure(e), "A request to %s failed: %s".formatted(description, e.getMessage()), e);
+      throw new WaybillException(
+          classifyFailure(e),
+          "A request to %s failed: %s".formatted(description, e.getMessage()),
+          e);
     }
   }
 
   private static ErrorCode classifyFailure(SdkException failure) {
-    if (!(failure instanceof AwsServiceException response) || response.isThrottlingException() || response.statusCode() / 100 != 4) {
+    if (!(failure instanceof AwsServiceException response)
+        || response.isThrottlingException()
+        || response.statusCode() / 100 != 4) {
       return ErrorCode.STORE_UNAVAILABLE;
     }
     String code = String.valueOf(response.awsErrorDetails().errorCode());
@@ -181,15 +208,21 @@ final class GlueMetastore implements Metastore {
       return ErrorCode.PERMISSION_DENIED;
     }
     // Glue also reports its timeouts and internal errors with status 400.
-    return code.matches("InvalidInput.*|Validation.*") ? ErrorCode.INVALID_ARGUMENT : ErrorCode.STORE_UNAVAILABLE;
+    return code.matches("InvalidInput.*|Validation.*")
+        ? ErrorCode.INVALID_ARGUMENT
+        : ErrorCode.STORE_UNAVAILABLE;
   }
 
-  private static List<Column> convertColumns(List<software.amazon.awssdk.services.glue.model.Column> columns) {
-    return columns.stream().map(column -> new Column(column.name(), Strings.nullToEmpty(column.type()))).toList();
+  private static List<Column> convertColumns(
+      List<software.amazon.awssdk.services.glue.model.Column> columns) {
+    return columns.stream()
+        .map(column -> new Column(column.name(), Strings.nullToEmpty(column.type())))
+        .toList();
   }
 
   private static Storage convertStorage(@Nullable StorageDescriptor descriptor) {
-    StorageDescriptor files = Objects.requireNonNullElse(descriptor, StorageDescriptor.builder().build());
+    StorageDescriptor files =
+        Objects.requireNonNullElse(descriptor, StorageDescriptor.builder().build());
     SerDeInfo serde = Objects.requireNonNullElse(files.serdeInfo(), SerDeInfo.builder().build());
     return new Storage(
         Strings.nullToEmpty(files.location()),

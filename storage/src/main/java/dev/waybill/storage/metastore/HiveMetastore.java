@@ -1,15 +1,13 @@
 package dev.waybill.storage.metastore;
 
-import dev.waybill.common.error.ErrorCode;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import dev.waybill.common.error.WaybillException;
-
 import com.google.common.collect.Lists;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.storage.metastore.MetastoreTable.Column;
 import dev.waybill.storage.metastore.MetastoreTable.Partition;
 import dev.waybill.storage.metastore.MetastoreTable.Storage;
+import java.util.List;
+import java.util.Optional;
 import org.apache.thrift.TApplicationException;
 import org.apache.thrift.TConfiguration;
 import org.apache.thrift.TException;
@@ -17,10 +15,11 @@ import org.apache.thrift.protocol.TBinaryProtocol;
 import org.apache.thrift.protocol.TMessage;
 import org.apache.thrift.protocol.TMessageType;
 import org.apache.thrift.transport.TSocket;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a Hive Metastore of version 2.3 or later, with one connection per request. The field ids are
- * those of {@code hive_metastore.thrift}.
+ * Reads a Hive Metastore of version 2.3 or later, with one connection per request. The field ids
+ * are those of {@code hive_metastore.thrift}.
  */
 record HiveMetastore(String catalogName, String host, int port) implements Metastore {
   private static final int CONNECTION_TIMEOUT_MILLIS = 10_000;
@@ -66,19 +65,25 @@ record HiveMetastore(String catalogName, String host, int port) implements Metas
   @Override
   public List<Partition> listPartitions(MetastoreTable table) {
     List<String> names =
-        requireResult(callMethod("get_partition_names", table.database(), table.name(), NO_LIMIT)).getList(RESULT, String.class);
+        requireResult(callMethod("get_partition_names", table.database(), table.name(), NO_LIMIT))
+            .getList(RESULT, String.class);
     return Lists.partition(names, PARTITIONS_PER_REQUEST).stream()
         .flatMap(someNames ->
-            requireResult(callMethod("get_partitions_by_names", table.database(), table.name(), someNames))
+            requireResult(
+                callMethod("get_partitions_by_names", table.database(), table.name(), someNames))
                 .getList(RESULT, ThriftStruct.class)
                 .stream())
         .map(partition ->
-            new Partition(partition.getList(/* values */ 1, String.class), convertStorage(partition.getStruct(/* sd */ 6))))
+            new Partition(
+                partition.getList(/* values */ 1, String.class),
+                convertStorage(partition.getStruct(/* sd */ 6))))
         .toList();
   }
 
   private ThriftStruct callMethod(String method, Object... arguments) {
-    try (var socket = new TSocket(new TConfiguration(), host, port, SOCKET_TIMEOUT_MILLIS, CONNECTION_TIMEOUT_MILLIS)) {
+    try (var socket =
+        new TSocket(
+            new TConfiguration(), host, port, SOCKET_TIMEOUT_MILLIS, CONNECTION_TIMEOUT_MILLIS)) {
       socket.open();
       var protocol = new TBinaryProtocol(socket, /* strictRead= */ true, /* strictWrite= */ true);
       protocol.writeMessageBegin(new TMessage(method, TMessageType.CALL, 1));
@@ -88,12 +93,18 @@ record HiveMetastore(String catalogName, String host, int port) implements Metas
       if (protocol.readMessageBegin().type == TMessageType.EXCEPTION) {
         TApplicationException failure = TApplicationException.readFrom(protocol);
         throw createError(
-            failure.getType() == TApplicationException.UNKNOWN_METHOD ? ErrorCode.UNSUPPORTED_FEATURE : ErrorCode.STORE_UNAVAILABLE,
-            failure.getMessage(), failure);
+            failure.getType() == TApplicationException.UNKNOWN_METHOD
+                ? ErrorCode.UNSUPPORTED_FEATURE
+                : ErrorCode.STORE_UNAVAILABLE,
+            failure.getMessage(),
+            failure);
       }
       return ThriftStruct.readStruct(protocol);
     } catch (TException e) {
-      throw createError(ErrorCode.STORE_UNAVAILABLE, e.getMessage() + ". It must accept Thrift without SASL or TLS", e);
+      throw createError(
+          ErrorCode.STORE_UNAVAILABLE,
+          e.getMessage() + ". It must accept Thrift without SASL or TLS",
+          e);
     }
   }
 
@@ -101,19 +112,26 @@ record HiveMetastore(String catalogName, String host, int port) implements Metas
   private ThriftStruct requireResult(ThriftStruct reply) {
     for (int id : reply.fields().keySet()) {
       if (id != RESULT) {
-        throw createError(ErrorCode.INVALID_QUERY, reply.getStruct(id).getString(/* message */ 1), null);
+        throw createError(
+            ErrorCode.INVALID_QUERY, reply.getStruct(id).getString(/* message */ 1), null);
       }
     }
     return reply;
   }
 
-  private WaybillException createError(ErrorCode code, @Nullable String reason, @Nullable Exception cause) {
+  private WaybillException createError(
+      ErrorCode code, @Nullable String reason, @Nullable Exception cause) {
     return new WaybillException(
-        code, "Cannot read the catalog %s at thrift://%s:%d: %s".formatted(catalogName, host, port, reason), cause);
+        code,
+        "Cannot read the catalog %s at thrift://%s:%d: %s"
+            .formatted(catalogName, host, port, reason),
+        cause);
   }
 
   private static List<Column> convertColumns(List<ThriftStruct> columns) {
-    return columns.stream().map(column -> new Column(column.getString(/* name */ 1), column.getString(/* type */ 2))).toList();
+    return columns.stream()
+        .map(column -> new Column(column.getString(/* name */ 1), column.getString(/* type */ 2)))
+        .toList();
   }
 
   private static Storage convertStorage(ThriftStruct descriptor) {

@@ -1,20 +1,20 @@
 package dev.waybill.storage.metastore;
 
 import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import java.net.URI;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.net.URI;
-import dev.waybill.common.error.WaybillException;
-
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 
 /** Opens the metastores {@code glue://REGION} and {@code thrift://HOST:PORT}. */
 public final class Metastores {
   private static final Pattern GLUE_URI = Pattern.compile("glue://([a-z0-9-]+)/?");
-  private static final Pattern HIVE_URI = Pattern.compile("thrift://([\\w.-]+|\\[[\\p{XDigit}:]+]):(\\d{1,5})/?");
+  private static final Pattern HIVE_URI =
+      Pattern.compile("thrift://([\\w.-]+|\\[[\\p{XDigit}:]+]):(\\d{1,5})/?");
   private static final String ENDPOINT = "endpoint";
   private static final String CATALOG_ID = "catalog-id";
 
@@ -46,7 +46,10 @@ public final class Metastores {
 
   /** Contacts nothing. Only Glue requests {@code credentials}. */
   public static Metastore openMetastore(
-      String name, String uri, Map<String, String> parameters, Supplier<AwsCredentialsProvider> credentials) {
+      String name,
+      String uri,
+      Map<String, String> parameters,
+      Supplier<AwsCredentialsProvider> credentials) {
     Matcher hive = HIVE_URI.matcher(uri);
     if (hive.matches()) {
       return new HiveMetastore(name, hive.group(1), Integer.parseInt(hive.group(2)));

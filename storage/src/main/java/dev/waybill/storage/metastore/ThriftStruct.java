@@ -4,9 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-
+import java.util.stream.Stream;
 import org.apache.thrift.TException;
 import org.apache.thrift.protocol.TField;
 import org.apache.thrift.protocol.TList;
@@ -17,8 +16,8 @@ import org.apache.thrift.protocol.TStruct;
 import org.apache.thrift.protocol.TType;
 
 /**
- * The strings, lists, maps and structs of a Thrift struct by field id. Hive's generated classes have
- * 19 MB and depend on Hadoop. An absent field reads as an empty value.
+ * The strings, lists, maps and structs of a Thrift struct by field id. Hive's generated classes
+ * have 19 MB and depend on Hadoop. An absent field reads as an empty value.
  */
 record ThriftStruct(Map<Integer, Object> fields) {
   private static final int MAX_DEPTH = 16;
@@ -48,7 +47,8 @@ record ThriftStruct(Map<Integer, Object> fields) {
 
   Map<String, String> getMap(int id) {
     Map<String, String> entries = new HashMap<>();
-    ((Map<?, ?>) fields.getOrDefault(id, Map.of())).forEach((key, value) -> entries.put((String) key, (String) value));
+    ((Map<?, ?>) fields.getOrDefault(id, Map.of()))
+        .forEach((key, value) -> entries.put((String) key, (String) value));
     return entries;
   }
 
@@ -96,7 +96,9 @@ record ThriftStruct(Map<Integer, Object> fields) {
       case TType.STRUCT -> {
         Map<Integer, Object> fields = new TreeMap<>();
         input.readStructBegin();
-        for (TField field = input.readFieldBegin(); field.type != TType.STOP; field = input.readFieldBegin()) {
+        for (TField field = input.readFieldBegin();
+            field.type != TType.STOP;
+            field = input.readFieldBegin()) {
           fields.put((int) field.id, readValue(input, field.type, depth + 1));
           input.readFieldEnd();
         }
@@ -115,7 +117,8 @@ record ThriftStruct(Map<Integer, Object> fields) {
         Map<Object, Object> entries = new HashMap<>();
         TMap map = input.readMapBegin();
         for (int index = 0; index < map.size; index++) {
-          entries.put(readValue(input, map.keyType, depth + 1), readValue(input, map.valueType, depth + 1));
+          entries.put(
+              readValue(input, map.keyType, depth + 1), readValue(input, map.valueType, depth + 1));
         }
         input.readMapEnd();
         return entries;

@@ -1,6 +1,5 @@
 package dev.waybill.storage.store;
 
-import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_NOT_IMPLEMENTED;
@@ -18,14 +17,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -37,11 +32,8 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ServiceClientConfiguration;
 import software.amazon.awssdk.services.s3.auth.scheme.S3AuthSchemeProvider;
 import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
-import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
@@ -51,9 +43,6 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Store implements PagedStore, FencingStore {
   private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
   private static final int DELETION_THREAD_COUNT = 32;
-
-  /** S3 Express buckets list keys in no order. */
-  private static final String DIRECTORY_BUCKET_SUFFIX = "--x-s3";
 
   private final String bucket;
   private final String rootKey;
@@ -186,107 +175,32 @@ final class S3Store implements PagedStore, FencingStore {
 
   @Override
   public void visitObjects(String directory, Consumer<ObjectInfo> visitor) {
-    visitPages(directory, null, page -> describeObjects(page).forEach(visitor));
+    createLister().visitObjectPages(directory, objects -> objects.forEach(visitor));
   }
 
   @Override
   public Page listPage(String prefix, String startKey) {
-    String root = resolvePrefix("");
-    ListObjectsV2Request.Builder request =
-        ListObjectsV2Request.builder()
-            .bucket(bucket)
-            .prefix(root + prefix)
-            .startAfter(startKey.isEmpty() ? null : root + startKey)
-            .encodingType(EncodingType.URL);
-    ListObjectsV2Response page;
-    // A truncated page can be empty, for example after many deleted versions.
-    do {
-      page =
-          trySendRequest(
-                  Kind.BULK, "list", prefix, client -> S3ListingParser.listObjects(client, request))
-              .orElseThrow();
-      request.continuationToken(page.nextContinuationToken());
-    } while (Objects.equals(page.isTruncated(), true) && page.contents().isEmpty());
-    boolean isTruncated = Objects.equals(page.isTruncated(), true);
-    List<ObjectInfo> objects = describeObjects(page);
-    List<ObjectInfo> sorted = objects.stream().sorted(ObjectInfo.KEY_ORDER).toList();
-    boolean isComplete = startKey.isEmpty() && !isTruncated;
-    if (!isComplete
-        && (bucket.endsWith(DIRECTORY_BUCKET_SUFFIX)
-            || !sorted.equals(objects)
-            || objects.stream()
-                .anyMatch(object -> ObjectStores.compareKeys(object.key(), startKey) <= 0))) {
-      return new Page(sorted, null, false);
-    }
-    return new Page(
-        sorted,
-        isTruncated ? page.contents().getLast().key().substring(root.length()) : null,
-        true);
+    return createLister().listPage(prefix, startKey);
+  }
+
+  @Override
+  public List<String> listChildren(String directory) {
+    return createLister().listChildren(directory);
+  }
+
+  @Override
+  public List<DatedObject> listDatedObjects(String directory, String startKey) {
+    return createLister().listDatedObjects(directory, startKey);
+  }
+
+  private S3Lister createLister() {
+    return new S3Lister(this, bucket);
   }
 
   /** Runs the code of a listing and of a read, with one request. */
   void preloadClient() {
     S3Clients.getPresignedReads().preloadSigner(bucket);
     listPage("_preload/", "");
-  }
-
-  /** Omits directory markers, whose keys end with a slash. */
-  private List<ObjectInfo> describeObjects(ListObjectsV2Response page) {
-    int rootLength = resolvePrefix("").length();
-    return page.contents().stream()
-        .filter(object -> !object.key().endsWith("/"))
-        .map(object ->
-            describeObject(object.key().substring(rootLength), object.size(), object.eTag()))
-        .toList();
-  }
-
-  @Override
-  public List<String> listChildren(String directory) {
-    int prefixLength = resolvePrefix(directory).length();
-    Set<String> names = new TreeSet<>(ObjectStores::compareKeys);
-    visitPages(
-        directory,
-        "/",
-        page -> {
-          page.contents().forEach(object -> names.add(object.key().substring(prefixLength)));
-          page.commonPrefixes()
-              .forEach(common -> names.add(common.prefix().substring(prefixLength)));
-        });
-    names.remove("");
-    return List.copyOf(names);
-  }
-
-  @Override
-  public List<DatedObject> listDatedObjects(String directory, String startKey) {
-    // S3 Express buckets have no start-after parameter.
-    return trySendRequest(
-            "list",
-            directory,
-            client -> listDatedObjects(client, directory, resolveKey(startKey)),
-            HTTP_BAD_REQUEST,
-            HTTP_NOT_IMPLEMENTED)
-        .orElseGet(() ->
-            sendRequest("list", directory, client -> listDatedObjects(client, directory, null)))
-        .stream()
-        .filter(object -> ObjectStores.compareKeys(object.key(), startKey) > 0)
-        .toList();
-  }
-
-  private List<DatedObject> listDatedObjects(
-      S3Client client, String directory, @Nullable String startAfter) {
-    ListObjectsV2Request request =
-        ListObjectsV2Request.builder()
-            .bucket(bucket)
-            .prefix(resolvePrefix(directory))
-            .delimiter("/")
-            .startAfter(startAfter)
-            .build();
-    int rootLength = resolvePrefix("").length();
-    return client.listObjectsV2Paginator(request).contents().stream()
-        .map(object ->
-            new DatedObject(
-                object.key().substring(rootLength), object.size(), object.lastModified()))
-        .toList();
   }
 
   @Override
@@ -299,19 +213,19 @@ final class S3Store implements PagedStore, FencingStore {
 
   @Override
   public void deleteDirectory(String directory) {
-    visitPages(
-        directory,
-        null,
-        page -> {
-          var _ =
-              BackgroundThreads.mapConcurrently(
-                  describeObjects(page),
-                  DELETION_THREAD_COUNT,
-                  object -> {
-                    deleteObject(object.key());
-                    return object;
-                  });
-        });
+    createLister()
+        .visitObjectPages(
+            directory,
+            objects -> {
+              var _ =
+                  BackgroundThreads.mapConcurrently(
+                      objects,
+                      DELETION_THREAD_COUNT,
+                      object -> {
+                        deleteObject(object.key());
+                        return object;
+                      });
+            });
     deleteUnfinishedWrites(directory);
   }
 
@@ -399,22 +313,6 @@ final class S3Store implements PagedStore, FencingStore {
     uploads.forEach(upload -> abortUpload(upload.key().substring(rootLength), upload.uploadId()));
   }
 
-  private void visitPages(
-      String directory, @Nullable String delimiter, Consumer<ListObjectsV2Response> visitor) {
-    ListObjectsV2Request.Builder request =
-        ListObjectsV2Request.builder()
-            .bucket(bucket)
-            .prefix(resolvePrefix(directory))
-            .delimiter(delimiter)
-            .encodingType(EncodingType.URL);
-    ListObjectsV2Response page;
-    do {
-      page = sendRequest("list", directory, client -> S3ListingParser.listObjects(client, request));
-      visitor.accept(page);
-      request.continuationToken(page.nextContinuationToken());
-    } while (Objects.equals(page.isTruncated(), true));
-  }
-
   /** Each request names the ETag, so bytes of two versions are never combined. */
   private void readRange(ObjectInfo object, long position, byte[] target, int offset, int length) {
     var read =
@@ -484,7 +382,7 @@ final class S3Store implements PagedStore, FencingStore {
     return trySendRequest(Kind.SINGLE, operation, key, request, expectedStatuses);
   }
 
-  private <T> Optional<T> trySendRequest(
+  <T> Optional<T> trySendRequest(
       Kind kind,
       String operation,
       String key,
@@ -511,7 +409,7 @@ final class S3Store implements PagedStore, FencingStore {
     return ObjectStores.joinPath(rootKey, key);
   }
 
-  private String resolvePrefix(String directory) {
+  String resolvePrefix(String directory) {
     String key = resolveKey(directory);
     return key.isEmpty() || key.endsWith("/") ? key : key + "/";
   }

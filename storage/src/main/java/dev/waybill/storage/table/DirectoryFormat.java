@@ -1,14 +1,13 @@
 package dev.waybill.storage.table;
 
-import dev.waybill.storage.store.ObjectInfo;
-import java.util.function.Predicate;
-
 import dev.waybill.common.io.TableHandle;
 import dev.waybill.storage.listing.TableFiles;
 import dev.waybill.storage.scan.FileInterpreter;
+import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** A Parquet file, or a directory of them with optional {@code key=value} partitions. */
 final class DirectoryFormat implements ParquetTableFormat {
@@ -44,12 +43,15 @@ final class DirectoryFormat implements ParquetTableFormat {
 
   @Override
   public Optional<TableSnapshot> resolvePath(
-      PathTable path, Predicate<ObjectInfo> filter, String tableName, ObjectStore location, FileIndex index) {
+      PathTable path,
+      Predicate<ObjectInfo> filter,
+      String tableName,
+      ObjectStore location,
+      FileIndex index) {
     return index.createSnapshot(
         tableName,
         location,
-        (counter, visitor) ->
-            TableFiles.visitDataFiles(location, counter, filter, visitor));
+        (counter, visitor) -> TableFiles.visitDataFiles(location, counter, filter, visitor));
   }
 
   @Override

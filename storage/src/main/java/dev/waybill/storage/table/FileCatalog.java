@@ -1,8 +1,5 @@
 package dev.waybill.storage.table;
 
-import dev.waybill.storage.store.ObjectInfo;
-import java.util.function.Predicate;
-
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.storage.listing.LogBasedFormats;
@@ -11,6 +8,7 @@ import dev.waybill.storage.listing.TableFiles;
 import dev.waybill.storage.store.BackgroundReads;
 import dev.waybill.storage.store.ConfinedPaths;
 import dev.waybill.storage.store.Locations;
+import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.store.ObjectStores;
 import dev.waybill.storage.store.RewriteDetector;
@@ -20,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The tables below data roots and at explicit URIs, with one cache for all queries. */
@@ -94,12 +93,13 @@ public final class FileCatalog {
   }
 
   /**
-   * Lists the files of the {@link PathTable} {@code name} that {@code filter} accepts, and returns empty if there are none. The
-   * caller must have authorized its location. It blocks.
+   * Lists the files of the {@link PathTable} {@code name} that {@code filter} accepts, and returns
+   * empty if there are none. The caller must have authorized its location. It blocks.
    *
    * @param isConfined whether to refuse {@link ExternalFiles} and symbolic links
    */
-  public Optional<TableSnapshot> resolvePath(String name, Predicate<ObjectInfo> filter, boolean isConfined) {
+  public Optional<TableSnapshot> resolvePath(
+      String name, Predicate<ObjectInfo> filter, boolean isConfined) {
     PathTable path = PathTable.decodeName(name);
     Optional<String> baseUri =
         path.isAbsolute()
@@ -117,7 +117,12 @@ public final class FileCatalog {
                     formatName == null
                         ? TableFormats.findSnapshot(name, location, tables)
                         : TableFormats.getFormat(formatName)
-                            .resolvePath(path, path.createFileFilter().and(filter), name, location, tables)));
+                            .resolvePath(
+                                path,
+                                path.createFileFilter().and(filter),
+                                name,
+                                location,
+                                tables)));
   }
 
   /** {@code text} is the name of a table or of its file. */

@@ -1,21 +1,20 @@
 package dev.waybill.storage.table;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.HashSet;
-import dev.waybill.storage.scan.HivePartitions;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
+import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import dev.waybill.storage.metastore.Metastore;
 import dev.waybill.storage.metastore.MetastoreTable;
-import java.util.Set;
-import com.google.common.base.Splitter;
-import java.util.function.Supplier;
-
 import dev.waybill.storage.metastore.MetastoreTable.Partition;
-import com.google.common.base.Suppliers;
+import dev.waybill.storage.scan.HivePartitions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A table of a metastore that is no Iceberg table. Its rows are those of the files at its location,
@@ -55,7 +54,10 @@ public final class HiveTable {
   /** Returns whether the file {@code key} below the location is in a conventional partition. */
   public boolean containsFile(String key) {
     String directory =
-        Splitter.on('/').splitToStream(key).limit(entry.partitionColumns().size()).collect(Collectors.joining("/"));
+        Splitter.on('/')
+            .splitToStream(key)
+            .limit(entry.partitionColumns().size())
+            .collect(Collectors.joining("/"));
     return partitions.get().conventionalDirectories().contains(directory);
   }
 
@@ -83,11 +85,19 @@ public final class HiveTable {
         && values.size() == entry.partitionColumns().size()
         && IntStream.range(0, values.size())
             .allMatch(index ->
-                stated.get(index).getKey().equalsIgnoreCase(entry.partitionColumns().get(index).name())
-                    && stated.get(index).getValue().orElse(HivePartitions.NULL_VALUE).equals(values.get(index)));
+                stated
+                        .get(index)
+                        .getKey()
+                        .equalsIgnoreCase(entry.partitionColumns().get(index).name())
+                    && stated
+                        .get(index)
+                        .getValue()
+                        .orElse(HivePartitions.NULL_VALUE)
+                        .equals(values.get(index)));
   }
 
-  private static boolean hasSameFormat(MetastoreTable.Storage partition, MetastoreTable.Storage table) {
+  private static boolean hasSameFormat(
+      MetastoreTable.Storage partition, MetastoreTable.Storage table) {
     return partition.serde().isEmpty()
         || (partition.serde().equals(table.serde())
             && partition.inputFormat().equals(table.inputFormat())

@@ -1,7 +1,5 @@
 package dev.waybill.storage.table;
 
-import java.util.concurrent.ConcurrentHashMap;
-
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.storage.store.BackgroundReads;
@@ -13,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +73,8 @@ public final class SnapshotSet implements TableCatalog {
   public Optional<HiveTable> findHiveTable(String name) {
     return externalCatalogs
         .filter(catalogs -> catalogs.ownsName(name) && !extraLocations.containsKey(name))
-        .flatMap(catalogs -> hiveTables.computeIfAbsent(name.toLowerCase(Locale.ROOT), catalogs::findHiveTable));
+        .flatMap(catalogs ->
+            hiveTables.computeIfAbsent(name.toLowerCase(Locale.ROOT), catalogs::findHiveTable));
   }
 
   @Override

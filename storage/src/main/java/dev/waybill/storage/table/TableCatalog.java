@@ -12,7 +12,9 @@ public interface TableCatalog {
    */
   Optional<TableSnapshot> findTable(String name);
 
-  /** Returns the table of a metastore with this name, unless it is an Iceberg table. It may block. */
+  /**
+   * Returns the table of a metastore with this name, unless it is an Iceberg table. It may block.
+   */
   default Optional<HiveTable> findHiveTable(String name) {
     return Optional.empty();
   }

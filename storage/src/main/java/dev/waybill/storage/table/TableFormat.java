@@ -1,17 +1,16 @@
 package dev.waybill.storage.table;
 
-import dev.waybill.storage.store.ObjectInfo;
-import java.util.function.Predicate;
-
 import dev.waybill.common.io.FileSplit;
 import dev.waybill.common.io.TableHandle;
 import dev.waybill.common.type.Field;
 import dev.waybill.storage.scan.ColumnRange;
 import dev.waybill.storage.scan.ScanOptions;
 import dev.waybill.storage.scan.TableReader;
+import dev.waybill.storage.store.ObjectInfo;
 import dev.waybill.storage.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Separates the layout of a table in storage from the engine.
@@ -44,10 +43,15 @@ public interface TableFormat {
   Optional<TableSnapshot> resolveSnapshot(String tableName, ObjectStore location, FileIndex index);
 
   /**
-   * Like {@link #resolveSnapshot}, for the files that {@code filter} accepts, with the options of {@code path}.
+   * Like {@link #resolveSnapshot}, for the files that {@code filter} accepts, with the options of
+   * {@code path}.
    */
   default Optional<TableSnapshot> resolvePath(
-      PathTable path, Predicate<ObjectInfo> filter, String tableName, ObjectStore location, FileIndex index) {
+      PathTable path,
+      Predicate<ObjectInfo> filter,
+      String tableName,
+      ObjectStore location,
+      FileIndex index) {
     return resolveSnapshot(tableName, location, index);
   }
 

@@ -1,7 +1,5 @@
 package dev.waybill.storage.text;
 
-import java.util.function.Predicate;
-
 import com.google.gson.Gson;
 import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
@@ -22,6 +20,7 @@ import dev.waybill.storage.table.TableSnapshot;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A CSV or JSON Lines file, or a directory of them with optional {@code key=value} partitions. */
 public final class TextFormat implements RowFormat {
@@ -69,7 +68,11 @@ public final class TextFormat implements RowFormat {
 
   @Override
   public Optional<TableSnapshot> resolvePath(
-      PathTable path, Predicate<ObjectInfo> filter, String tableName, ObjectStore location, FileIndex index) {
+      PathTable path,
+      Predicate<ObjectInfo> filter,
+      String tableName,
+      ObjectStore location,
+      FileIndex index) {
     List<ObjectInfo> objects = index.listDataFiles(location, filter);
     var options = new TextOptions(path.options());
     if (!options.readsLines() || options.findColumnNames().isPresent()) {

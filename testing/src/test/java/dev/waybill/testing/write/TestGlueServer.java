@@ -1,23 +1,22 @@
 package dev.waybill.testing.write;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.gson.Gson;
-import java.util.HashMap;
+import com.google.gson.JsonObject;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.waybill.storage.metastore.MetastoreTable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import com.google.gson.JsonObject;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.waybill.storage.metastore.MetastoreTable;
 import java.util.Queue;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.google.gson.JsonElement;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 
 /** The table operations of AWS Glue's JSON API, with verified signatures and pages of two items. */
 final class TestGlueServer implements AutoCloseable {
@@ -45,7 +44,8 @@ final class TestGlueServer implements AutoCloseable {
   }
 
   String getUrl() {
-    return "glue://eu-west-1?catalog-id=123&endpoint=http://127.0.0.1:" + server.getAddress().getPort();
+    return "glue://eu-west-1?catalog-id=123&endpoint=http://127.0.0.1:"
+        + server.getAddress().getPort();
   }
 
   /** Adds {@code table} to the database db. */
@@ -76,8 +76,11 @@ final class TestGlueServer implements AutoCloseable {
 
   private synchronized void serveRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
-      JsonObject request = GSON.fromJson(new String(exchange.getRequestBody().readAllBytes(), UTF_8), JsonObject.class);
-      Map<String, ?> response = executeOperation(exchange.getRequestHeaders().getFirst("X-Amz-Target"), request);
+      JsonObject request =
+          GSON.fromJson(
+              new String(exchange.getRequestBody().readAllBytes(), UTF_8), JsonObject.class);
+      Map<String, ?> response =
+          executeOperation(exchange.getRequestHeaders().getFirst("X-Amz-Target"), request);
       byte[] body = GSON.toJson(response).getBytes(UTF_8);
       exchange.sendResponseHeaders(response.containsKey("__type") ? 400 : 200, body.length);
       exchange.getResponseBody().write(body);
@@ -88,7 +91,10 @@ final class TestGlueServer implements AutoCloseable {
     if (!getText(request, "CatalogId").equals("123")) {
       return createError("AccessDeniedException");
     } else if (operation.equals("AWSGlue.GetDatabases")) {
-      return createPage("DatabaseList", Stream.of("a", "b", "db").map(name -> Map.of("Name", name)).toList(), request);
+      return createPage(
+          "DatabaseList",
+          Stream.of("a", "b", "db").map(name -> Map.of("Name", name)).toList(),
+          request);
     } else if (!getText(request, "DatabaseName").equals("db")) {
       return createError("EntityNotFoundException");
     }
@@ -102,7 +108,12 @@ final class TestGlueServer implements AutoCloseable {
           createPage(
               "Partitions",
               partitions.get(getText(request, "TableName")).stream()
-                  .map(partition -> Map.of("Values", partition.values(), "StorageDescriptor", describeStorage(partition.storage(), List.of())))
+                  .map(partition ->
+                      Map.of(
+                          "Values",
+                          partition.values(),
+                          "StorageDescriptor",
+                          describeStorage(partition.storage(), List.of())))
                   .toList(),
               request);
       case "AWSGlue.UpdateTable" -> updateTable(request, faults.poll());
@@ -115,7 +126,8 @@ final class TestGlueServer implements AutoCloseable {
     JsonObject current = tables.get(getText(input, "Name"));
     String nextVersion = Long.toString(current.get("VersionId").getAsLong() + 1);
     if (fault == Fault.LOSE_REQUEST || fault == Fault.DENY) {
-      return createError(fault == Fault.DENY ? "AccessDeniedException" : "OperationTimeoutException");
+      return createError(
+          fault == Fault.DENY ? "AccessDeniedException" : "OperationTimeoutException");
     } else if (fault == Fault.CHANGE_VERSION) {
       current.addProperty("VersionId", nextVersion);
       current.getAsJsonObject("Parameters").addProperty("other_writer", nextVersion);
@@ -131,7 +143,8 @@ final class TestGlueServer implements AutoCloseable {
   private static Map<String, ?> createPage(String member, List<?> items, JsonObject request) {
     int start = request.has("NextToken") ? request.get("NextToken").getAsInt() : 0;
     return start + PAGE_SIZE < items.size()
-        ? Map.of(member, items.subList(start, start + PAGE_SIZE), "NextToken", "" + (start + PAGE_SIZE))
+        ? Map.of(
+            member, items.subList(start, start + PAGE_SIZE), "NextToken", "" + (start + PAGE_SIZE))
         : Map.of(member, items.subList(start, items.size()));
   }
 
@@ -144,14 +157,19 @@ final class TestGlueServer implements AutoCloseable {
   }
 
   private static List<?> describeColumns(List<MetastoreTable.Column> columns) {
-    return columns.stream().map(column -> Map.of("Name", column.name(), "Type", column.type())).toList();
+    return columns.stream()
+        .map(column -> Map.of("Name", column.name(), "Type", column.type()))
+        .toList();
   }
 
-  private static Map<String, ?> describeStorage(MetastoreTable.Storage storage, List<MetastoreTable.Column> columns) {
+  private static Map<String, ?> describeStorage(
+      MetastoreTable.Storage storage, List<MetastoreTable.Column> columns) {
     return Map.of(
         "Columns", describeColumns(columns),
         "Location", storage.location(),
         "InputFormat", storage.inputFormat(),
-        "SerdeInfo", Map.of("SerializationLibrary", storage.serde(), "Parameters", storage.serdeParameters()));
+        "SerdeInfo",
+            Map.of(
+                "SerializationLibrary", storage.serde(), "Parameters", storage.serdeParameters()));
   }
 }

@@ -1,14 +1,13 @@
 package dev.waybill.testing.write;
 
-import java.util.concurrent.ConcurrentHashMap;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.waybill.storage.metastore.MetastoreTable;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.Map;
-import dev.waybill.storage.metastore.MetastoreTable;
-import java.net.ServerSocket;
-import com.google.common.util.concurrent.Uninterruptibles;
-
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.hive.metastore.api.FieldSchema;
 import org.apache.hadoop.hive.metastore.api.GetTableResult;
 import org.apache.hadoop.hive.metastore.api.NoSuchObjectException;
@@ -44,14 +43,30 @@ final class TestHiveMetastore implements AutoCloseable {
     tables.put(
         table.name(),
         new Table(
-            table.name(), "db", "owner", 1, 2, 3,
+            table.name(),
+            "db",
+            "owner",
+            1,
+            2,
+            3,
             describeStorage(table.storage(), table.columns()),
             describeColumns(table.partitionColumns()),
-            table.parameters(), null, null, table.kind()));
+            table.parameters(),
+            null,
+            null,
+            table.kind()));
     partitions.put(
         table.name(),
         tablePartitions.stream()
-            .map(partition -> new Partition(partition.values(), "db", table.name(), 1, 2, describeStorage(partition.storage(), table.columns()), Map.of()))
+            .map(partition ->
+                new Partition(
+                    partition.values(),
+                    "db",
+                    table.name(),
+                    1,
+                    2,
+                    describeStorage(partition.storage(), table.columns()),
+                    Map.of()))
             .toList());
   }
 
@@ -93,14 +108,19 @@ final class TestHiveMetastore implements AutoCloseable {
         arguments.read(input);
         Table table = tables.get(arguments.getReq().getTblName());
         return table == null || !arguments.getReq().getDbName().equals("db")
-            ? new ThriftHiveMetastore.get_table_req_result(null, null, new NoSuchObjectException("absent"))
+            ? new ThriftHiveMetastore.get_table_req_result(
+                null, null, new NoSuchObjectException("absent"))
             : new ThriftHiveMetastore.get_table_req_result(new GetTableResult(table), null, null);
       }
       case "get_partition_names" -> {
         var arguments = new ThriftHiveMetastore.get_partition_names_args();
         arguments.read(input);
         return new ThriftHiveMetastore.get_partition_names_result(
-            partitions.get(arguments.getTbl_name()).stream().map(partition -> partition.getValues().toString()).toList(), null, null);
+            partitions.get(arguments.getTbl_name()).stream()
+                .map(partition -> partition.getValues().toString())
+                .toList(),
+            null,
+            null);
       }
       case "get_partitions_by_names" -> {
         var arguments = new ThriftHiveMetastore.get_partitions_by_names_args();
@@ -108,7 +128,8 @@ final class TestHiveMetastore implements AutoCloseable {
         var result = new ThriftHiveMetastore.get_partitions_by_names_result();
         result.setSuccess(
             partitions.get(arguments.getTbl_name()).stream()
-                .filter(partition -> arguments.getNames().contains(partition.getValues().toString()))
+                .filter(
+                    partition -> arguments.getNames().contains(partition.getValues().toString()))
                 .toList());
         return result;
       }
@@ -117,12 +138,23 @@ final class TestHiveMetastore implements AutoCloseable {
   }
 
   private static List<FieldSchema> describeColumns(List<MetastoreTable.Column> columns) {
-    return columns.stream().map(column -> new FieldSchema(column.name(), column.type(), null)).toList();
+    return columns.stream()
+        .map(column -> new FieldSchema(column.name(), column.type(), null))
+        .toList();
   }
 
-  private static StorageDescriptor describeStorage(MetastoreTable.Storage storage, List<MetastoreTable.Column> columns) {
+  private static StorageDescriptor describeStorage(
+      MetastoreTable.Storage storage, List<MetastoreTable.Column> columns) {
     return new StorageDescriptor(
-        describeColumns(columns), storage.location(), storage.inputFormat(), "output", false, -1,
-        new SerDeInfo(null, storage.serde(), storage.serdeParameters()), List.of(), List.of(), Map.of());
+        describeColumns(columns),
+        storage.location(),
+        storage.inputFormat(),
+        "output",
+        false,
+        -1,
+        new SerDeInfo(null, storage.serde(), storage.serdeParameters()),
+        List.of(),
+        List.of(),
+        Map.of());
   }
 }

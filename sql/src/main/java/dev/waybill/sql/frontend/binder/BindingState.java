@@ -1,7 +1,5 @@
 package dev.waybill.sql.frontend.binder;
 
-import dev.waybill.storage.table.HiveTable;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -20,6 +18,7 @@ import dev.waybill.sql.frontend.parser.SqlLimits;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.TableReferences;
 import dev.waybill.sql.frontend.parser.ViewDefinition;
+import dev.waybill.storage.table.HiveTable;
 import dev.waybill.storage.table.TableCatalog;
 import dev.waybill.storage.table.TableSnapshot;
 import dev.waybill.storage.table.TimeTravel;
@@ -114,7 +113,11 @@ final class BindingState {
 
   @Nullable String findViewText(String name) {
     String text = views.get(name);
-    return text != null ? text : findHiveTable(name).map(table -> HiveTables.createViewText(this, name, table)).orElse(null);
+    return text != null
+        ? text
+        : findHiveTable(name)
+            .map(table -> HiveTables.createViewText(this, name, table))
+            .orElse(null);
   }
 
   Optional<HiveTable> findHiveTable(String name) {

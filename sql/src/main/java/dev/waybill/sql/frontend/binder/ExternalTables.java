@@ -110,7 +110,8 @@ final class ExternalTables {
 
   private static RootQueryBinder.BoundView createView(
       BindingState state, FileClauses clauses, List<Field> fields) {
-    return new RootQueryBinder.BoundView(formatQuery(state.getOptions(), clauses), fields, Map.of());
+    return new RootQueryBinder.BoundView(
+        formatQuery(state.getOptions(), clauses), fields, Map.of());
   }
 
   static String formatQuery(DialectOptions dialect, FileClauses clauses) {

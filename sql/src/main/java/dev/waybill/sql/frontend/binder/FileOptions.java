@@ -167,7 +167,8 @@ final class FileOptions {
     if (!clauses.format().startsWith("plain_") && !getFlag("recursivefilelookup", false)) {
       options.put(PathTable.SKIPS_SUBDIRECTORIES, "");
     }
-    findValue(PathTable.METASTORE_TABLE).ifPresent(name -> options.put(PathTable.METASTORE_TABLE, name));
+    findValue(PathTable.METASTORE_TABLE)
+        .ifPresent(name -> options.put(PathTable.METASTORE_TABLE, name));
     findValue("pathglobfilter").ifPresent(pattern -> options.put(PathTable.NAME_PATTERN, pattern));
     if ("lines".equals(kind)) {
       options.putAll(

@@ -1,32 +1,31 @@
 package dev.waybill.sql.frontend.binder;
 
-import java.util.ArrayList;
-import dev.waybill.plan.expression.Column;
-import dev.waybill.common.setting.DialectOptions;
-import dev.waybill.common.error.ErrorCode;
-import dev.waybill.sql.frontend.parser.FileClauses;
-import dev.waybill.storage.scan.HivePartitions;
-import dev.waybill.storage.table.HiveTable;
-import java.util.List;
-import dev.waybill.plan.expression.Literal;
-import java.util.Map;
-import dev.waybill.storage.metastore.MetastoreTable;
-import dev.waybill.storage.table.PathTable;
-import dev.waybill.plan.node.PlanNode;
-import java.util.Set;
-import java.util.stream.Stream;
-import dev.waybill.sql.frontend.parser.Syntax;
-import java.util.TreeMap;
-import dev.waybill.common.type.Type;
-import dev.waybill.sql.frontend.parser.ViewDefinition;
-import dev.waybill.common.error.WaybillException;
-
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.setting.DialectOptions;
+import dev.waybill.common.type.Type;
+import dev.waybill.plan.expression.Column;
+import dev.waybill.plan.expression.Literal;
+import dev.waybill.plan.node.PlanNode;
+import dev.waybill.plan.node.Union;
+import dev.waybill.sql.frontend.parser.FileClauses;
+import dev.waybill.sql.frontend.parser.Syntax;
+import dev.waybill.sql.frontend.parser.ViewDefinition;
+import dev.waybill.storage.metastore.MetastoreTable;
 import dev.waybill.storage.metastore.MetastoreTable.Partition;
 import dev.waybill.storage.metastore.MetastoreTable.Storage;
-import dev.waybill.plan.node.Union;
+import dev.waybill.storage.scan.HivePartitions;
+import dev.waybill.storage.table.HiveTable;
+import dev.waybill.storage.table.PathTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Reads a {@link HiveTable} like the external table that its entry describes. */
 final class HiveTables {
@@ -43,37 +42,48 @@ final class HiveTables {
     } else if (Boolean.parseBoolean(entry.parameters().get("transactional"))) {
       throw FileOptions.createRefusal("The transactional Hive table " + name);
     } else if (entry.parameters().containsKey("storage_handler")) {
-      throw FileOptions.createRefusal("The storage handler %s of %s".formatted(entry.parameters().get("storage_handler"), name));
+      throw FileOptions.createRefusal(
+          "The storage handler %s of %s"
+              .formatted(entry.parameters().get("storage_handler"), name));
     } else if (Boolean.parseBoolean(entry.parameters().get("projection.enabled"))) {
       throw FileOptions.createRefusal("The partition projection of " + name);
     }
     FileClauses clauses = describeFiles(entry, entry.storage(), table.getLocation());
     List<String> columns = listColumns(entry);
     if (!columns.isEmpty() && !clauses.format().equals("delta")) {
-      clauses = clauses.withOption(FileOptions.SCHEMA, String.join(", ", columns))
-          .withOption(FileOptions.PARTITION_COUNT, "" + entry.partitionColumns().size());
+      clauses =
+          clauses
+              .withOption(FileOptions.SCHEMA, String.join(", ", columns))
+              .withOption(FileOptions.PARTITION_COUNT, "" + entry.partitionColumns().size());
     }
     // This validates the names of the options, which the text does not escape.
     var _ = new FileOptions(clauses);
     // Spark registers partitions only if it says so.
     if (!entry.partitionColumns().isEmpty()
         && !clauses.format().equals("delta")
-        && (!entry.parameters().containsKey(MetastoreTable.SPARK_PROVIDER) || "catalog".equals(entry.parameters().get("spark.sql.partitionProvider")))) {
+        && (!entry.parameters().containsKey(MetastoreTable.SPARK_PROVIDER)
+            || "catalog".equals(entry.parameters().get("spark.sql.partitionProvider")))) {
       clauses = clauses.withOption(PathTable.METASTORE_TABLE, name);
     }
     DialectOptions spark = PathBinder.createSparkOptions(state);
-    return new ViewDefinition(ExternalTables.formatQuery(spark, clauses), spark, null, Map.of()).encodeText();
+    return new ViewDefinition(ExternalTables.formatQuery(spark, clauses), spark, null, Map.of())
+        .encodeText();
   }
 
   /** Returns {@code conventional}, the scan of the table's location, with the other partitions. */
-  static Relation addIrregularPartitions(QueryBinder queries, String name, Relation conventional, FileClauses tableClauses) {
+  static Relation addIrregularPartitions(
+      QueryBinder queries, String name, Relation conventional, FileClauses tableClauses) {
     BindingState state = queries.getState();
-    HiveTable table = state.findHiveTable(name).orElseThrow(() ->
-        new WaybillException(ErrorCode.TABLE_NOT_FOUND, name + " is no Hive table"));
+    HiveTable table =
+        state
+            .findHiveTable(name)
+            .orElseThrow(
+                () -> new WaybillException(ErrorCode.TABLE_NOT_FOUND, name + " is no Hive table"));
     List<Partition> partitions = table.listIrregularPartitions();
     if (partitions.isEmpty()) {
       return conventional;
-    } else if (partitions.size() > MAX_IRREGULAR_PARTITION_COUNT || !tableClauses.options().containsKey(FileOptions.SCHEMA)) {
+    } else if (partitions.size() > MAX_IRREGULAR_PARTITION_COUNT
+        || !tableClauses.options().containsKey(FileOptions.SCHEMA)) {
       throw FileOptions.createRefusal(
           "The table %s, with %d partitions that have another format or a location other than KEY=VALUE below its own, instead of at most %d and declared columns,"
               .formatted(name, partitions.size(), MAX_IRREGULAR_PARTITION_COUNT));
@@ -81,33 +91,43 @@ final class HiveTables {
     MetastoreTable entry = table.getEntry();
     List<String> columns = listColumns(entry);
     int storedCount = columns.size() - entry.partitionColumns().size();
-    List<PlanNode> inputs = new ArrayList<>(List.of(conventional.projectValues(state.getColumnFactory())));
+    List<PlanNode> inputs =
+        new ArrayList<>(List.of(conventional.projectValues(state.getColumnFactory())));
     List<Column> outputs = state.getColumnFactory().createColumns(inputs.getFirst().outputs());
     for (Partition partition : partitions) {
-      Storage storage = partition.storage().serde().isEmpty() ? entry.storage() : partition.storage();
+      Storage storage =
+          partition.storage().serde().isEmpty() ? entry.storage() : partition.storage();
       Relation rows =
           new PathBinder(
                   queries,
                   describeFiles(entry, storage, partition.storage().location())
-                      .withOption(FileOptions.SCHEMA, String.join(", ", columns.subList(0, storedCount)))
+                      .withOption(
+                          FileOptions.SCHEMA, String.join(", ", columns.subList(0, storedCount)))
                       .withOption(FileOptions.PARTITION_COUNT, "0"))
               .bindFiles();
       List<NamedColumn> values = new ArrayList<>(rows.columns());
       for (String text : partition.values()) {
         values.add(
-            NamedColumn.of("", PathBinder.createSparkDialect(state).createCast(
-                Literal.of(Type.VARCHAR, text.equals(HivePartitions.NULL_VALUE) ? null : text),
-                outputs.get(values.size()).type())));
+            NamedColumn.of(
+                "",
+                PathBinder.createSparkDialect(state)
+                    .createCast(
+                        Literal.of(
+                            Type.VARCHAR, text.equals(HivePartitions.NULL_VALUE) ? null : text),
+                        outputs.get(values.size()).type())));
       }
-      inputs.add(new Relation(rows.plan(), values, List.of()).projectValues(state.getColumnFactory()));
+      inputs.add(
+          new Relation(rows.plan(), values, List.of()).projectValues(state.getColumnFactory()));
     }
     return Relation.of(state.checkDepth(new Union(inputs, outputs)), conventional.getNames());
   }
 
   private static FileClauses describeFiles(MetastoreTable entry, Storage storage, String location) {
-    if (!new PathTable(location, Map.of()).isAbsolute() || !new PathTable(location, Map.of()).listPatternSegments().isEmpty()) {
+    if (!new PathTable(location, Map.of()).isAbsolute()
+        || !new PathTable(location, Map.of()).listPatternSegments().isEmpty()) {
       throw FileOptions.createRefusal(
-          "The location '%s' of %s, which is relative or has a wildcard character,".formatted(location, entry.name()));
+          "The location '%s' of %s, which is relative or has a wildcard character,"
+              .formatted(location, entry.name()));
     }
     Map<String, String> properties = new TreeMap<>();
     storage.serdeParameters().forEach((key, value) -> properties.put(Syntax.foldCase(key), value));
@@ -116,7 +136,8 @@ final class HiveTables {
       properties.keySet().removeAll(Set.of("path", "serialization.format"));
       String format = Syntax.foldCase(provider);
       // The other formats describe themselves, so their options are those of writers.
-      return new FileClauses(location, format, format.matches("csv|json|text") ? properties : Map.of());
+      return new FileClauses(
+          location, format, format.matches("csv|json|text") ? properties : Map.of());
     }
     entry.parameters().forEach((key, value) -> properties.put(Syntax.foldCase(key), value));
     return FileClauses.ofHiveTable(location, storage.inputFormat(), storage.serde(), properties);
@@ -142,13 +163,15 @@ final class HiveTables {
 
   /** Hive does not quote the names of struct fields, and stores a CHAR with its padding. */
   private static String convertHiveType(String type) {
-    return type.replaceAll("(?i)\\bchar\\(\\d+\\)", "string").replaceAll("(?<=[<,])\\s*([^<>,:`]+):", "`$1`:");
+    return type.replaceAll("(?i)\\bchar\\(\\d+\\)", "string")
+        .replaceAll("(?<=[<,])\\s*([^<>,:`]+):", "`$1`:");
   }
 
   private static List<String> listSparkFields(JsonObject struct) {
     return struct.getAsJsonArray("fields").asList().stream()
         .map(JsonElement::getAsJsonObject)
-        .map(field -> quoteName(field.get("name").getAsString()) + " " + convertSparkType(field.get("type")))
+        .map(field ->
+            quoteName(field.get("name").getAsString()) + " " + convertSparkType(field.get("type")))
         .toList();
   }
 
@@ -158,7 +181,11 @@ final class HiveTables {
     }
     return switch (nested.get("type").getAsString()) {
       case "array" -> "array<%s>".formatted(convertSparkType(nested.get("elementType")));
-      case "map" -> "map<%s, %s>".formatted(convertSparkType(nested.get("keyType")), convertSparkType(nested.get("valueType")));
+      case "map" ->
+          "map<%s, %s>"
+              .formatted(
+                  convertSparkType(nested.get("keyType")),
+                  convertSparkType(nested.get("valueType")));
       case "struct" -> "struct<%s>".formatted(String.join(", ", listSparkFields(nested)));
       default -> throw FileOptions.createRefusal("A column of a user-defined type");
     };

@@ -56,7 +56,8 @@ final class PathBinder {
 
   static DialectOptions createSparkOptions(BindingState state) {
     DialectOptions current = state.getOptions();
-    return new DialectOptions(DialectOptions.Language.SPARK, true, current.zone(), true, current.schema(), false);
+    return new DialectOptions(
+        DialectOptions.Language.SPARK, true, current.zone(), true, current.schema(), false);
   }
 
   /** Returns the fields of a list of names with types, or none for an empty {@code text}. */
@@ -81,7 +82,8 @@ final class PathBinder {
 
   Relation bindFiles() {
     Relation files = bindLocation();
-    return options.findValue(PathTable.METASTORE_TABLE)
+    return options
+        .findValue(PathTable.METASTORE_TABLE)
         .map(name -> HiveTables.addIrregularPartitions(queries, name, files, clauses))
         .orElse(files);
   }

@@ -2,8 +2,8 @@ package dev.waybill.sql.frontend.binder;
 
 import static dev.waybill.function.FunctionRegistry.resolveCall;
 import static dev.waybill.sql.frontend.binder.NarrowedValues.narrowValue;
-import static dev.waybill.sql.frontend.binder.SparkAggregateBinder.NULL_DOUBLE;
-import static dev.waybill.sql.frontend.binder.SparkAggregateBinder.ZERO;
+import static dev.waybill.sql.frontend.binder.SparkStatistics.NULL_DOUBLE;
+import static dev.waybill.sql.frontend.binder.SparkStatistics.ZERO;
 
 import dev.waybill.common.type.Type;
 import dev.waybill.function.SpecialForms;
@@ -76,15 +76,15 @@ final class SparkAggregateTable {
         "variance var_samp var_pop stddev stddev_samp stddev_pop",
         1,
         1,
-        call -> call.deferStatistic(call.getName()));
-    define("std", 1, 1, call -> call.deferStatistic("stddev"));
-    define("kurtosis", 1, 1, call -> call.deferStatistic("kurtosis_pop"));
-    define("skewness", 1, 1, SparkAggregateBinder::bindSkewness);
+        call -> call.getStatistics().deferStatistic(call.getName()));
+    define("std", 1, 1, call -> call.getStatistics().deferStatistic("stddev"));
+    define("kurtosis", 1, 1, call -> call.getStatistics().deferStatistic("kurtosis_pop"));
+    define("skewness", 1, 1, call -> call.getStatistics().bindSkewness());
     define(
         "covar_pop covar_samp regr_count regr_sxx regr_syy regr_sxy regr_intercept regr_r2",
         2,
         2,
-        call -> call.deferStatistic(call.getName()));
+        call -> call.getStatistics().deferStatistic(call.getName()));
     define(
         "regr_slope",
         2,
@@ -92,14 +92,14 @@ final class SparkAggregateTable {
         call ->
             SpecialForms.createCase(
                 List.of(
-                    resolveCall("=", call.deferStatistic("regr_sxx"), ZERO),
+                    resolveCall("=", call.getStatistics().deferStatistic("regr_sxx"), ZERO),
                     NULL_DOUBLE,
-                    call.deferStatistic(call.getName()))));
+                    call.getStatistics().deferStatistic(call.getName()))));
     define(
         "regr_avgy", 2, 2, call -> call.bindAverage(call.getNumber(0), call.createNotNullTests()));
     define(
         "regr_avgx", 2, 2, call -> call.bindAverage(call.getNumber(1), call.createNotNullTests()));
-    define("corr", 2, 2, SparkAggregateBinder::bindCorrelation);
+    define("corr", 2, 2, call -> call.getStatistics().bindCorrelation());
     define("grouping", 1, 1, call -> narrowValue(call.deferGrouping(), Type.TINYINT));
     define("grouping_id", 0, Long.SIZE - 1, SparkAggregateBinder::deferGrouping);
     define(

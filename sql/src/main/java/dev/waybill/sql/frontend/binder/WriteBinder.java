@@ -132,7 +132,8 @@ public final class WriteBinder {
     Optional<TableDefinition> managedTable = state.findWritableTable(name);
     Optional<ViewDefinition> externalTable = ExternalTables.findView(state, name);
     if (state.findHiveTable(name).isPresent()) {
-      throw SqlException.createUnsupported(syntax, "Writing to the Hive table %s of a metastore".formatted(name));
+      throw SqlException.createUnsupported(
+          syntax, "Writing to the Hive table %s of a metastore".formatted(name));
     } else if (externalTable.isPresent()) {
       return bindExternalInsert(syntax, externalTable.get());
     }

@@ -1,7 +1,5 @@
 package dev.waybill.sql.frontend.parser;
 
-import dev.waybill.sql.frontend.parser.SqlParser;
-
 import dev.waybill.sql.frontend.parser.SqlParser.ArgumentContext;
 import dev.waybill.sql.frontend.parser.SqlParser.BooleanLiteralContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ComparisonContext;
@@ -139,8 +137,11 @@ public record FileClauses(String path, String format, Map<String, String> option
         "hive");
   }
 
-  /** Combines the members of a metastore's entry. The keys of {@code properties} are in lower case. */
-  public static FileClauses ofHiveTable(String path, String inputFormat, String serde, Map<String, String> properties) {
+  /**
+   * Combines the members of a metastore's entry. The keys of {@code properties} are in lower case.
+   */
+  public static FileClauses ofHiveTable(
+      String path, String inputFormat, String serde, Map<String, String> properties) {
     String format = findHiveFormat(inputFormat);
     if (format.equals("hive") && !serde.isEmpty()) {
       format = findHiveFormat(serde);
@@ -220,10 +221,12 @@ public record FileClauses(String path, String format, Map<String, String> option
     return new FileClauses(optionPath, Objects.requireNonNullElse(format, defaultFormat), options);
   }
 
-  private static void addHiveOptions(String format, Map<String, String> properties, Map<String, String> options) {
+  private static void addHiveOptions(
+      String format, Map<String, String> properties, Map<String, String> options) {
     if (Set.of("hive", "opencsv").contains(format)) {
       HIVE_PROPERTIES.forEach((property, key) ->
-          Optional.ofNullable(properties.get(property)).ifPresent(value -> options.put(key, value)));
+          Optional.ofNullable(properties.get(property))
+              .ifPresent(value -> options.put(key, value)));
     }
   }
 
