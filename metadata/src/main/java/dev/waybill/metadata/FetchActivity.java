@@ -1,6 +1,7 @@
 package dev.waybill.metadata;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The shuffle fetches of one worker since its previous heartbeat.
@@ -23,6 +24,19 @@ public record FetchActivity(
 
   public static final FetchActivity NONE =
       new FetchActivity(0, List.of(), List.of(), List.of(), 0, 0);
+
+  public FetchActivity withUnreachableSources(List<Integer> addedIds) {
+    return new FetchActivity(
+        receivedBytes,
+        busySourceIds,
+        busySourceBytes,
+        Stream.concat(unreachableSourceIds.stream(), addedIds.stream())
+            .distinct()
+            .limit(MAX_SOURCE_COUNT)
+            .toList(),
+        slowestSourceId,
+        slowestExcessMillis);
+  }
 
   public FetchActivity withoutBusySources() {
     return new FetchActivity(

@@ -118,8 +118,13 @@ public final class LocationTable {
 
   /** Groups the outputs of the maps in {@code [mapStart, mapEnd)} by worker. */
   public List<OutputSource> getSources(int mapStart, int mapEnd) {
+    return getSources(IntStream.range(mapStart, mapEnd).toArray());
+  }
+
+  /** Groups the outputs of the ascending {@code mapIndexes} by worker. */
+  public List<OutputSource> getSources(int[] mapIndexes) {
     int[] outputCounts = new int[workers.size()];
-    for (int mapIndex = mapStart; mapIndex < mapEnd; mapIndex++) {
+    for (int mapIndex : mapIndexes) {
       outputCounts[getWorkerIndex(mapIndex)]++;
     }
     List<OutputSource> sources = new ArrayList<>();
@@ -128,7 +133,8 @@ public final class LocationTable {
       sources.add(
           new OutputSource(workers.get(workerIndex), new int[outputCount], new int[outputCount]));
     }
-    for (int mapIndex = mapEnd - 1; mapIndex >= mapStart; mapIndex--) {
+    for (int index = mapIndexes.length - 1; index >= 0; index--) {
+      int mapIndex = mapIndexes[index];
       int workerIndex = getWorkerIndex(mapIndex);
       int outputIndex = --outputCounts[workerIndex];
       sources.get(workerIndex).mapIndexes()[outputIndex] = mapIndex;

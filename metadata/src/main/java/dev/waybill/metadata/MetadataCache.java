@@ -5,14 +5,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's newest version of each location table, and the interned directory entries that tables
- * have referenced. Not thread-safe.
+ * have referenced. Only {@link #findTable} is thread-safe.
  */
 public final class MetadataCache {
-  private final Map<StageId, LocationTable> tables = new HashMap<>();
+  private final Map<StageId, LocationTable> tables = new ConcurrentHashMap<>();
   private final Map<Integer, WorkerEntry> entries = new HashMap<>();
   private long directoryVersion;
 
@@ -50,6 +51,10 @@ public final class MetadataCache {
 
   /** Returns the shared instance that equals {@code entry}. */
   public WorkerEntry internEntry(WorkerEntry entry) {
+    if (entry.isStoreHolder()) {
+      // No directory update would ever remove it.
+      return entry;
+    }
     WorkerEntry interned = entries.computeIfAbsent(entry.workerId(), _ -> entry);
     if (!interned.equals(entry)) {
       throw new IllegalArgumentException(

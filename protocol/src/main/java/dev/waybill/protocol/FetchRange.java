@@ -5,6 +5,8 @@ package dev.waybill.protocol;
  * affects only how much the worker fetches at once.
  */
 public record FetchRange(int start, int end) {
+  public static final FetchRange EMPTY = new FetchRange(0, 0);
+
   public static FetchRange ofTask(TaskInput task) {
     return new FetchRange(task.partitionStart(), task.partitionEnd());
   }

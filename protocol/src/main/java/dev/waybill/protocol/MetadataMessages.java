@@ -13,6 +13,7 @@ import dev.waybill.protocol.message.WorkerDescription;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -74,7 +75,12 @@ public final class MetadataMessages {
   /** Encodes {@code table} for a worker that has all of its directory entries. */
   public static TableSnapshot encodeCompactTable(LocationTable table) {
     TableSnapshot.Builder message = encodeHeader(table);
-    table.getWorkers().forEach(worker -> message.addWorkerIds(worker.workerId()));
+    for (WorkerEntry worker : table.getWorkers()) {
+      message.addWorkerIds(worker.workerId());
+      if (worker.isStoreHolder()) {
+        message.addWorkers(encodeEntry(worker));
+      }
+    }
     int[] runEnds =
         IntStream.rangeClosed(1, table.getMapCount())
             .filter(end ->
@@ -94,10 +100,14 @@ public final class MetadataMessages {
 
   /** Decodes either encoding. The result is empty if {@code cache} lacks one of the entries. */
   public static Optional<LocationTable> resolveTable(TableSnapshot message, MetadataCache cache) {
-    List<WorkerEntry> workers =
-        new ArrayList<>(decodeEntries(message.getWorkersList(), cache::internEntry));
+    List<WorkerEntry> sentEntries = decodeEntries(message.getWorkersList(), cache::internEntry);
+    if (message.getWorkerIdsCount() == 0) {
+      return Optional.of(decodeTable(message, sentEntries));
+    }
+    Iterator<WorkerEntry> storeHolders = sentEntries.iterator();
+    List<WorkerEntry> workers = new ArrayList<>();
     for (int workerId : message.getWorkerIdsList()) {
-      WorkerEntry worker = cache.findEntry(workerId);
+      WorkerEntry worker = workerId < 0 ? storeHolders.next() : cache.findEntry(workerId);
       if (worker == null) {
         return Optional.empty();
       }

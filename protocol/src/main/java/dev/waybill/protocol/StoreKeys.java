@@ -1,5 +1,6 @@
 package dev.waybill.protocol;
 
+import dev.waybill.metadata.StageId;
 import java.util.UUID;
 
 /** The keys in the store that both the coordinator and the workers use. */
@@ -9,6 +10,7 @@ public final class StoreKeys {
 
   public static final String RESULTS_DIRECTORY = "results";
   public static final String SHUFFLE_DIRECTORY = "shuffle";
+  public static final String OUTPUTS_DIRECTORY = "outputs";
 
   /** The id of the crash report that every coordinator uses. Each worker process has its own. */
   public static final String COORDINATOR_CRASH_REPORT_ID = "coordinator";
@@ -28,6 +30,16 @@ public final class StoreKeys {
   /** Returns the directory of the shuffle files for which a worker had no disk space. */
   public static String getShuffleDirectory(UUID incarnation) {
     return SHUFFLE_DIRECTORY + "/" + incarnation;
+  }
+
+  /** Returns the directory of the uploaded outputs of one shuffle. */
+  public static String getOutputDirectory(StageId shuffleId) {
+    return OUTPUTS_DIRECTORY + "/" + shuffleId;
+  }
+
+  /** Returns the directory to which only {@code incarnation} uploads its outputs of a shuffle. */
+  public static String getOutputDirectory(StageId shuffleId, UUID incarnation) {
+    return getOutputDirectory(shuffleId) + "/" + incarnation;
   }
 
   public static String getResultDirectory(String queryId) {

@@ -5,7 +5,6 @@ import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.metadata.FetchActivity;
 import dev.waybill.metadata.LocationTable;
-import dev.waybill.metadata.OutputSource;
 import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.shuffle.output.FetchListener;
@@ -38,10 +37,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -67,6 +63,7 @@ public final class ShuffleService implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final ShuffleClient client;
   private final ShuffleServer server;
+  private final SourceResolver sources = new SourceResolver(this::createSource);
   private volatile OutputStore store;
   private volatile FileSource files = FileSource.NONE;
 
@@ -158,20 +155,11 @@ public final class ShuffleService implements AutoCloseable {
 
   /** Returns the input that consists of the maps {@code [mapStart, mapEnd)} of {@code table}. */
   public ShuffleInput createInput(LocationTable table, int mapStart, int mapEnd) {
-    List<OutputSource> outputSources = table.getSources(mapStart, mapEnd);
-    ShuffleInput.verifyMapCoverage(table.getShuffleId(), outputSources, mapStart, mapEnd);
-    List<ChunkSource> sources = new ArrayList<>();
-    for (OutputSource source : outputSources) {
-      WorkerEntry worker = source.worker();
-      OutputSet outputs =
-          OutputSet.of(
-              worker.incarnation(), table.getShuffleId(), source.mapIndexes(), source.attempts());
-      sources.add(createSource(worker, outputs));
-    }
-    // Each worker has its own order, so that neither readers nor a host's workers bunch together.
-    Collections.shuffle(sources, new SplittableRandom(store.getIncarnation().hashCode()));
-    sources.sort(Comparator.comparing(source -> source instanceof RemoteSource));
-    return new ShuffleInput(table.getPartitionCount(), sources);
+    return sources.createInput(table, mapStart, mapEnd, store.getIncarnation());
+  }
+
+  public SourceResolver getSourceResolver() {
+    return sources;
   }
 
   public long getFetchWindowBytes() {

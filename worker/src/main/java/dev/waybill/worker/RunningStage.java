@@ -8,6 +8,8 @@ import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.protocol.FetchRange;
+import dev.waybill.protocol.TaskInput;
 import dev.waybill.protocol.worker.StageContext;
 import dev.waybill.protocol.worker.TaskAssignment;
 import dev.waybill.shuffle.ShuffleInput;
@@ -29,6 +31,7 @@ final class RunningStage {
   private final @Nullable ShuffleOutputs outputs;
   private final Map<ShuffleRead, SharedFetches> sharedFetches = new LinkedHashMap<>();
   private final boolean readsBuckets;
+  private final boolean sharesAllFetches;
   private final SharedValues<Integer> sharedValues = new SharedValues<>();
   private final Map<StageId, CachedInput> inputsByShuffleId = new HashMap<>();
 
@@ -51,6 +54,9 @@ final class RunningStage {
       ShuffleRead.findPartitionedReads(stage.root())
           .forEach(read -> sharedFetches.put(read, new SharedFetches()));
     }
+    sharesAllFetches =
+        !(stage.output() instanceof StageOutput.Cache)
+            && sharedFetches.keySet().containsAll(ShuffleRead.findPartitionedReads(stage.root()));
   }
 
   StageContext getContext() {
@@ -111,6 +117,27 @@ final class RunningStage {
       }
     });
     return ranges;
+  }
+
+  /**
+   * Returns the partitions whose tasks need no further fetch after {@code task} has succeeded:
+   * broadcasts are in the shared values, and the other inputs in local copies. May be empty.
+   */
+  FetchRange findLocalRange(TaskInput task) {
+    if (!sharesAllFetches) {
+      return FetchRange.EMPTY;
+    }
+    int start = 0;
+    int end = Integer.MAX_VALUE;
+    for (SharedFetches fetches : sharedFetches.values()) {
+      SharedFetches.Range range = fetches.findOpenRange(task);
+      if (range == null) {
+        return FetchRange.EMPTY;
+      }
+      start = Math.max(start, range.start());
+      end = Math.min(end, range.end());
+    }
+    return new FetchRange(start, end);
   }
 
   /** Frees the shared values and local copies, once the attempts that use them have ended. */

@@ -49,12 +49,10 @@ final class SharedFetches implements AutoCloseable {
   synchronized @Nullable Range joinRange(
       TaskInput task, FetchRange expectedRange, double bytesPerPartition, int sourceCount) {
 
-    Range range =
-        openRanges.stream()
-            .filter(open -> open.containsTask(task))
-            .findFirst()
-            .orElseGet(() ->
-                openRange(task, expectedRange, computeMaxWidth(bytesPerPartition, sourceCount)));
+    Range range = findOpenRange(task);
+    if (range == null) {
+      range = openRange(task, expectedRange, computeMaxWidth(bytesPerPartition, sourceCount));
+    }
     if (range != null) {
       range.copy().retain();
       range
@@ -66,6 +64,11 @@ final class SharedFetches implements AutoCloseable {
       }
     }
     return range;
+  }
+
+  /** Returns the range that contains {@code task} and that further tasks may join, or null. */
+  synchronized @Nullable Range findOpenRange(TaskInput task) {
+    return openRanges.stream().filter(open -> open.containsTask(task)).findFirst().orElse(null);
   }
 
   /** Returns the number of partitions whose size on one source amortizes a request. */

@@ -105,7 +105,7 @@ final class TaskInputReader implements AutoCloseable {
       int partitionIndex,
       BatchSink sink,
       Runnable cancellationCheck) {
-    LocationTable table = Objects.requireNonNull(tables.get(stageId));
+    LocationTable table = getLatestTable(stageId);
     var fetch =
         new RangeFetch(
             stage.getInput(table),
@@ -132,12 +132,16 @@ final class TaskInputReader implements AutoCloseable {
     sharedRanges.values().forEach(range -> range.copy().release());
   }
 
-  private InputReader openReader(ShuffleRead read, MemoryPool pool, Runnable cancellationCheck) {
-    LocationTable table = tables.get(read.stageId());
+  private LocationTable getLatestTable(PlanStageId stageId) {
+    LocationTable table = tables.get(stageId);
     if (table == null) {
-      throw new IllegalStateException(
-          "The task has no location table for stageId " + read.stageId());
+      throw new IllegalStateException("The task has no location table for stageId " + stageId);
     }
+    return shuffle.getSourceResolver().findLatestTable(table);
+  }
+
+  private InputReader openReader(ShuffleRead read, MemoryPool pool, Runnable cancellationCheck) {
+    LocationTable table = getLatestTable(read.stageId());
     var projection = new Projection(Column.getTypes(read.outputs()), read.columnIndexes());
     if (read.mode() == ShuffleRead.Mode.BROADCAST) {
       int partitionCount = table.getPartitionCount();

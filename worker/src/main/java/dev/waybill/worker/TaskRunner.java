@@ -12,8 +12,10 @@ import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.FetchRange;
 import dev.waybill.protocol.MetadataMessages;
 import dev.waybill.protocol.StoreKeys;
+import dev.waybill.protocol.TaskInput;
 import dev.waybill.protocol.message.DiskStatus;
 import dev.waybill.protocol.message.HeldBuckets;
 import dev.waybill.protocol.message.StoreOrigin;
@@ -26,10 +28,13 @@ import dev.waybill.protocol.worker.TaskOutcome;
 import dev.waybill.protocol.worker.WorkerBackend;
 import dev.waybill.protocol.worker.WorkerSession;
 import dev.waybill.shuffle.ShuffleService;
+import dev.waybill.shuffle.SourceWaitPolicy;
 import dev.waybill.shuffle.output.OutputSet;
 import dev.waybill.storage.store.MountGuard;
 import dev.waybill.storage.store.ObjectStore;
 import dev.waybill.storage.table.MetadataRequests;
+import dev.waybill.worker.upload.OutputUploader;
+import dev.waybill.worker.upload.UploadedOutputs;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,6 +48,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +74,9 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
   private final int threadCount;
   private final TaskThreads threads;
 
+  private final SourceWaits sourceWaits;
+  private final OutputUploader outputUploader;
+  private final UploadedOutputs uploadedOutputs;
   private final OutcomeBatcher outcomes = new OutcomeBatcher();
   private final ThreadCpuMeter cpuMeter = new ThreadCpuMeter();
   private final Map<StageId, RunningStage> stages = new ConcurrentHashMap<>();
@@ -87,6 +96,11 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
         new TaskThreads(
             threadCount,
             () -> pool.getReservedBytes() < pool.getLimitBytes() / SPARE_MEMORY_DIVISOR);
+    sourceWaits =
+        new SourceWaits(() -> attempts.size() > threadCount && threads.hasIdleSlotDuringWait());
+    outputUploader = new OutputUploader(environment.store(), shuffle, environment.uploader());
+    uploadedOutputs = new UploadedOutputs(environment.store());
+    shuffle.getSourceResolver().attachStore(uploadedOutputs::createSource);
   }
 
   @Override
@@ -179,6 +193,24 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Long> uploadOutputs(
+      StageId shuffleId, int[] mapIndexes, int[] attempts, double value) {
+    return outputUploader.uploadOutputs(
+        OutputSet.of(getIncarnation(), shuffleId, mapIndexes, attempts), value);
+  }
+
+  @Override
+  public void followTables(Function<StageId, @Nullable LocationTable> tableLookup) {
+    shuffle.getSourceResolver().followTables(tableLookup);
+  }
+
+  @Override
+  public FetchRange findLocalRange(StageId stageId, TaskInput task) {
+    RunningStage stage = stages.get(stageId);
+    return stage == null ? FetchRange.EMPTY : stage.findLocalRange(task);
+  }
+
+  @Override
   public void finishStage(StageId stageId) {
     RunningStage stage = stages.remove(stageId);
     if (stage != null) {
@@ -191,6 +223,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
 
   @Override
   public void releaseShuffle(StageId shuffleId) {
+    outputUploader.cancelUploads(shuffleId);
     shuffle.getStore().releaseShuffle(shuffleId);
     environment.directories().getDiskSpace().forgetStage(shuffleId);
   }
@@ -212,7 +245,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
 
   @Override
   public FetchActivity pollFetchActivity() {
-    FetchActivity activity = shuffle.pollFetchActivity();
+    FetchActivity activity = sourceWaits.reportSources(shuffle.pollFetchActivity());
     // A slow source costs nothing while other tasks use the slots.
     return threads.hasIdleSlot() ? activity : activity.withoutBusySources();
   }
@@ -279,6 +312,7 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    uploadedOutputs.close();
     Optional.ofNullable(mountGuard).ifPresent(MountGuard::close);
   }
 
@@ -301,7 +335,12 @@ final class TaskRunner implements WorkerBackend, AutoCloseable {
 
   private void runAttempt(
       RunningStage stage, TaskAssignment task, TaskAttempt attempt, boolean hasSlot) {
-    TaskOutcome outcome = attempt.runToCompletion(hasSlot);
+    SourceWaitPolicy waitPolicy =
+        sourceWaits.createPolicy(
+            () -> attempt.measureProgress().map(TaskOutcome.Succeeded::cpuNanos).orElse(0L));
+    TaskOutcome outcome =
+        ScopedValue.where(SourceWaitPolicy.CURRENT, waitPolicy)
+            .call(() -> attempt.runToCompletion(hasSlot));
     attempts.remove(task.id());
     int longQueueSize =
         threadCount

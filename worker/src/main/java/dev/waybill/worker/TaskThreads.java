@@ -117,6 +117,11 @@ final class TaskThreads {
     return runningTasks.size() - waitingCount < slotCount;
   }
 
+  /** Returns whether a slot is idle once the calling task waits for input. */
+  synchronized boolean hasIdleSlotDuringWait() {
+    return runningTasks.size() - waitingCount <= slotCount;
+  }
+
   private synchronized void startThreads() {
     while (!threads.isShutdown()) {
       RunningTask task = takeNextTask();

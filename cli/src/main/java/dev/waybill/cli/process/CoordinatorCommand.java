@@ -132,6 +132,13 @@ public final class CoordinatorCommand implements Callable<Integer> {
   Duration workerTimeout = SchedulerOptions.DEFAULTS.workerTimeout();
 
   @Option(
+      names = "--worker-lifetime",
+      paramLabel = "DURATION",
+      converter = Converters.TimeSpan.class,
+      description = "The expected time until a worker is lost (default: only as observed)")
+  @Nullable Duration workerLifetime;
+
+  @Option(
       names = "--result-retention",
       paramLabel = "DURATION",
       converter = Converters.RetentionPeriod.class,
@@ -192,7 +199,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
             options.createSecurity(),
             EnvironmentFingerprint.getCurrent().getDigest(),
             SchedulerOptions.of(maxRunningQueries, workerTimeout, resultRetention)
-                .withScaleUpTime(scaleUpTime));
+                .withScaleUpTime(scaleUpTime)
+                .withWorkerLifetime(workerLifetime));
     var tablePolicy =
         new TableAccessPolicy(Stream.concat(dataRoots.stream(), tableRoots.stream()).toList());
     var refusal = new CompletableFuture<RuntimeException>();

@@ -39,6 +39,12 @@ public record QuerySettings(Map<String, String> overrides) {
 
   public static final Setting<Boolean> SHUFFLE_COALESCE =
       defineSwitch("shuffle.coalesce", "`false` runs one reduce task per partition");
+  public static final Setting<Policy> SHUFFLE_UPLOAD =
+      define(
+          "shuffle.upload",
+          "auto",
+          Policy::parsePolicy,
+          "Whether shuffle outputs are copied to the store; `auto` does so if losses would cost more");
   public static final Setting<Boolean> SCAN_COALESCE =
       defineSwitch("scan.coalesce", "`false` never combines files into one task");
   public static final Setting<Boolean> SCAN_PRUNING =

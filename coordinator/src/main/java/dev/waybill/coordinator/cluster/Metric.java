@@ -20,6 +20,8 @@ public enum Metric {
   TASKS_REBALANCED(true, "Queued attempts moved to an idle worker"),
   FETCH_FAILURES(true, "Task attempts that could not read a shuffle"),
   OUTPUTS_LOST(true, "Map outputs lost with a worker or to corruption"),
+  OUTPUTS_MOVED_TO_STORE(true, "Map outputs whose readers switched to their copy in the store"),
+  SHUFFLE_UPLOADED_BYTES(true, "Bytes of map outputs that their writers copied to the store"),
   WORKERS_REMOVED(true, "Worker incarnations removed from the directory"),
   WORKERS_QUARANTINED(true, "Exclusions of a worker as unreachable or slow"),
   STAGES_REUSED(true, "Queries that read only buckets that other queries had filled"),

@@ -225,6 +225,7 @@ public final class Scheduler implements ConnectionListener {
     suspectSources.onTick();
     outcomes.onTick();
     offloadCleaner.onTick();
+    stages.uploads.onTick();
     shortQueries.onTick();
     indexRequests.onTick();
     workers.forEachChannel(WorkerChannel::flushLazyFrames);
@@ -339,6 +340,7 @@ public final class Scheduler implements ConnectionListener {
     switch (message.getBodyCase()) {
       case TASK_REPORT -> outcomes.handleReport(worker, message.getTaskReport());
       case SEAL_REPLY -> handleSealReply(worker, message.getSealReply());
+      case UPLOAD_REPLY -> stages.uploads.handleReply(worker, message.getUploadReply());
       case PROBE_REPLY -> connectivity.handleReply(worker, message.getProbeReply());
       case INDEX_REPLY -> indexRequests.handleReply(message.getIndexReply());
       case HEARTBEAT -> {
@@ -347,7 +349,7 @@ public final class Scheduler implements ConnectionListener {
         slowSources.recordHeartbeat(worker, heartbeat);
         heartbeat.getRunningTasksList().forEach(report -> outcomes.handleProgress(worker, report));
         workers.handleHeartbeat(
-            channel, worker, heartbeat, heartbeat.getIsDraining() && isUnused(worker));
+            channel, worker, heartbeat, heartbeat.getIsDraining() && tryDrain(worker));
         outcomes.handleWaits(worker, heartbeat);
       }
       case REGISTRATION, BODY_NOT_SET -> workers.closeChannel(channel);
@@ -361,15 +363,11 @@ public final class Scheduler implements ConnectionListener {
     }
   }
 
-  /** Returns whether {@code worker} can leave without causing recomputation. */
-  private boolean isUnused(WorkerState worker) {
-    return worker.getAttemptCount() == 0
-        && !stages.fills.holdsMovableBuckets(worker)
-        && streamStages()
-            .noneMatch(stage ->
-                stage.getState().isNeeded()
-                    && !stage.plan.writesResult()
-                    && stage.outputs.hasOutputOn(worker.getId()));
+  /** Moves the outputs of {@code worker}, and returns whether it can leave without a loss. */
+  private boolean tryDrain(WorkerState worker) {
+    return stages.uploads.drainOutputs(worker)
+        && worker.getAttemptCount() == 0
+        && !stages.fills.holdsMovableBuckets(worker);
   }
 
   private Stream<StageExecution> streamStages() {
@@ -386,9 +384,10 @@ public final class Scheduler implements ConnectionListener {
       Set<StageId> retainedStageIds = new HashSet<>();
       streamStages()
           .forEach(stage -> {
+            stage.outputs.forgetUploadRequests(worker.getId());
             if (!heldStageIds.contains(stage.id)) {
               // An earlier leader released the stage after it logged the seal.
-              stage.discardOutputs(stage.outputs.findOutputsOn(worker.getId()));
+              stage.removeHolders(id -> id == worker.getId());
             } else if (stage.outputs.getOutputCount() > 0) {
               retainedStageIds.add(stage.id);
             }
@@ -402,8 +401,7 @@ public final class Scheduler implements ConnectionListener {
       streamStages()
           .forEach(stage ->
               context.addToCounter(
-                  Metric.OUTPUTS_LOST,
-                  stage.discardOutputs(stage.outputs.findOutputsOn(worker.getId()))));
+                  Metric.OUTPUTS_LOST, stage.removeHolders(id -> id == worker.getId())));
     }
   }
 }

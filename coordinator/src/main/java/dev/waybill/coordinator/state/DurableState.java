@@ -350,7 +350,7 @@ public final class DurableState {
     deletedTableQueryIds.add(queryId);
   }
 
-  private static WorkerEntry decodeWorker(WorkerRecord worker) {
+  public static WorkerEntry decodeWorker(WorkerRecord worker) {
     return new WorkerEntry(
         worker.getWorkerId(),
         UUID.fromString(worker.getIncarnation()),

@@ -63,7 +63,7 @@ public final class SchedulerInvariants {
       require(stage.outputs.isComplete(), "a published stage lacks an output");
       for (WorkerEntry writer : stage.outputs.getPublishedTable().locations().getWorkers()) {
         require(
-            workers.findWorker(writer.workerId()) != null,
+            writer.isStoreHolder() || workers.findWorker(writer.workerId()) != null,
             "a published table names a removed worker");
       }
     }

@@ -56,6 +56,8 @@ final class NightPlanner implements Planner {
   /** The name of each statement, as often as it was planned. */
   final Multiset<String> plannedNames = HashMultiset.create();
 
+  QuerySettings settings = QuerySettings.DEFAULTS;
+
   private final SyntheticLake lake;
   private final double maxStageBytes;
   private final long seed;
@@ -114,7 +116,7 @@ final class NightPlanner implements Planner {
     return ExecutablePlan.create(
         plan,
         Maps.toMap(Lists.map(plan.tables(), TableEstimate::tableName), lake.getTables()::get),
-        QuerySettings.DEFAULTS,
+        settings,
         shape.slotCount());
   }
 

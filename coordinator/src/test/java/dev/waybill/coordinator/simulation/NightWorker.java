@@ -12,8 +12,12 @@ import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.BucketRange;
 import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.plan.node.PlanStageId;
+import dev.waybill.plan.node.Scan;
+import dev.waybill.plan.stage.Stage;
 import dev.waybill.plan.stage.StageOutput;
 import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.FetchRange;
+import dev.waybill.protocol.TaskInput;
 import dev.waybill.protocol.message.DiskStatus;
 import dev.waybill.protocol.worker.PartitionTotals;
 import dev.waybill.protocol.worker.ResourceUsage;
@@ -31,9 +35,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** A worker whose tasks compute nothing, and take the time and disk space of their stage's size. */
 final class NightWorker implements WorkerBackend {
@@ -43,11 +49,18 @@ final class NightWorker implements WorkerBackend {
   private static final long OUTPUT_BYTES_PER_MILLISECOND = 100_000;
   private static final long ROW_GROUP_BYTES = 2 << 20;
   private static final long MAX_TASK_MILLIS = 5000;
+  private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final long MAX_BLOCKING_MILLIS = 500;
+  private static final long MAX_WAIT_MILLIS = 20_000;
+  private static final long STORE_LATENCY_MILLIS = 100;
+  private static final long UPLOAD_MILLIS_PER_OBJECT = 5;
+  private static final long UPLOAD_BYTES_PER_MILLISECOND = 50_000;
   static final long MEMORY_BYTES_PER_SLOT = 800L << 20;
 
   /** What the workers of one cluster share. */
   static final class Records {
     final Map<StageId, StageSize> sizesByStage = new HashMap<>();
+    final Map<StageId, Long> outputBytesByStage = new HashMap<>();
     final Map<StageId, BitSet> finishedTasksByStage = new HashMap<>();
     final Map<String, BitSet> builtBucketsByGroupKey = new HashMap<>();
 
@@ -61,9 +74,20 @@ final class NightWorker implements WorkerBackend {
 
     /** The part of {@link #taskMillis} that computed an output or a bucket again. */
     long repeatedMillis;
+
+    /** The time of the attempts that a lost source ended, and of the uploads. */
+    long restartedMillis;
+
+    long uploadMillis;
+
+    /** The parts of {@link #taskMillis} by the kind of stage, with repetitions apart. */
+    final Map<String, Long> millisByKind = new TreeMap<>();
+
+    final Set<UUID> lostIncarnations = new HashSet<>();
   }
 
-  private record Task(StageContext context, TaskAssignment assignment) {}
+  record Task(
+      StageContext context, Map<PlanStageId, LocationTable> tables, TaskAssignment assignment) {}
 
   private final SimulatedCluster cluster;
   private final NightPlanner planner;
@@ -79,6 +103,14 @@ final class NightWorker implements WorkerBackend {
   private final Map<StageId, Long> bytesByStage = new HashMap<>();
   private final Map<String, Long> pinnedBytesByLayout = new HashMap<>();
   private final Map<String, BitSet> cachedRowGroupsByUri = new HashMap<>();
+  private final NightInputs inputs;
+
+  /** The lost source of each running attempt that waits. */
+  private final Map<AttemptId, Integer> awaitedSourceIds = new HashMap<>();
+
+  /** The processor time of uploads, by which the next task is delayed. */
+  private long pendingUploadMillis;
+
   private SimulatedNetwork.Endpoint endpoint;
   private long shuffleBytes;
 
@@ -95,6 +127,7 @@ final class NightWorker implements WorkerBackend {
     this.slotCount = slotCount;
     this.diskBytes = diskBytes;
     incarnation = new UUID(1, index);
+    inputs = new NightInputs(records.lostIncarnations);
     process = new SimulatedProcess(cluster.events, "worker-" + index);
     session =
         new WorkerSession(
@@ -111,6 +144,18 @@ final class NightWorker implements WorkerBackend {
             this,
             process);
     process.scheduleRepeatedly(WorkerSession.HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeat);
+  }
+
+  /** Ends the process, and loses its disk. */
+  void kill() {
+    records.lostIncarnations.add(incarnation);
+    process.crash();
+  }
+
+  /** Drains the worker, and kills it when that is complete or after {@code noticeMillis}. */
+  void drain(long noticeMillis) {
+    var _ = session.startDraining().thenRun(() -> process.execute(this::kill));
+    process.schedule(noticeMillis, this::kill);
   }
 
   @Override
@@ -131,13 +176,14 @@ final class NightWorker implements WorkerBackend {
   @Override
   public void launchTasks(
       StageContext stage, Map<PlanStageId, LocationTable> inputTables, List<TaskAssignment> tasks) {
-    tasks.forEach(task -> queuedTasks.put(task.id(), new Task(stage, task)));
+    tasks.forEach(task -> queuedTasks.put(task.id(), new Task(stage, inputTables, task)));
     startTasks();
   }
 
   @Override
   public void cancelTask(AttemptId id) {
     queuedTasks.remove(id);
+    awaitedSourceIds.remove(id);
     runningIds.remove(id);
     process.execute(this::startTasks);
   }
@@ -150,7 +196,31 @@ final class NightWorker implements WorkerBackend {
   }
 
   @Override
-  public void finishStage(StageId stageId) {}
+  public void finishStage(StageId stageId) {
+    inputs.finishStage(stageId);
+  }
+
+  @Override
+  public void followTables(Function<StageId, LocationTable> tableLookup) {
+    inputs.latestTables = tableLookup;
+  }
+
+  @Override
+  public FetchRange findLocalRange(StageId stageId, TaskInput task) {
+    return inputs.getLocalRange(stageId);
+  }
+
+  @Override
+  public CompletableFuture<Long> uploadOutputs(
+      StageId shuffleId, int[] mapIndexes, int[] attempts, double value) {
+    long byteCount = mapIndexes.length * records.outputBytesByStage.get(shuffleId);
+    long durationMillis = UPLOAD_MILLIS_PER_OBJECT + byteCount / UPLOAD_BYTES_PER_MILLISECOND;
+    pendingUploadMillis += durationMillis;
+    records.uploadMillis += durationMillis;
+    var result = new CompletableFuture<Long>();
+    process.schedule(STORE_LATENCY_MILLIS + pendingUploadMillis, () -> result.complete(byteCount));
+    return result;
+  }
 
   @Override
   public void releaseShuffle(StageId shuffleId) {
@@ -162,12 +232,13 @@ final class NightWorker implements WorkerBackend {
 
   @Override
   public CompletableFuture<Boolean> probePeer(WorkerEntry peer) {
-    return CompletableFuture.completedFuture(true);
+    return CompletableFuture.completedFuture(
+        !records.lostIncarnations.contains(peer.incarnation()));
   }
 
   @Override
   public FetchActivity pollFetchActivity() {
-    return FetchActivity.NONE;
+    return FetchActivity.NONE.withUnreachableSources(List.copyOf(awaitedSourceIds.values()));
   }
 
   @Override
@@ -204,20 +275,82 @@ final class NightWorker implements WorkerBackend {
     session.sendHeartbeat();
   }
 
+  /** While a task waits for a source, another one starts on an additional thread. */
   private void startTasks() {
-    while (runningIds.size() < slotCount && !queuedTasks.isEmpty()) {
+    while (hasIdleCore() && runningIds.size() < 2 * slotCount && !queuedTasks.isEmpty()) {
       Task task = queuedTasks.pollFirstEntry().getValue();
-      StageContext context = task.context();
-      StageSize size =
-          records.sizesByStage.computeIfAbsent(
-              context.stageId(), _ -> planner.getSize(context.stage()));
-      double meanMillis =
-          Math.min(MAX_TASK_MILLIS, size.taskNanos() / context.taskCount() / 1e6)
-              + (double) computeTaskBytes(context, size) / OUTPUT_BYTES_PER_MILLISECOND;
-      long durationMillis = 1 + (long) (cluster.events.random.nextDouble(0.7, 1.3) * meanMillis);
       runningIds.add(task.assignment().id());
-      process.schedule(durationMillis, () -> finishTask(task, size, durationMillis));
+      awaitSources(task, 0, 0);
     }
+  }
+
+  private boolean hasIdleCore() {
+    return runningIds.size() - awaitedSourceIds.size() < slotCount;
+  }
+
+  private void awaitSources(Task task, long waitingMillis, long blockingMillis) {
+    AttemptId id = task.assignment().id();
+    if (!runningIds.contains(id)) {
+      return;
+    }
+    TaskOutcome.FetchFailed failure = inputs.findFailure(task);
+    if (failure == null && (waitingMillis == 0 || hasIdleCore())) {
+      awaitedSourceIds.remove(id);
+      computeTask(task);
+      return;
+    }
+    if (failure != null
+        && (blockingMillis >= MAX_BLOCKING_MILLIS || waitingMillis >= MAX_WAIT_MILLIS)) {
+      failTask(task, failure);
+      return;
+    }
+    if (failure != null) {
+      awaitedSourceIds.put(id, failure.sourceWorkerId());
+    }
+    process.schedule(
+        POLL_INTERVAL_MILLIS,
+        () -> {
+          boolean isBlocking = hasIdleCore() && runningIds.size() + queuedTasks.size() > slotCount;
+          awaitSources(
+              task,
+              waitingMillis + POLL_INTERVAL_MILLIS,
+              blockingMillis + (isBlocking ? POLL_INTERVAL_MILLIS : 0));
+        });
+  }
+
+  /** A task fetches during its first half. */
+  private void computeTask(Task task) {
+    StageContext context = task.context();
+    StageSize size =
+        records.sizesByStage.computeIfAbsent(
+            context.stageId(), _ -> planner.getSize(context.stage()));
+    double meanMillis =
+        Math.min(MAX_TASK_MILLIS, size.taskNanos() / context.taskCount() / 1e6)
+            + (double) computeTaskBytes(context, size) / OUTPUT_BYTES_PER_MILLISECOND;
+    long durationMillis = 1 + (long) (cluster.events.random.nextDouble(0.7, 1.3) * meanMillis);
+    long delayMillis = pendingUploadMillis + (inputs.readsStore(task) ? STORE_LATENCY_MILLIS : 0);
+    pendingUploadMillis = 0;
+    if (!records.lostIncarnations.isEmpty() && inputs.requiresFetch(task)) {
+      process.schedule(
+          durationMillis / 2,
+          () -> {
+            TaskOutcome.FetchFailed failure = inputs.findFailure(task);
+            if (failure != null
+                && runningIds.contains(task.assignment().id())
+                && cluster.events.drawBoolean(NightInputs.computeRestartProbability(task))) {
+              records.restartedMillis += durationMillis / 2;
+              failTask(task, failure);
+            }
+          });
+    }
+    process.schedule(delayMillis + durationMillis, () -> finishTask(task, size, durationMillis));
+  }
+
+  private void failTask(Task task, TaskOutcome.FetchFailed failure) {
+    runningIds.remove(task.assignment().id());
+    awaitedSourceIds.remove(task.assignment().id());
+    task.assignment().outcomeListener().accept(failure);
+    startTasks();
   }
 
   private long computeTaskBytes(StageContext context, StageSize size) {
@@ -231,6 +364,7 @@ final class NightWorker implements WorkerBackend {
     if (!runningIds.remove(id)) {
       return;
     }
+    inputs.completeFetch(task);
     StageContext context = task.context();
     long byteCount = computeTaskBytes(context, size);
     BitSet finishedTasks =
@@ -245,12 +379,15 @@ final class NightWorker implements WorkerBackend {
       }
       default -> {
         bytesByStage.merge(id.stageId(), byteCount, Long::sum);
+        records.outputBytesByStage.put(id.stageId(), byteCount);
         shuffleBytes += byteCount;
       }
     }
     task.assignment().input().splits().forEach(this::downloadSplit);
     records.taskMillis += durationMillis;
     records.repeatedMillis += isRepeated ? durationMillis : 0;
+    records.millisByKind.merge(
+        (isRepeated ? "repeated " : "") + describeKind(task), durationMillis, Long::sum);
     records.maxDiskShare =
         Math.max(records.maxDiskShare, (double) getUsedBytes() / (double) diskBytes);
     long nanos = TimeUnit.MILLISECONDS.toNanos(durationMillis);
@@ -271,6 +408,20 @@ final class NightWorker implements WorkerBackend {
                 List.of(),
                 TaskTimes.NONE));
     startTasks();
+  }
+
+  private static String describeKind(Task task) {
+    Stage stage = task.context().stage();
+    return switch (stage.output()) {
+      case StageOutput.Cache _ -> task.tables().isEmpty() ? "copy" : "fill";
+      case StageOutput.Buckets _ -> "fill";
+      default -> {
+        if (!Scan.findBucketSources(stage.root()).isEmpty()) {
+          yield "bucket";
+        }
+        yield task.assignment().input().splits().isEmpty() ? "reduce" : "scan";
+      }
+    };
   }
 
   private void downloadSplit(FileSplit split) {

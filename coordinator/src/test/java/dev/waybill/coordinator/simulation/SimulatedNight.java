@@ -3,11 +3,13 @@ package dev.waybill.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.id.Principal;
+import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.record.RunRecord;
 import dev.waybill.coordinator.record.RunStatement;
 import dev.waybill.coordinator.scheduler.context.SchedulerOptions;
 import dev.waybill.protocol.worker.WorkerSession;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +19,7 @@ import java.util.stream.IntStream;
 final class SimulatedNight {
   private static final long MAX_DURATION_MILLIS = TimeUnit.HOURS.toMillis(2);
   private static final int CONCURRENCY = 16;
+  private static final long WORKER_START_MILLIS = 3000;
 
   /** The largest stage, as a share of all disks. A query then fits beside its buckets. */
   private static final double MAX_STAGE_DISK_SHARE = 0.08;
@@ -30,6 +33,9 @@ final class SimulatedNight {
   private final NightPlanner planner;
   private final double diskBytes;
   private final int slotCount;
+  private final int workerCount;
+  private final List<NightWorker> workers = new ArrayList<>();
+  private int startedWorkerCount;
   private int statementCount;
   private long startMillis;
   private long endMillis;
@@ -44,15 +50,14 @@ final class SimulatedNight {
       long maxMetadataBytes) {
     diskBytes = diskFactor * (double) lake.getSizeBytes();
     slotCount = workerCount * slotsPerWorker;
+    this.workerCount = workerCount;
     planner = new NightPlanner(lake, MAX_STAGE_DISK_SHARE * diskBytes, seed);
     cluster = new SimulatedCluster(seed, SchedulerOptions.DEFAULTS, 1);
     cluster.plannerOverride = planner;
     cluster.maxMetadataBytes = maxMetadataBytes;
     cluster.checksSchedulerState = false;
     for (int index = 0; index < workerCount; index++) {
-      var _ =
-          new NightWorker(
-              cluster, planner, records, index, slotsPerWorker, (long) (diskBytes / workerCount));
+      addWorker();
     }
     cluster.runUntil(() -> cluster.findLeader() != null);
     cluster.events.runFor(4 * WorkerSession.HEARTBEAT_INTERVAL_MILLIS);
@@ -63,6 +68,29 @@ final class SimulatedNight {
     return IntStream.iterate(offset, index -> index < statements.size(), index -> index + step)
         .mapToObj(statements::get)
         .toList();
+  }
+
+  /**
+   * From now on, replaces a random worker by an empty one at each interval. The worker is killed
+   * {@code noticeMillis} after it starts to drain.
+   */
+  void replaceWorkers(long intervalMillis, long noticeMillis) {
+    cluster.events.schedule(
+        intervalMillis,
+        () -> {
+          NightWorker worker = workers.remove(cluster.events.random.nextInt(workers.size()));
+          if (noticeMillis == 0) {
+            worker.kill();
+          } else {
+            worker.drain(noticeMillis);
+          }
+          cluster.events.schedule(WORKER_START_MILLIS, this::addWorker);
+          replaceWorkers(intervalMillis, noticeMillis);
+        });
+  }
+
+  void setSettings(Map<String, String> overrides) {
+    planner.settings = new QuerySettings(overrides);
   }
 
   void submitRun(List<RunStatement> statements) {
@@ -120,6 +148,17 @@ final class SimulatedNight {
 
   long getElapsedMillis() {
     return endMillis - startMillis;
+  }
+
+  private void addWorker() {
+    workers.add(
+        new NightWorker(
+            cluster,
+            planner,
+            records,
+            startedWorkerCount++,
+            slotCount / workerCount,
+            (long) (diskBytes / workerCount)));
   }
 
   private boolean hasUnfinishedStatement() {

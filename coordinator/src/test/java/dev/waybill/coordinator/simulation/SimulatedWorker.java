@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.thread.TaskTimes;
@@ -235,6 +236,32 @@ final class SimulatedWorker implements WorkerBackend {
   }
 
   @Override
+  public CompletableFuture<Long> uploadOutputs(
+      StageId shuffleId, int[] mapIndexes, int[] attempts, double value) {
+    var result = new CompletableFuture<Long>();
+    UUID writer = incarnation;
+    process.schedule(
+        cluster.uploadDelayMillis,
+        () -> {
+          List<AttemptId> ids =
+              IntStream.range(0, mapIndexes.length)
+                  .mapToObj(index -> new AttemptId(shuffleId, mapIndexes[index], attempts[index]))
+                  .toList();
+          if (writer.equals(incarnation) && outputs.keySet().containsAll(ids)) {
+            ids.forEach(id ->
+                cluster.store.objects.put(
+                    getOutputKey(writer, id), Longs.toByteArray(outputs.get(id))));
+            result.complete((long) Long.BYTES * ids.size());
+          }
+        });
+    return result;
+  }
+
+  private static String getOutputKey(UUID writer, AttemptId id) {
+    return StoreKeys.getOutputDirectory(id.stageId(), writer) + "/" + StoreKeys.getAttemptName(id);
+  }
+
+  @Override
   public void finishStage(StageId stageId) {
     openStageIds.remove(stageId);
   }
@@ -314,7 +341,8 @@ final class SimulatedWorker implements WorkerBackend {
     long maxDelayMillis = 0;
     for (LocationTable table : task.tables().values()) {
       for (WorkerEntry source : table.getWorkers()) {
-        long delayMillis = cluster.getWorker(source.host()).servingDelayMillis;
+        long delayMillis =
+            source.isStoreHolder() ? 0 : cluster.getWorker(source.host()).servingDelayMillis;
         if (delayMillis > 0 && !source.host().equals(process.host)) {
           waitEndMillisBySourceId.put(source.workerId(), events.getNowMillis() + delayMillis);
           maxDelayMillis = Math.max(maxDelayMillis, delayMillis);
@@ -520,6 +548,10 @@ final class SimulatedWorker implements WorkerBackend {
   private long fetchSum(LocationTable table, List<OutputSource> sources) {
     long sum = 0;
     for (OutputSource source : sources) {
+      if (source.worker().isStoreHolder()) {
+        sum += fetchStoredSum(table, source);
+        continue;
+      }
       SimulatedWorker server = cluster.getWorker(source.worker().host());
       if (!server.process.isAlive()
           || server.process.isPaused()
@@ -539,6 +571,20 @@ final class SimulatedWorker implements WorkerBackend {
         }
         sum += value;
       }
+    }
+    return sum;
+  }
+
+  private long fetchStoredSum(LocationTable table, OutputSource source) {
+    long sum = 0;
+    for (int index = 0; index < source.mapIndexes().length; index++) {
+      var id =
+          new AttemptId(table.getShuffleId(), source.mapIndexes()[index], source.attempts()[index]);
+      byte[] content = cluster.store.objects.get(getOutputKey(source.worker().incarnation(), id));
+      if (content == null) {
+        throw new FetchException(table, source, true, false);
+      }
+      sum += Longs.fromByteArray(content);
     }
     return sum;
   }

@@ -15,11 +15,13 @@ import dev.waybill.plan.stage.Subdivision;
 import dev.waybill.protocol.AttemptId;
 import dev.waybill.protocol.FetchRange;
 import dev.waybill.protocol.MetadataMessages;
+import dev.waybill.protocol.TaskInput;
 import dev.waybill.protocol.TaskMessages;
 import dev.waybill.protocol.message.CancelTask;
 import dev.waybill.protocol.message.DirectoryEntry;
 import dev.waybill.protocol.message.IndexMessage;
 import dev.waybill.protocol.message.LaunchTasks;
+import dev.waybill.protocol.message.OutputUpload;
 import dev.waybill.protocol.message.ProbeReply;
 import dev.waybill.protocol.message.ProbeRequest;
 import dev.waybill.protocol.message.SealReply;
@@ -137,12 +139,14 @@ final class TaskCommandHandler implements AutoCloseable {
     for (TaskLaunch task : launch.getTasksList()) {
       AttemptId id = getAttemptId(launch, task);
       activeAttempts.add(id);
+      TaskInput input = TaskMessages.decodeInput(task);
       assignments.add(
           new TaskAssignment(
               id,
-              TaskMessages.decodeInput(task),
+              input,
               new FetchRange(launch.getFetchStart(), launch.getFetchEnd()),
-              outcome -> runOnControlThread(() -> reportOutcome(id, outcome, tables.values()))));
+              outcome ->
+                  runOnControlThread(() -> reportOutcome(id, input, outcome, tables.values()))));
     }
     try {
       backend.launchTasks(stage.getContext(), tables, assignments);
@@ -178,6 +182,21 @@ final class TaskCommandHandler implements AutoCloseable {
                       WorkerMessage.newBuilder()
                           .setSealReply(reply.setShuffleId(shuffleId.value()))));
             });
+  }
+
+  void uploadOutputs(OutputUpload request) {
+    var _ =
+        backend
+            .uploadOutputs(
+                new StageId(request.getShuffleId()),
+                MetadataMessages.toIntArray(request.getMapIndexesList()),
+                MetadataMessages.toIntArray(request.getAttemptsList()),
+                request.getValue())
+            .thenAccept(objectBytes ->
+                runOnControlThread(() ->
+                    sender.accept(
+                        WorkerMessage.newBuilder()
+                            .setUploadReply(request.toBuilder().setObjectBytes(objectBytes)))));
   }
 
   void probePeers(ProbeRequest request) {
@@ -262,13 +281,21 @@ final class TaskCommandHandler implements AutoCloseable {
     }
   }
 
-  private void reportOutcome(AttemptId id, TaskOutcome outcome, Collection<LocationTable> tables) {
+  private void reportOutcome(
+      AttemptId id, TaskInput input, TaskOutcome outcome, Collection<LocationTable> tables) {
     if (!activeAttempts.remove(id)) {
       return;
     }
     var report = TaskReport.newBuilder();
     switch (outcome) {
-      case TaskOutcome.Succeeded success -> report.setSuccess(encodeCounters(success));
+      case TaskOutcome.Succeeded success -> {
+        FetchRange localRange =
+            tables.isEmpty() ? FetchRange.EMPTY : backend.findLocalRange(id.stageId(), input);
+        report.setSuccess(
+            encodeCounters(success)
+                .setLocalStart(localRange.start())
+                .setLocalEnd(localRange.end()));
+      }
       case TaskOutcome.FetchFailed failure ->
           report.setFetchFailure(
               TaskReport.FetchFailure.newBuilder()

@@ -6,7 +6,9 @@ import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.protocol.AttemptId;
+import dev.waybill.protocol.FetchRange;
 import dev.waybill.protocol.StoreKeys;
+import dev.waybill.protocol.TaskInput;
 import dev.waybill.protocol.message.DiskStatus;
 import dev.waybill.protocol.message.HeldBuckets;
 import dev.waybill.protocol.message.StoreOrigin;
@@ -16,6 +18,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The task runner and shuffle storage that a {@link WorkerSession} controls. Calls come from one
@@ -64,6 +68,23 @@ public interface WorkerBackend {
   /** Computes the totals of the accepted outputs. A failure only costs statistics. */
   CompletableFuture<PartitionTotals> sealShuffle(
       StageId shuffleId, int[] mapIndexes, int[] attempts);
+
+  /** Copies accepted outputs to one object in the store, and returns its size. */
+  default CompletableFuture<Long> uploadOutputs(
+      StageId shuffleId, int[] mapIndexes, int[] attempts, double value) {
+    return CompletableFuture.failedFuture(
+        new UnsupportedOperationException("The worker has no store"));
+  }
+
+  /** Receives the thread-safe lookup of the newest tables, which running readers may follow. */
+  default void followTables(Function<StageId, @Nullable LocationTable> tableLookup) {}
+
+  /**
+   * Returns the partitions whose tasks need no further fetch, now that {@code task} has succeeded.
+   */
+  default FetchRange findLocalRange(StageId stageId, TaskInput task) {
+    return FetchRange.EMPTY;
+  }
 
   /**
    * Closes the values that the stage's tasks share, once its canceled tasks have stopped. Outputs

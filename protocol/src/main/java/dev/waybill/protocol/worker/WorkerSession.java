@@ -116,6 +116,7 @@ public final class WorkerSession implements ConnectionListener {
     this.properties = properties;
     this.backend = backend;
     this.controlThread = controlThread;
+    backend.followTables(shuffleId -> metadata.findTable(shuffleId, 0));
   }
 
   void addCoordinator() {
@@ -336,6 +337,7 @@ public final class WorkerSession implements ConnectionListener {
       case CANCEL_TASK -> taskCommands.cancelTask(message.getCancelTask());
       case PROBE_REQUEST -> taskCommands.probePeers(message.getProbeRequest());
       case INDEX_REQUEST -> taskCommands.serveIndexRequest(message.getIndexRequest());
+      case UPLOAD_REQUEST -> taskCommands.uploadOutputs(message.getUploadRequest());
       case SEAL_REQUEST -> taskCommands.sealShuffle(message.getSealRequest());
       case FINISHED_STAGE_ID -> taskCommands.finishStage(new StageId(message.getFinishedStageId()));
       case RELEASED_STAGE_ID -> {

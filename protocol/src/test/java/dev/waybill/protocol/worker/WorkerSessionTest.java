@@ -127,6 +127,7 @@ class WorkerSessionTest {
                   case "getResourceUsage" ->
                       new ResourceUsage(
                           0, 0, /* isDiskLow= */ false, /* isDiskShared= */ false, Map.of());
+                  case "followTables" -> null;
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
   }

@@ -3,6 +3,7 @@ package dev.waybill.shuffle.output;
 import dev.waybill.metadata.StageId;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.LongStream;
 
 /**
  * Names map outputs of one shuffle that one incarnation wrote.
@@ -23,6 +24,15 @@ public record OutputSet(UUID incarnation, StageId shuffleId, long digest, long[]
       digest += computeOutputDigest(shuffleId, outputIds[index]);
     }
     return new OutputSet(incarnation, shuffleId, digest, outputIds);
+  }
+
+  /** Returns the outputs {@code ids} of the same shuffle and incarnation. */
+  public OutputSet withOutputIds(long[] ids) {
+    return new OutputSet(
+        incarnation,
+        shuffleId,
+        LongStream.of(ids).map(id -> computeOutputDigest(shuffleId, id)).sum(),
+        ids);
   }
 
   /** Returns the short form, for a worker that has already received this set. */

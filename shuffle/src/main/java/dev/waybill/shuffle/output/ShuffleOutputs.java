@@ -170,7 +170,7 @@ public final class ShuffleOutputs {
     return merger.isPageCacheFull();
   }
 
-  int getPartitionCount() {
+  public int getPartitionCount() {
     return partitionCount;
   }
 

@@ -6,6 +6,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.BatchSink;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -109,6 +110,34 @@ public final class Chunk {
 
     Checksums.writeChecksum(buffer.array(), 0, buffer.capacity(), 0);
     return buffer.array();
+  }
+
+  /**
+   * Returns the pages of the unread {@code chunks} that overlap the partitions of {@code header}.
+   */
+  public static Chunk selectPages(Header header, List<Chunk> chunks) {
+    var pages = new ByteOutput();
+    List<TrimmedSegment> segments = new ArrayList<>();
+    for (Chunk chunk : chunks) {
+      chunk.copySegments((data, start, end, salt) -> {
+        int segmentStart = pages.getSize();
+        for (int offset = start;
+            offset < end && ShufflePage.getFirstPartition(data, offset) < header.partitionEnd();
+            offset += ShufflePage.getLength(data, offset)) {
+          if (ShufflePage.getLastPartition(data, offset) >= header.partitionStart()) {
+            pages.writeBytes(data, offset, ShufflePage.getLength(data, offset));
+          }
+        }
+        if (pages.getSize() > segmentStart) {
+          segments.add(new TrimmedSegment(pages.getSize() - segmentStart, salt));
+        }
+      });
+    }
+    byte[] headerBytes = encodeHeader(header, segments);
+    int byteLength = headerBytes.length + pages.getSize();
+    byte[] data = Arrays.copyOf(headerBytes, byteLength + ByteOutput.PADDING_BYTES);
+    System.arraycopy(pages.getArray(), 0, data, headerBytes.length, pages.getSize());
+    return new Chunk(data, byteLength);
   }
 
   public Header getHeader() {

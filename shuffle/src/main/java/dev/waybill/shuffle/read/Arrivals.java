@@ -32,7 +32,15 @@ final class Arrivals {
           return cursor;
         }
       }
-      var _ = Futures.awaitResult(signal, cancellationCheck);
+      var _ =
+          Futures.awaitResult(
+              signal,
+              () -> {
+                cancellationCheck.run();
+                cursors.forEach(SourceCursor::checkWait);
+                // A replacement and a due retry have no arrival, so the search is repeated.
+                signal.complete(true);
+              });
     }
   }
 }

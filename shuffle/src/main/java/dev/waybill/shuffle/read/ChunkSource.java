@@ -6,6 +6,7 @@ import dev.waybill.shuffle.page.ChunkRequest;
 import dev.waybill.shuffle.run.RunSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Supplies the pages of the map outputs that one worker holds. */
@@ -13,6 +14,22 @@ import java.util.concurrent.CompletableFuture;
 public interface ChunkSource {
   /** Starts a request without blocking. */
   PendingChunk requestChunk(ChunkRequest request);
+
+  /**
+   * Returns the sources that now supply the maps of this one, or an empty list if it is current.
+   * They have equivalent rows in each partition, but in another order.
+   */
+  default List<ChunkSource> findReplacements() {
+    return List.of();
+  }
+
+  /**
+   * Returns whether a reader keeps waiting for this source or its replacements after {@code
+   * failure}. It calls this at each failure, and periodically while it has nothing else to read.
+   */
+  default boolean allowsWait(RuntimeException failure) {
+    return false;
+  }
 
   /** The response to a request. A reader that no longer needs it simply drops it. */
   @FunctionalInterface

@@ -6,7 +6,6 @@ import dev.waybill.shuffle.page.Chunk;
 import dev.waybill.shuffle.page.PartitionRange;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -21,6 +20,9 @@ public final class ShuffleReader implements AutoCloseable {
 
   /** The lowest slice index that the cursors can read without a reset. */
   private int nextSliceIndex;
+
+  /** The bytes that the replaced cursors have fetched. */
+  private long replacedBytes;
 
   ShuffleReader(
       List<SourceCursor> cursors,
@@ -66,7 +68,7 @@ public final class ShuffleReader implements AutoCloseable {
   }
 
   public long getFetchedBytes() {
-    long byteCount = 0;
+    long byteCount = replacedBytes;
     for (SourceCursor cursor : cursors) {
       byteCount += cursor.getFetchedBytes();
     }
@@ -85,14 +87,20 @@ public final class ShuffleReader implements AutoCloseable {
    */
   private void readSources(int start, int end, Consumer<Chunk> consumer) {
     Deque<SourceCursor> activeCursors = new ArrayDeque<>();
-    Iterator<SourceCursor> remainingCursors = cursors.iterator();
-    while (remainingCursors.hasNext() || !activeCursors.isEmpty()) {
-      while (remainingCursors.hasNext() && activeCursors.size() < prefetchedSourceCount) {
-        activeCursors.addLast(remainingCursors.next());
+    Deque<SourceCursor> remainingCursors = new ArrayDeque<>(cursors);
+    while (!remainingCursors.isEmpty() || !activeCursors.isEmpty()) {
+      while (!remainingCursors.isEmpty() && activeCursors.size() < prefetchedSourceCount) {
+        activeCursors.addLast(remainingCursors.removeFirst());
         activeCursors.getLast().prefetchSlice(start);
       }
       SourceCursor cursor = arrivals.takeReadyCursor(activeCursors);
-      if (!cursor.readNextChunk(start, end, consumer)) {
+      List<SourceCursor> replacements = cursor.createReplacements();
+      if (!replacements.isEmpty()) {
+        replacedBytes += cursor.getFetchedBytes();
+        cursors.remove(cursor);
+        cursors.addAll(replacements);
+        remainingCursors.addAll(replacements);
+      } else if (!cursor.readNextChunk(start, end, consumer)) {
         activeCursors.addLast(cursor);
       }
     }

@@ -111,12 +111,13 @@ final class BucketDispatcher {
     lastRefreshMillis = context.getTickMillis();
     Set<StageExecution> priorityStages =
         queries.stream()
-            .filter(query -> query.hasDependents)
-            .flatMap(query -> query.getRunnableBucketStages().stream())
+            .flatMap(query ->
+                query.getRunnableBucketStages().stream()
+                    .filter(stage -> query.hasDependents || stage.isRepairing()))
             .collect(Collectors.toSet());
     cycles.clear();
     runnableStages.stream()
-        .filter(StageExecution::isRunnable)
+        .filter(StageExecution::mayLaunch)
         .distinct()
         .collect(Collectors.groupingBy(stage -> stage.layout.getTaskCount()))
         .forEach((bucketCount, stages) -> {
@@ -183,13 +184,15 @@ final class BucketDispatcher {
     int launchedCount = 0;
     boolean hasPendingTask = false;
     for (StageExecution stage : pass.stages) {
-      if (!stage.tasks.getPendingTasks().containsTask(bucketIndex)) {
+      // A task that lacks an input returns with the pass of the next tick.
+      if (!stage.tasks.getPendingTasks().containsTask(bucketIndex)
+          || !stage.allowsLaunch(bucketIndex, worker)) {
         continue;
       }
       if (!hasCapacity.test(worker)) {
         return launchedCount;
       }
-      if (stage.isRunnable() && launcher.launchTasks(stage, new int[] {bucketIndex}, worker)) {
+      if (stage.mayLaunch() && launcher.launchTasks(stage, new int[] {bucketIndex}, worker)) {
         launchedCount++;
       } else {
         hasPendingTask = true;

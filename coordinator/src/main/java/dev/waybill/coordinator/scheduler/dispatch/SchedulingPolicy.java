@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Most launches go to the oldest query with a runnable task, so few queries have live shuffles
  * at once. Queries with dependents count as the oldest. A fixed share rotates among all queries, so
- * none starves. Small stages go first, because they cost little and unblock large ones.
+ * none starves. Small stages go first, because they cost little and unblock large ones. The
+ * recomputation of a lost share of a stage precedes even those, because its readers wait.
  */
 final class SchedulingPolicy {
   private static final long SMALL_STAGE_BYTES = 8 << 20;
@@ -45,6 +46,10 @@ final class SchedulingPolicy {
     for (QueryExecution query : queries) {
       for (StageExecution stage : query.getRunnableStages()) {
         if (stage.tasks.getPendingTasks().hasLaunchableTask() && !skippedStages.contains(stage)) {
+          if (stage.isRepairing()
+              && 2 * stage.outputs.getOutputCount() >= stage.outputs.getTaskCount()) {
+            return stage;
+          }
           var candidate = new Candidate(query, stage, lastLaunchNumbers.getOrDefault(query, 0L));
           oldest =
               oldest == null || (query.hasDependents && !oldest.query().hasDependents)

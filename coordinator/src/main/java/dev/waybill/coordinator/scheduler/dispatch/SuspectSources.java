@@ -65,6 +65,10 @@ public final class SuspectSources {
    */
   void recordWait(StageExecution input, int sourceId) {
     Long startMillis = suspicionStartMillisByWorkerId.get(sourceId);
+    if (startMillis != null) {
+      // That repeats no work, so it needs no delay.
+      input.moveOutputsToStore(suspicionStartMillisByWorkerId::containsKey);
+    }
     if (startMillis != null
         && input.outputs.hasOutputOn(sourceId)
         && context.getTickMillis() - startMillis

@@ -9,6 +9,7 @@ import dev.waybill.coordinator.scheduler.stage.TaskLauncher;
 import dev.waybill.coordinator.scheduler.worker.WorkerPool;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.protocol.message.TaskReport;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -136,9 +137,12 @@ public final class TaskDispatcher {
       if (stage == null) {
         return;
       }
-      // A worker with a full disk is idle, and so the least loaded.
+      int firstIndex = stage.tasks.getPendingTasks().findFirstTask();
+      // A worker that has a full disk or lacks an input is idle, and so the least loaded.
       WorkerState spaciousWorker =
-          pool.findLeastLoadedMatch(candidate -> launcher.disks.hasSpace(stage, candidate));
+          pool.findLeastLoadedMatch(candidate ->
+              launcher.disks.hasSpace(stage, candidate)
+                  && stage.allowsLaunch(firstIndex, candidate));
       if (!launchNextTasks(stage, Objects.requireNonNullElse(spaciousWorker, worker))) {
         skippedStages.add(stage);
       }
@@ -165,7 +169,7 @@ public final class TaskDispatcher {
       if (WorkerPool.hasQueueCapacity(worker)
           && (bestWorker == null || worker.getLoad() < bestWorker.getLoad())) {
         int[] taskIndexes = pendingTasks.selectFirstTasks(cacheId);
-        if (taskIndexes.length > 0) {
+        if (taskIndexes.length > 0 && stage.allowsLaunch(taskIndexes[0], worker)) {
           bestWorker = worker;
           bestTasks = taskIndexes;
           if (WorkerPool.hasIdleSlot(worker)) {
@@ -174,6 +178,17 @@ public final class TaskDispatcher {
         }
       }
     }
-    return bestWorker != null && launcher.launchTasks(stage, bestTasks, bestWorker);
+    return bestWorker != null
+        && launcher.launchTasks(stage, spreadRepair(stage, bestTasks), bestWorker);
+  }
+
+  /** Readers wait for the last recomputed output, so each worker takes only its share of them. */
+  private int[] spreadRepair(StageExecution stage, int[] taskIndexes) {
+    int missingCount = stage.outputs.getTaskCount() - stage.outputs.getOutputCount();
+    return stage.isRepairing()
+        ? Arrays.copyOf(
+            taskIndexes,
+            Math.min(taskIndexes.length, Math.ceilDiv(missingCount, pool.getWorkerCount())))
+        : taskIndexes;
   }
 }

@@ -127,7 +127,7 @@ public final class TaskOutcomeHandler {
     for (int sourceId : heartbeat.getUnreachableSourceIdsList()) {
       WorkerState source = workers.findWorker(sourceId);
       // A source that is reconnecting to the leader has its own, shorter timeout.
-      if (source != null && source.findAttachedChannel() != null) {
+      if (source != null && source.getMembership() != WorkerState.Membership.DETACHED) {
         connectivity.recordFetchFailure(reader, source);
       }
     }
@@ -209,21 +209,22 @@ public final class TaskOutcomeHandler {
 
   private void handleFetchFailure(Attempt attempt, TaskReport.FetchFailure failure) {
     context.addToCounter(Metric.FETCH_FAILURES, 1);
+    attempt.stage().forgetLocalRange(attempt.worker());
     withdrawRestOfLaunch(attempt);
     StageExecution input =
         attempt.stage().inputs.stream()
             .filter(stage -> stage.id.equals(new StageId(failure.getShuffleId())))
             .findFirst()
             .orElseThrow();
+    int sourceId = failure.getSourceWorkerId();
     int[] lostIndexes =
         input
             .outputs
-            .findOutputsOn(failure.getSourceWorkerId())
+            .findOutputsOn(sourceId)
             .filter(
                 mapIndex -> input.outputs.isOutputInVersion(mapIndex, failure.getTableVersion()))
             .toArray();
-    WorkerState source = workers.findWorker(failure.getSourceWorkerId());
-    if (source == null || lostIndexes.length == 0) {
+    if (lostIndexes.length == 0) {
       // The reported locations are already superseded.
       retryWithoutPenalty(attempt);
       return;
@@ -233,18 +234,23 @@ public final class TaskOutcomeHandler {
         input.queryId,
         attempt.worker().getId(),
         input.plan.getId(),
-        source.getId(),
+        sourceId,
         failure.getMessage());
     retryTask(
         attempt,
         failure.getIsOutputLost() ? FailureKind.OUTPUT_LOST : FailureKind.SOURCE_UNREACHABLE,
         ErrorCode.RETRIES_EXHAUSTED,
         failure.getMessage());
+    WorkerState source = workers.findWorker(sourceId);
     if (failure.getIsOutputLost()) {
-      context.addToCounter(Metric.OUTPUTS_LOST, input.discardOutputs(Arrays.stream(lostIndexes)));
-    } else {
+      context.addToCounter(
+          Metric.OUTPUTS_LOST,
+          input.discardOutputs(
+              Arrays.stream(lostIndexes).filter(index -> !input.outputs.hasStoredCopy(index))));
+      input.moveOutputsToStore(id -> id == sourceId);
+    } else if (source != null) {
       connectivity.recordFetchFailure(attempt.worker(), source);
-      suspectSources.recordWait(input, source.getId());
+      suspectSources.recordWait(input, sourceId);
     }
   }
 

@@ -20,6 +20,15 @@ final class OutputRetention {
    */
   private static final long EXPENSIVE_SHUFFLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** How long a consumed shuffle typically stays, for the probability of a loss meanwhile. */
+  private static final double RETENTION_SECONDS = 300;
+
+  /** The cost of keeping a byte, which displaces another one from memory to the disk. */
+  private static final double RETENTION_NANOS_PER_BYTE = 2;
+
+  /** The same on a low disk. Filters, broadcasts and partial aggregates are worth this much. */
+  private static final double SCARCE_RETENTION_NANOS_PER_BYTE = 500;
+
   private final WorkerRegistry workers;
 
   OutputRetention(WorkerRegistry workers) {
@@ -38,13 +47,15 @@ final class OutputRetention {
    */
   void releaseOutputs(StageExecution stage, Map<Integer, WorkerState> lowWorkers) {
     if (stage.getState().isNeeded()
+        || isWorthItsSpace(stage, SCARCE_RETENTION_NANOS_PER_BYTE)
         || stage.getConsumers().stream().anyMatch(consumer -> consumer.query.mayNeedAnyStage())) {
       return;
     }
     if (2 * lowWorkers.size() > workers.getWorkers().size()) {
       // The rest would save less than half of a recomputation.
       stage.releaseOutputs();
-    } else if (stage.discardOutputs(stage.outputs.findOutputsOn(lowWorkers.keySet())) > 0) {
+    } else if (stage.outputs.findOutputsOn(lowWorkers::containsKey).findAny().isPresent()) {
+      stage.removeHolders(lowWorkers::containsKey);
       lowWorkers.values().stream()
           .map(WorkerState::findAttachedChannel)
           .filter(Objects::nonNull)
@@ -56,8 +67,17 @@ final class OutputRetention {
 
     return stage.getConsumers().stream().anyMatch(consumer -> consumer.query.mayNeedAnyStage())
         || (!stage.getConsumers().isEmpty()
-            && estimateRecomputationNanos(stage)
-                >= EXPENSIVE_SHUFFLE_NANOS * workers.getClusterShape().slotCount());
+            && (estimateRecomputationNanos(stage)
+                    >= EXPENSIVE_SHUFFLE_NANOS * workers.getClusterShape().slotCount()
+                || isWorthItsSpace(stage, RETENTION_NANOS_PER_BYTE)));
+  }
+
+  /** Returns whether the expected recomputation of {@code stage} costs more than its bytes. */
+  private boolean isWorthItsSpace(StageExecution stage, double nanosPerByte) {
+    double lossProbability = Math.min(1, workers.getLossesPerSecond() * RETENTION_SECONDS);
+    return lossProbability > 0
+        && lossProbability * (double) estimateRecomputationNanos(stage)
+            > nanosPerByte * (double) stage.counters.getStatistics().byteCount();
   }
 
   /** Sums the task time of {@code stage} and of its transitive inputs that are released. */

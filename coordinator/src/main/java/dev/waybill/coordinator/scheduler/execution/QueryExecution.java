@@ -432,7 +432,7 @@ public final class QueryExecution implements ConsumingQuery {
         neededStages.reversed().stream()
             .filter(this::isBound)
             .map(planned -> stages.getStage(planned.getId()))
-            .filter(StageExecution::isRunnable)
+            .filter(StageExecution::mayLaunch)
             .toList();
     runnableStages =
         allRunnableStages.stream().filter(stage -> !stage.plan.readsBuckets()).toList();

@@ -114,6 +114,7 @@ final class QueryStages {
       stage.restoreOutputs(record, table);
       stage.discardOutputs(
           IntStream.range(0, table.getMapCount())
+              .filter(index -> !table.getWorker(index).isStoreHolder())
               .filter(index -> workers.findWorker(table.getWorker(index).workerId()) == null));
     }
   }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class StageScheduler {
   public final DiskLedger disks;
   public final BucketFills fills;
+  public final OutputUploads uploads;
 
   private final SchedulerContext context;
   private final WorkerRegistry workers;
@@ -48,6 +49,7 @@ public final class StageScheduler {
     disks = new DiskLedger(context, workers, launcher, this);
     fills = new BucketFills(context, workers, launcher.placement, this);
     retention = new OutputRetention(workers);
+    uploads = new OutputUploads(context, workers, this);
   }
 
   /** Returns an execution that starts stages when it is updated. The caller must stop it. */
@@ -162,6 +164,7 @@ public final class StageScheduler {
     stage.releaseOutputs();
     if (stage.tryRemove()) {
       stagesById.remove(stage.id);
+      uploads.onStageRemoved(stage);
 
       retirementCandidates.addAll(stage.inputs);
     }

@@ -120,6 +120,11 @@ public final class PendingTasks {
     return pendingCacheIds;
   }
 
+  /** Returns the lowest index of a pending task, or -1. */
+  public int findFirstTask() {
+    return tasks.nextSetBit(0);
+  }
+
   public int countTasks() {
     return tasks.cardinality();
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings;
+import dev.waybill.common.setting.QuerySettings.Policy;
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.coordinator.planning.TaskLayout;
@@ -11,12 +12,12 @@ import dev.waybill.coordinator.record.SealRecord;
 import dev.waybill.coordinator.record.StageLayout;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
+import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
 import dev.waybill.plan.bucket.FileGroup;
-import dev.waybill.protocol.message.CoordinatorMessage;
+import dev.waybill.protocol.FetchRange;
 import dev.waybill.protocol.message.SealReply;
-import dev.waybill.protocol.message.StageDefinition;
 import dev.waybill.protocol.message.TaskReport;
 import dev.waybill.protocol.worker.PartitionTotals;
 import java.util.ArrayDeque;
@@ -65,6 +66,7 @@ public final class StageExecution {
   public final StageOutputs outputs;
   public final StageCounters counters;
   public final DiskGrant diskGrant;
+  public final Policy uploadPolicy;
   final byte[] definitionFrame;
 
   private final SchedulerContext context;
@@ -73,6 +75,7 @@ public final class StageExecution {
   private final StageLayout layoutRecord;
   private final long layoutChecksum;
   private final CheckpointSchedule checkpoints;
+  private final StageInputs inputState;
   private final Set<StageConsumer> consumers = new LinkedHashSet<>();
   private final SequencedSet<StageConsumer> activeConsumers = new LinkedHashSet<>();
 
@@ -109,6 +112,7 @@ public final class StageExecution {
     plan = definition.plan();
     inputs = definition.inputs();
     layoutRecord = definition.layout();
+    uploadPolicy = definition.settings().get(QuerySettings.SHUFFLE_UPLOAD);
     layout = plan.createLayout(layoutRecord);
     layoutChecksum = layout.computeChecksum();
     rowsPerBucket =
@@ -125,8 +129,9 @@ public final class StageExecution {
     tasks = new StageTasks(layout, (int) context.getEpochsSince(id));
     outputs = new StageOutputs(id, layout.getTaskCount(), plan.stage().output().partitionCount());
     counters = new StageCounters(layout.getTaskCount(), context.getWallClockMillis());
-    definitionFrame = encodeDefinition(id, definition, layout.getTaskCount());
+    definitionFrame = StageMessages.encodeDefinition(id, definition, layout.getTaskCount());
     diskGrant = new DiskGrant(tasks, outputs);
+    inputState = new StageInputs(inputs, layout);
 
     inputs.forEach(input -> input.readerCount++);
   }
@@ -143,13 +148,29 @@ public final class StageExecution {
     return context.getTickMillis() - stateStartMillis;
   }
 
-  /** Returns whether tasks may be launched: the stage runs and no input has a lost output. */
+  /** Returns whether any task may be launched on any worker: no input has a lost output. */
   public boolean isRunnable() {
-    return state == StageState.RUNNING
-        && launchBlockCount == 0
-        && !activeConsumers.isEmpty()
-        && diskGrant.allowsLaunch()
-        && inputs.stream().allMatch(input -> input.outputs.isPublished());
+    return isUnblocked() && inputState.areComplete();
+  }
+
+  /** Returns whether the stage is runnable, or {@link #allowsLaunch} may accept a task anyway. */
+  public boolean mayLaunch() {
+    return isUnblocked() && inputState.allowsAnyLaunch();
+  }
+
+  /** Returns whether the state of the inputs lets {@code worker} make progress with the task. */
+  public boolean allowsLaunch(int taskIndex, WorkerState worker) {
+    return inputState.allowsLaunch(taskIndex, worker);
+  }
+
+  /** Returns whether the stage recomputes outputs that it had published. */
+  public boolean isRepairing() {
+    return state == StageState.RUNNING && outputs.hasPublishedVersion();
+  }
+
+  /** Records that {@code worker} lacks an input, although it may have reported a local copy. */
+  public void forgetLocalRange(WorkerState worker) {
+    inputState.setLocalRange(worker, FetchRange.EMPTY);
   }
 
   /** No task is launched while the sum of all {@code count}s is positive. */
@@ -271,6 +292,8 @@ public final class StageExecution {
       context.addToCounter(Metric.OUTPUTS_LOST, 1);
     }
     outputs.acceptOutput(attempt, success);
+    inputState.setLocalRange(
+        attempt.worker(), new FetchRange(success.getLocalStart(), success.getLocalEnd()));
     boolean isFirstSuccess =
         counters.recordSuccess(
             attempt,
@@ -329,6 +352,29 @@ public final class StageExecution {
     return discardedIndexes.length;
   }
 
+  /** Lets readers use the store for the outputs that the selected workers have uploaded. */
+  public void moveOutputsToStore(IntPredicate isSelectedWorkerId) {
+    int movedCount = outputs.moveOutputsToStore(isSelectedWorkerId, context.getTickMillis());
+    context.addToCounter(Metric.OUTPUTS_MOVED_TO_STORE, movedCount);
+    if (movedCount > 0 && state.isNeeded()) {
+      advance();
+    }
+  }
+
+  /**
+   * Stops using the selected holders. Returns the number of their outputs that the store lacks,
+   * whose tasks are pending again.
+   */
+  public int removeHolders(IntPredicate isSelectedWorkerId) {
+    int lostCount =
+        discardOutputs(
+            outputs
+                .findOutputsOn(isSelectedWorkerId)
+                .filter(index -> !outputs.hasStoredCopy(index)));
+    moveOutputsToStore(isSelectedWorkerId);
+    return lostCount;
+  }
+
   /**
    * Runs the tasks again whose published outputs are on the selected workers. Running readers keep
    * using those outputs, and {@link #reinstateOutputs} returns the ones that are not yet replaced.
@@ -359,7 +405,7 @@ public final class StageExecution {
       tasks.getAttempts().forEach(launcher::endAttempt);
       tasks.clearFailures();
       mayHavePartialOutputs = true;
-      workers.forEachChannel(channel -> channel.finishStage(id));
+      finishOnWorkers();
     }
     return state == StageState.SUSPENDED;
   }
@@ -412,7 +458,8 @@ public final class StageExecution {
       tasks.getPendingTasks().setWindowEnd(Integer.MAX_VALUE);
       outputs.publishTable();
       context.addToCounter(Metric.TABLE_SERIALIZATIONS, 1);
-      workers.forEachChannel(channel -> channel.finishStage(id));
+      finishOnWorkers();
+      workers.forEachChannel(channel -> channel.updateTable(outputs.getPublishedTable()));
       consumers.forEach(consumer -> consumer.query.onStagePublished(consumer));
     }
     if (activeConsumers.isEmpty()) {
@@ -423,6 +470,18 @@ public final class StageExecution {
     } else {
       changeState(plan.writesResult() || advanceSeal() ? StageState.AVAILABLE : StageState.SEALING);
     }
+  }
+
+  private boolean isUnblocked() {
+    return state == StageState.RUNNING
+        && launchBlockCount == 0
+        && !activeConsumers.isEmpty()
+        && diskGrant.allowsLaunch();
+  }
+
+  private void finishOnWorkers() {
+    inputState.clearLocalRanges();
+    workers.forEachChannel(channel -> channel.finishStage(id));
   }
 
   private boolean advanceSeal() {
@@ -462,29 +521,5 @@ public final class StageExecution {
       stateStartMillis = context.getTickMillis();
       activeConsumers.forEach(consumer -> consumer.query.requestUpdate());
     }
-  }
-
-  private static byte[] encodeDefinition(StageId id, Definition definition, int taskCount) {
-    var message =
-        StageDefinition.newBuilder()
-            .setStageId(id.value())
-            .setQueryId(definition.queryId())
-            .setTaskCount(taskCount)
-            .addAllPageGroupEnds(definition.layout().getPageGroupEndsList())
-            .setPlan(definition.plan().encodedStage())
-            .setSlicesPerPartition(definition.layout().getRanges().getSlicesPerPartition())
-            .putAllSettings(definition.settings().overrides());
-    for (int inputIndex = 0; inputIndex < definition.inputs().size(); inputIndex++) {
-      StageExecution input = definition.inputs().get(inputIndex);
-      message.addInputs(
-          StageDefinition.Input.newBuilder()
-              .setPlanStageId(definition.plan().inputStageIds().get(inputIndex).value())
-              .setShuffleId(input.id.value())
-              .addAllKeys(
-                  message.getSlicesPerPartition() > 1 ? input.plan.describeHashKeys() : List.of())
-              .setMapCount(input.outputs.getTaskCount())
-              .setTotalBytes(input.counters.getStatistics().byteCount()));
-    }
-    return CoordinatorMessage.newBuilder().setStageDefinition(message).build().toByteArray();
   }
 }

@@ -4,22 +4,26 @@ import dev.waybill.coordinator.record.SavedResult;
 import dev.waybill.coordinator.record.StageCheckpoint;
 import dev.waybill.coordinator.scheduler.worker.PublishedTable;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
+import dev.waybill.coordinator.state.DurableState;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.protocol.StoreKeys;
+import dev.waybill.protocol.message.OutputUpload;
 import dev.waybill.protocol.message.TaskReport;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +43,12 @@ public final class StageOutputs {
   private final NavigableMap<Integer, SavedResult.File> resultFiles = new TreeMap<>();
   private final Map<Integer, WithheldOutput> withheldOutputs = new LinkedHashMap<>();
   private final Map<Integer, Long> withholdMillisByWorkerId = new HashMap<>();
+
+  /** The current outputs whose upload was requested, and those of them that the store has. */
+  private final BitSet requestedTasks = new BitSet();
+
+  private final BitSet storedTasks = new BitSet();
+
   private int taskCount;
   private int outputCount;
   private @Nullable PublishedTable publishedTable;
@@ -66,10 +76,16 @@ public final class StageOutputs {
   /** Accepts the outputs of {@code checkpoint} for which {@code writerLookup} finds the worker. */
   void restoreCheckpoint(
       StageCheckpoint checkpoint, IntFunction<@Nullable WorkerState> writerLookup) {
+    Map<Integer, WorkerEntry> storeHolders =
+        checkpoint.getStoreHoldersList().stream()
+            .map(DurableState::decodeWorker)
+            .collect(Collectors.toMap(WorkerEntry::workerId, holder -> holder));
     for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
-      WorkerState writer = writerLookup.apply(checkpoint.getWorkerIds(taskIndex));
-      if (writer != null) {
-        acceptOutput(taskIndex, writer.entry, checkpoint.getAttempts(taskIndex));
+      int workerId = checkpoint.getWorkerIds(taskIndex);
+      WorkerState worker = writerLookup.apply(workerId);
+      WorkerEntry holder = worker == null ? storeHolders.get(workerId) : worker.entry;
+      if (holder != null) {
+        acceptOutput(taskIndex, holder, checkpoint.getAttempts(taskIndex));
         resultFiles.computeIfAbsent(taskIndex, checkpoint.getResultFilesByTaskMap()::get);
       }
     }
@@ -86,6 +102,11 @@ public final class StageOutputs {
           .addWorkerIds(writer == null ? 0 : writer.workerId())
           .addAttempts(attempts[taskIndex]);
     }
+    Arrays.stream(writers)
+        .filter(holder -> holder != null && holder.isStoreHolder())
+        .distinct()
+        .map(DurableState::encodeWorker)
+        .forEach(checkpoint::addStoreHolders);
     return checkpoint;
   }
 
@@ -111,12 +132,81 @@ public final class StageOutputs {
     attempts[taskIndex] = attempt;
     firstVersions[taskIndex] = getNextVersion();
     outputCount++;
+    requestedTasks.set(taskIndex, writer.isStoreHolder());
+    storedTasks.set(taskIndex, writer.isStoreHolder());
   }
 
   void removeOutput(int taskIndex) {
     writers[taskIndex] = null;
+    requestedTasks.clear(taskIndex);
+    storedTasks.clear(taskIndex);
     outputCount--;
     isPublished = false;
+  }
+
+  /** Returns the number of outputs whose upload was not requested. */
+  public int countUploadCandidates() {
+    return outputCount - requestedTasks.cardinality();
+  }
+
+  /** Returns one request per selected worker for those outputs, and records them as requested. */
+  public Map<Integer, OutputUpload.Builder> createUploadRequests(IntPredicate isSelectedWorkerId) {
+    Map<Integer, OutputUpload.Builder> requests = new LinkedHashMap<>();
+    for (int taskIndex = requestedTasks.nextClearBit(0);
+        taskIndex < taskCount;
+        taskIndex = requestedTasks.nextClearBit(taskIndex + 1)) {
+      WorkerEntry writer = writers[taskIndex];
+      if (writer != null && isSelectedWorkerId.test(writer.workerId())) {
+        requestedTasks.set(taskIndex);
+        requests
+            .computeIfAbsent(
+                writer.workerId(), _ -> OutputUpload.newBuilder().setShuffleId(stageId.value()))
+            .addMapIndexes(taskIndex)
+            .addAttempts(attempts[taskIndex]);
+      }
+    }
+    return requests;
+  }
+
+  /** Records a durable upload. Readers use an object only if they need all of its outputs. */
+  public void acceptUpload(int workerId, OutputUpload upload) {
+    boolean isCurrent =
+        IntStream.range(0, upload.getMapIndexesCount())
+            .allMatch(index -> {
+              WorkerEntry writer = writers[upload.getMapIndexes(index)];
+              return writer != null
+                  && writer.workerId() == workerId
+                  && attempts[upload.getMapIndexes(index)] == upload.getAttempts(index);
+            });
+    if (isCurrent) {
+      upload.getMapIndexesList().forEach(storedTasks::set);
+    }
+  }
+
+  /** Allows new requests for the uploads whose replies were lost with a connection. */
+  public void forgetUploadRequests(int workerId) {
+    findOutputsOn(workerId).filter(index -> !storedTasks.get(index)).forEach(requestedTasks::clear);
+  }
+
+  /**
+   * Makes the store the holder of the selected workers' uploaded outputs, and returns their count.
+   */
+  int moveOutputsToStore(IntPredicate isSelectedWorkerId, long nowMillis) {
+    Map<WorkerEntry, WorkerEntry> holdersByWriter = new HashMap<>();
+    int movedCount = 0;
+    for (int taskIndex : storedTasks.stream().toArray()) {
+      WorkerEntry writer = Objects.requireNonNull(writers[taskIndex]);
+      if (!writer.isStoreHolder() && isSelectedWorkerId.test(writer.workerId())) {
+        removeOutput(taskIndex);
+        acceptOutput(
+            taskIndex,
+            holdersByWriter.computeIfAbsent(writer, WorkerEntry::toStoreHolder),
+            attempts[taskIndex]);
+        withholdMillisByWorkerId.put(writer.workerId(), nowMillis);
+        movedCount++;
+      }
+    }
+    return movedCount;
   }
 
   /** Remembers an output that is about to be removed, although its writer keeps it. */
@@ -149,9 +239,18 @@ public final class StageOutputs {
     return taskIndexes;
   }
 
-  /** Returns whether a table from {@code timeMillis} names outputs that were withheld since. */
+  /**
+   * Returns whether a table from {@code timeMillis} names outputs that were withheld or moved
+   * since.
+   */
   public boolean wasWithheldSince(int workerId, long timeMillis) {
     return withholdMillisByWorkerId.getOrDefault(workerId, -1L) >= timeMillis;
+  }
+
+  /** Returns whether the task's output is both on its writer and in the store. */
+  public boolean hasStoredCopy(int taskIndex) {
+    return storedTasks.get(taskIndex)
+        && !Objects.requireNonNull(writers[taskIndex]).isStoreHolder();
   }
 
   public boolean hasOutput(int taskIndex) {
@@ -163,16 +262,10 @@ public final class StageOutputs {
     return findOutputsOn(writerId -> writerId == workerId);
   }
 
-  IntStream findOutputsOn(IntPredicate isSelectedWorkerId) {
+  public IntStream findOutputsOn(IntPredicate isSelectedWorkerId) {
     return IntStream.range(0, writers.length)
         .filter(
             index -> writers[index] != null && isSelectedWorkerId.test(writers[index].workerId()));
-  }
-
-  /** Returns the tasks whose output is on one of {@code workerIds}. */
-  public IntStream findOutputsOn(Set<Integer> workerIds) {
-    return IntStream.range(0, writers.length)
-        .filter(index -> writers[index] != null && workerIds.contains(writers[index].workerId()));
   }
 
   public boolean hasOutputOn(int workerId) {

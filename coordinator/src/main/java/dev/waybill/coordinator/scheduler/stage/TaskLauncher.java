@@ -99,11 +99,13 @@ public final class TaskLauncher {
   }
 
   /**
-   * Returns false if the stage waits for its pool or for disk space, or if the launch cannot be
-   * encoded.
+   * Returns false if the stage waits for an input, its pool or disk space, or if the launch cannot
+   * be encoded.
    */
   public boolean launchTasks(StageExecution stage, int[] taskIndexes, WorkerState worker) {
-    if (!shares.allowsLaunch(stage) || !disks.allowsLaunch(stage, worker)) {
+    if (!stage.allowsLaunch(taskIndexes[0], worker)
+        || !shares.allowsLaunch(stage)
+        || !disks.allowsLaunch(stage, worker)) {
       return false;
     }
     if (!shares.isContended()) {
@@ -246,7 +248,7 @@ public final class TaskLauncher {
   private FetchRange findFetchRange(
       StageExecution stage, List<TaskLaunch> tasks, WorkerState worker) {
     if (!(stage.layout instanceof PartitionLayout layout)) {
-      return new FetchRange(0, 0);
+      return FetchRange.EMPTY;
     }
     int firstIndex = tasks.stream().mapToInt(TaskLaunch::getTaskIndex).min().orElseThrow();
     int lastIndex = tasks.stream().mapToInt(TaskLaunch::getTaskIndex).max().orElseThrow();

@@ -2,6 +2,7 @@ package dev.waybill.coordinator.scheduler.worker;
 
 import dev.waybill.coordinator.cluster.Metric;
 import dev.waybill.coordinator.scheduler.context.SchedulerContext;
+import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
 import dev.waybill.protocol.FetchRange;
@@ -101,6 +102,19 @@ public final class WorkerChannel {
     return frame.length;
   }
 
+  /** Returns whether the worker has received exactly this version of the table. */
+  public boolean hasTable(PublishedTable table) {
+    LocationTable locations = table.locations();
+    return tableVersions.getOrDefault(locations.getShuffleId(), 0) == locations.getVersion();
+  }
+
+  /** Sends a new version to a worker that has an earlier one, so that its readers follow it. */
+  public void updateTable(PublishedTable table) {
+    if (tableVersions.containsKey(table.locations().getShuffleId())) {
+      sendTable(table.locations().getShuffleId(), table);
+    }
+  }
+
   public void finishStage(StageId stageId) {
     if (definedStageIds.remove(stageId)) {
       sendLazily(CoordinatorMessage.newBuilder().setFinishedStageId(stageId.value()));
@@ -144,8 +158,10 @@ public final class WorkerChannel {
   private PublishedTable.Encoding selectSnapshot(PublishedTable table) {
     boolean hasAllEntries = true;
     for (WorkerEntry entry : table.locations().getWorkers()) {
-      hasAllEntries &= sentWorkerIds.get(entry.workerId());
-      sentWorkerIds.set(entry.workerId());
+      if (!entry.isStoreHolder()) {
+        hasAllEntries &= sentWorkerIds.get(entry.workerId());
+        sentWorkerIds.set(entry.workerId());
+      }
     }
     return hasAllEntries ? table.compactSnapshot() : table.snapshot();
   }

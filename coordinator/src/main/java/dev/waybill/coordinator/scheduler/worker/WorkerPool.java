@@ -61,6 +61,11 @@ public final class WorkerPool {
     }
   }
 
+  /** Returns the number of eligible workers. */
+  public int getWorkerCount() {
+    return eligibleWorkers.size();
+  }
+
   public void markCacheOwner(WorkerState worker) {
     if (!cacheOwners.contains(worker) && eligibleWorkers.remove(worker)) {
       cacheOwners.add(worker);

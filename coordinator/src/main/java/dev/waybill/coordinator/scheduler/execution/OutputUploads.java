@@ -1,0 +1,234 @@
+package dev.waybill.coordinator.scheduler.execution;
+
+import com.google.common.primitives.Longs;
+import dev.waybill.common.error.WaybillException;
+import dev.waybill.common.setting.QuerySettings.Policy;
+import dev.waybill.coordinator.cluster.Metric;
+import dev.waybill.coordinator.scheduler.context.SchedulerContext;
+import dev.waybill.coordinator.scheduler.stage.StageExecution;
+import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
+import dev.waybill.coordinator.scheduler.worker.WorkerState;
+import dev.waybill.metadata.StageId;
+import dev.waybill.plan.stage.StageOutput;
+import dev.waybill.protocol.StoreKeys;
+import dev.waybill.protocol.message.CoordinatorMessage;
+import dev.waybill.protocol.message.OutputUpload;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when the writers of a stage copy their outputs to the store, and deletes those copies.
+ *
+ * <p>While outputs exist only on their writers, the stage accumulates the time that losses are
+ * expected to cost. When that reaches the cost of the upload, each writer uploads its new outputs
+ * as one object. So a cluster without losses uploads nothing, a long stage is saved in increments,
+ * and uploads cost at most the expected cost of the losses. A draining worker uploads all needed
+ * outputs, whose readers then use the store.
+ */
+public final class OutputUploads {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OutputUploads.class);
+  private static final long INTERVAL_MILLIS = 500;
+  private static final long SWEEP_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(5);
+
+  /** A new leader has restored its queries by then. */
+  private static final long FIRST_SWEEP_MILLIS = 20_000;
+
+  // The processor time of an upload, on both ends (journal/shuffle-recovery.md).
+  private static final double OBJECT_NANOS = 5e6;
+  private static final double NANOS_PER_BYTE = 20;
+
+  /** The time from a loss to the start of the recomputation, and from its end to the readers. */
+  private static final double REPAIR_LATENCY_NANOS = 1e9;
+
+  private final SchedulerContext context;
+  private final WorkerRegistry workers;
+  private final StageScheduler stages;
+  private final Map<StageId, Double> riskNanosByStageId = new HashMap<>();
+  private final Set<StageId> uploadedStageIds = new HashSet<>();
+
+  OutputUploads(SchedulerContext context, WorkerRegistry workers, StageScheduler stages) {
+    this.context = context;
+    this.workers = workers;
+    this.stages = stages;
+  }
+
+  public void onTick() {
+    long nowMillis = context.getTickMillis();
+    if (nowMillis % SWEEP_INTERVAL_MILLIS == FIRST_SWEEP_MILLIS) {
+      sweepDirectories();
+    }
+    if (nowMillis % INTERVAL_MILLIS != 0) {
+      return;
+    }
+    for (StageExecution stage : stages.getStages()) {
+      if (hasUploadCandidates(stage) && isUploadDue(stage)) {
+        riskNanosByStageId.remove(stage.id);
+        requestUploads(
+            stage,
+            id ->
+                workers.findWorker(id) != null
+                    && !Objects.requireNonNull(workers.findWorker(id)).isSuspect(nowMillis));
+      }
+    }
+  }
+
+  /**
+   * Moves the needed outputs of a draining {@code worker} to the store. Returns whether it holds
+   * none, and no attempt may still be reading those that have moved.
+   */
+  public boolean drainOutputs(WorkerState worker) {
+    IntPredicate isDraining = id -> id == worker.getId();
+    boolean isDrained = true;
+    for (StageExecution stage : stages.getStages()) {
+      if (stage.getState().isNeeded() && !stage.plan.writesResult()) {
+        if (hasUploadCandidates(stage) && worker.findAttachedChannel() != null) {
+          requestUploads(stage, isDraining);
+        }
+        stage.moveOutputsToStore(isDraining);
+        isDrained = isDrained && !stage.outputs.hasOutputOn(worker.getId());
+      }
+    }
+    return isDrained && stages.getStages().stream().noneMatch(stage -> mayReadFrom(stage, worker));
+  }
+
+  public void handleReply(WorkerState worker, OutputUpload reply) {
+    var stageId = new StageId(reply.getShuffleId());
+    StageExecution stage = stages.findStage(stageId);
+    context.addToCounter(Metric.SHUFFLE_UPLOADED_BYTES, reply.getObjectBytes());
+    if (stage == null) {
+      deleteDirectory(stageId);
+    } else {
+      stage.outputs.acceptUpload(worker.getId(), reply);
+    }
+  }
+
+  void onStageRemoved(StageExecution stage) {
+    riskNanosByStageId.remove(stage.id);
+    boolean isInherited = context.getEpochsSince(stage.id) > 0;
+    if (uploadedStageIds.remove(stage.id) || (isInherited && isUploadable(stage))) {
+      deleteDirectory(stage.id);
+    }
+  }
+
+  private static boolean mayReadFrom(StageExecution reader, WorkerState worker) {
+    return reader.inputs.stream()
+        .anyMatch(input ->
+            input.outputs.wasWithheldSince(worker.getId(), 0)
+                && reader.tasks.getAttempts().stream()
+                    .anyMatch(attempt ->
+                        input.outputs.wasWithheldSince(worker.getId(), attempt.launchMillis())));
+  }
+
+  /**
+   * The outputs of a stage that fills caches stand for their entries, which are not in the store.
+   */
+  private static boolean isUploadable(StageExecution stage) {
+    return !stage.plan.writesResult()
+        && !(stage.plan.stage().output() instanceof StageOutput.Cache)
+        && stage.uploadPolicy != Policy.NEVER;
+  }
+
+  private static boolean hasUploadCandidates(StageExecution stage) {
+    return stage.getState().isNeeded()
+        && isUploadable(stage)
+        && stage.outputs.countUploadCandidates() > 0;
+  }
+
+  private boolean isUploadDue(StageExecution stage) {
+    if (stage.uploadPolicy == Policy.ALWAYS || workers.getLossesPerSecond() == 0) {
+      return stage.uploadPolicy == Policy.ALWAYS;
+    }
+    int outputCount = stage.outputs.countUploadCandidates();
+    int writerCount = Math.min(outputCount, workers.getWorkers().size());
+    double lossCount = workers.getLossesPerWorkerSecond() * writerCount * INTERVAL_MILLIS / 1000;
+    double lossNanos =
+        getMeanTaskNanos(stage) * outputCount / writerCount + estimateIndirectNanos(stage);
+    return riskNanosByStageId.merge(stage.id, lossCount * lossNanos, Double::sum)
+        >= OBJECT_NANOS * writerCount + NANOS_PER_BYTE * getMeanOutputBytes(stage) * outputCount;
+  }
+
+  /**
+   * Returns what the loss of one writer of a complete stage costs besides its own tasks: the
+   * missing outputs of the consumed inputs, and its query's share of the slots while the readers
+   * wait.
+   */
+  private double estimateIndirectNanos(StageExecution stage) {
+    if (!stage.outputs.hasPublishedVersion()) {
+      return 0;
+    }
+    double nanos =
+        (getMeanTaskNanos(stage) + REPAIR_LATENCY_NANOS)
+            * workers.getClusterShape().slotCount()
+            / Math.max(1, stages.getQueries().size());
+    for (StageExecution input : stage.collectLineage(member -> !member.getState().isNeeded())) {
+      int missingCount = input.outputs.getTaskCount() - input.outputs.getOutputCount();
+      if (!input.equals(stage)) {
+        nanos +=
+            getMeanTaskNanos(input)
+                * (missingCount
+                    + (double) input.outputs.countUploadCandidates() / workers.getWorkers().size());
+      }
+    }
+    return nanos;
+  }
+
+  private void requestUploads(StageExecution stage, IntPredicate isSelectedWorkerId) {
+    double value = getMeanTaskNanos(stage) / Math.max(1, getMeanOutputBytes(stage));
+    stage
+        .outputs
+        .createUploadRequests(isSelectedWorkerId)
+        .forEach((workerId, request) -> {
+          uploadedStageIds.add(stage.id);
+          WorkerState writer = Objects.requireNonNull(workers.findWorker(workerId));
+          Objects.requireNonNull(writer.findAttachedChannel())
+              .sendMessage(
+                  CoordinatorMessage.newBuilder().setUploadRequest(request.setValue(value)));
+        });
+  }
+
+  private static double getMeanTaskNanos(StageExecution stage) {
+    return (double) stage.counters.getMeanTaskNanos().orElse(0);
+  }
+
+  private static double getMeanOutputBytes(StageExecution stage) {
+    return stage.counters.extrapolateOutputBytes().orElse(0)
+        / Math.max(1, stage.outputs.getTaskCount());
+  }
+
+  /** Finds the directories that an earlier leader, a failed deletion or a late upload has left. */
+  private void sweepDirectories() {
+    context.runInBackground(
+        context.environment.storePool(),
+        () -> context.environment.store().listChildren(StoreKeys.OUTPUTS_DIRECTORY),
+        names ->
+            names.stream()
+                .map(name -> Longs.tryParse(name.replace("/", "")))
+                .filter(Objects::nonNull)
+                .map(StageId::new)
+                .filter(id -> context.getEpochsSince(id) >= 0 && stages.findStage(id) == null)
+                .forEach(this::deleteDirectory),
+        OutputUploads::logFailure);
+  }
+
+  private void deleteDirectory(StageId stageId) {
+    context.runInBackground(
+        context.environment.storePool(),
+        () -> {
+          context.environment.store().deleteDirectory(StoreKeys.getOutputDirectory(stageId));
+          return stageId;
+        },
+        _ -> {},
+        OutputUploads::logFailure);
+  }
+
+  private static void logFailure(WaybillException error) {
+    LOGGER.warn("Cannot delete uploaded shuffle outputs: {}", error.getMessage());
+  }
+}
