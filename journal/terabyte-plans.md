@@ -33,3 +33,21 @@ billion rows, by the estimates.
 | A semi join in the same position | It needs no new operator, but cannot suspend itself when the estimate was wrong |
 | Take the keys from the join's hash table | It reads nothing twice, but works only from the build side, and ties the filter to one join algorithm |
 | **A runtime filter whose source is evaluated per slice** | Built. Reading a shuffle twice is priced, which rejects a filter that keeps 57% of q028's events |
+
+## Groups that already lie in one bucket
+
+The costliest remaining shuffles regroup rows by a column that determines their bucket: a window by tracking number over a join by shipment (q134, 226 GB), or
+deduplication by event before a window by shipment (q258, 150 GB). No format declares such a dependency, and a sample cannot prove it.
+
+| Option | Decision |
+|---|---|
+| One plan that is always valid: a branch for the values that violate the dependency, and one for the others | Rejected. It scans twice, and the union loses the partitioning |
+| Both plans in the log, and replanning selects one by the check's row count | Rejected. A result would then depend on replanning, which is optional everywhere else |
+| The run verifies each dependency once for all queries | Not built. It needs internal queries, and delays planning until their buckets are filled. It would also make the buckets by `event_id` unnecessary |
+| **A check stage that fails, and a restart with the ordinary plan** | Built. A wrong guess costs only time, and the restart already existed for lost buckets |
+
+The check groups two columns, usually on buckets by the determinant and so without a shuffle. The planner optimizes the query once more per candidate and compares the
+whole plans' costs, so no rule needs to predict what the rewrite saves. 15 of the 300 plans at 1 TB have a check. Their estimated shuffles fall by 2,200 GB: q134 from 906
+to 5, q258 from 462 to 17, q088 from 250 to 1 and q194 from 238 to 55.
+
+The first version appended the dependent column although the plan already had it under an alias, which was the join's key. The join then lost its partitioning.

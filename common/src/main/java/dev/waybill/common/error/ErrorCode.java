@@ -43,6 +43,8 @@ public enum ErrorCode {
   BUCKET_LOST(true),
   /** A shared shuffle or the caching of its buckets failed. The query then runs without it. */
   SHARED_SHUFFLE_FAILED(true),
+  /** A plan assumed that one column determines another. The query then runs without that. */
+  DEPENDENCY_VIOLATED(false),
   DISK_FULL(true),
   IO_ERROR(true),
   STORE_UNAVAILABLE(true),

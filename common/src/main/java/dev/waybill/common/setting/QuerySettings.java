@@ -225,6 +225,10 @@ public record QuerySettings(Map<String, String> overrides) {
   public static final Setting<Boolean> SKEW_SPLITTING =
       defineSwitch(
           "optimizer.skew_splitting", "Lets the scheduler divide a skewed partition between tasks");
+  public static final Setting<Boolean> DEPENDENCY_CHECKS =
+      defineSwitch(
+          "optimizer.dependency_checks",
+          "Groups by a column within buckets after checking that it determines their key");
 
   public static final Setting<DialectOptions.Language> SQL_DIALECT =
       define(

@@ -69,6 +69,9 @@ final class ActiveStatement {
   /** Whether {@link RepetitionRules} refused the statement under this leader. */
   boolean isRefused;
 
+  /** Whether a plan of the statement assumed a functional dependency that does not hold. */
+  boolean hasViolatedDependency;
+
   /**
    * The {@linkplain RerunKeys key} of the rerun that names this statement's file or one of its
    * dependencies, once {@link #preview} has chosen it. Otherwise 0.

@@ -121,6 +121,10 @@ public final class RunManager {
   public boolean handleBucketFailure(
       Submission submission, ExecutablePlan plan, WaybillException error) {
     ActiveStatement statement = getStatement(submission);
+    if (error.getCode() == ErrorCode.DEPENDENCY_VIOLATED && !statement.hasViolatedDependency) {
+      statement.hasViolatedDependency = true;
+      return true;
+    }
     return statement.run.planner.offers.handleFailure(plan, error);
   }
 

@@ -7,6 +7,7 @@ import dev.waybill.common.thread.Cancellation;
 import dev.waybill.coordinator.planning.ExecutablePlan;
 import dev.waybill.coordinator.planning.PlannedStage;
 import dev.waybill.coordinator.record.RunTable;
+import dev.waybill.coordinator.record.Submission;
 import dev.waybill.coordinator.state.Catalog;
 import dev.waybill.coordinator.state.LoggedRun;
 import dev.waybill.sql.bucket.BucketOffer;
@@ -188,13 +189,16 @@ final class StatementPlanner {
   CompletableFuture<ExecutablePlan> planQuery(
       ActiveStatement statement, Catalog catalog, List<BucketOffer> bucketOffers) {
     ClusterShape shape = queries.getClusterShape();
+    Submission submission =
+        statement.hasViolatedDependency
+            ? statement.submission.toBuilder()
+                .putSettings(QuerySettings.DEPENDENCY_CHECKS.key(), "false")
+                .build()
+            : statement.submission;
     return runPlanner(
         statement,
         statement.record.getReadNamesList(),
-        tables ->
-            context
-                .planner()
-                .planQuery(statement.submission, tables, catalog, shape, bucketOffers));
+        tables -> context.planner().planQuery(submission, tables, catalog, shape, bucketOffers));
   }
 
   /**

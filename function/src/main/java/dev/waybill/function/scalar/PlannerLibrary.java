@@ -1,5 +1,7 @@
 package dev.waybill.function.scalar;
 
+import dev.waybill.common.error.ErrorCode;
+import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Interval;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Int128Vector;
@@ -58,6 +60,16 @@ public final class PlannerLibrary implements FunctionLibrary {
     functions
         .define(CoreFunction.BAND_BIN, "band_bin", "")
         .addKernel(Signature.ofUntyped(3), Type.BIGINT, PlannerLibrary::createBinKernel);
+    functions
+        .define(CoreFunction.REPORT_VIOLATION, "report_violation", "")
+        .addRows(
+            Signature.of(Type.BIGINT),
+            Type.BOOLEAN,
+            _ -> {
+              throw new WaybillException(
+                  ErrorCode.DEPENDENCY_VIOLATED,
+                  "A group of the query spans several buckets, which its plan did not expect");
+            });
     functions
         .define(CoreFunction.QUANTILE_INDEX, "quantile_index", "")
         .addRows(

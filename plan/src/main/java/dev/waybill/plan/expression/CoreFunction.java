@@ -53,6 +53,8 @@ public enum CoreFunction implements FunctionHandle {
   RESTORE_ENCODING("restore_encoding", /* canFail= */ false),
   /** From (integer or time, offset, width), {@code floor((value + offset) / width)}, saturating. */
   BAND_BIN("band_bin", /* canFail= */ false),
+  /** Fails with {@code DEPENDENCY_VIOLATED} if any row reaches it. */
+  REPORT_VIOLATION("report_violation", /* canFail= */ true),
   /** From (count, fraction, isContinuous, isEnd), the index of a value that a quantile reads. */
   QUANTILE_INDEX("quantile_index", /* canFail= */ false),
   /** From (count, fraction, start value, end value), the continuous quantile. */
@@ -70,7 +72,12 @@ public enum CoreFunction implements FunctionHandle {
   public FunctionId id() {
     return switch (this) {
       case LOCAL_DATE -> new FunctionId(FunctionId.SPARK_LIBRARY, name());
-      case ENCODING_KEY, RESTORE_ENCODING, BAND_BIN, QUANTILE_INDEX, INTERPOLATE_QUANTILE ->
+      case ENCODING_KEY,
+          RESTORE_ENCODING,
+          BAND_BIN,
+          REPORT_VIOLATION,
+          QUANTILE_INDEX,
+          INTERPOLATE_QUANTILE ->
           new FunctionId(FunctionId.PLANNER_LIBRARY, name());
       default -> FunctionId.ofBuiltin(name());
     };
@@ -119,6 +126,7 @@ public enum CoreFunction implements FunctionHandle {
           ENCODING_KEY,
           RESTORE_ENCODING,
           BAND_BIN,
+          REPORT_VIOLATION,
           QUANTILE_INDEX,
           INTERPOLATE_QUANTILE,
           ERROR ->

@@ -6,6 +6,7 @@ import dev.waybill.plan.expression.Column;
 import dev.waybill.plan.node.BucketSource;
 import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.PlanStageId;
+import dev.waybill.plan.node.Project;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
 import dev.waybill.plan.stage.Stage;
@@ -15,6 +16,7 @@ import dev.waybill.sql.cost.CostModel;
 import dev.waybill.sql.cost.Estimate;
 import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -78,6 +80,7 @@ public final class BucketCosts {
             case ShuffleRead read when read.mode() == ShuffleRead.Mode.BROADCAST ->
                 shape.workerCount()
                     * costModel.getExchangeCost(estimate.rowCount(), estimate.getRowWidth());
+            case Project project when PlanNodes.isColumnMapping(project) -> 0;
             default -> CostModel.getProbeCost(estimate.rowCount(), estimate.getRowWidth());
           };
     }
@@ -131,7 +134,7 @@ public final class BucketCosts {
   }
 
   private double getScanCost(Stage stage, Scan scan, Estimator estimator) {
-    Estimate selected = estimator.estimateNode(ScanRequest.findFilteredScan(stage.root(), scan));
+    Estimate selected = estimator.estimateNode(PlanNodes.findFilteredScan(stage.root(), scan));
     double rowCount =
         scan.buckets() == null || isForced
             ? selected.maxRowCount()
@@ -160,7 +163,7 @@ public final class BucketCosts {
       if (scan.buckets() != null) {
         cost +=
             getIdleCost(
-                estimator.estimateNode(ScanRequest.findFilteredScan(stage.root(), scan)),
+                estimator.estimateNode(PlanNodes.findFilteredScan(stage.root(), scan)),
                 Lists.map(scan.buckets().layout().getKeys(), scan::getOutput));
       }
     }

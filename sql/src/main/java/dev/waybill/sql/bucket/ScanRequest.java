@@ -43,7 +43,9 @@ public record ScanRequest(FileSelection files, List<Field> columns, List<Field> 
     }
     List<Expression> conjuncts =
         Expressions.splitConjuncts(
-            findFilteredScan(root, scan) instanceof Filter filter ? filter.condition() : null);
+            PlanNodes.findFilteredScan(root, scan) instanceof Filter filter
+                ? filter.condition()
+                : null);
     return new ScanRequest(
         FilePruner.selectFiles(scan, conjuncts, table, settings.get(QuerySettings.SCAN_PRUNING)),
         scan.getFields(),
@@ -55,14 +57,5 @@ public record ScanRequest(FileSelection files, List<Field> columns, List<Field> 
                         !FunctionRegistry.canFail(conjunct)
                             && ExpressionProperties.rejectsNulls(
                                 conjunct, List.of(scan.getOutput(field))))));
-  }
-
-  /** Returns the filter of {@code root} that is directly above {@code scan}, or else the scan. */
-  @SuppressWarnings("ReferenceEquality") // A plan can contain equal scans.
-  public static PlanNode findFilteredScan(PlanNode root, Scan scan) {
-    return root.findNodes(PlanNode.class).stream()
-        .filter(node -> node instanceof Filter filter && filter.input() == scan)
-        .findFirst()
-        .orElse(scan);
   }
 }

@@ -65,6 +65,7 @@ public final class FilterEstimator {
     List<Expression> arguments = call.arguments();
     return switch (call.function()) {
       case CoreFunction.NOT -> 1 - estimateSelectivity(arguments.getFirst(), input);
+      case CoreFunction.REPORT_VIOLATION -> 0;
       case CoreFunction.IS_NULL ->
           ExpressionEstimator.estimateExpression(arguments.getFirst(), input).nullFraction();
       case ComparisonOperator.EQUAL, CoreFunction.IS_NOT_DISTINCT_FROM ->

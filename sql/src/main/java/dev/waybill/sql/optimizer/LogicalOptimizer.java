@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the rewrite rules to the plan of one query, in a fixed order. */
 public final class LogicalOptimizer {
@@ -31,8 +32,20 @@ public final class LogicalOptimizer {
   private final Definitions definitions = new Definitions();
   private PlanNode plan;
 
-  /** An optimized plan and the estimates of the tables that it scans. */
-  public record OptimizedPlan(PlanNode root, List<TableEstimate> tables) {}
+  private List<FunctionalDependency> candidates = List.of();
+  private @Nullable PlanNode check;
+
+  /**
+   * An optimized plan and the estimates of the tables that it scans.
+   *
+   * @param check must succeed before {@code root} is valid
+   * @param candidates the dependencies that another optimization of the query may assume
+   */
+  public record OptimizedPlan(
+      PlanNode root,
+      List<TableEstimate> tables,
+      @Nullable PlanNode check,
+      List<FunctionalDependency> candidates) {}
 
   private LogicalOptimizer(PlanNode root, QuerySettings settings) {
     this.settings = settings;
@@ -53,7 +66,8 @@ public final class LogicalOptimizer {
       Map<String, TableSnapshot> snapshots,
       QuerySettings settings,
       CostModel costModel,
-      Function<PlanNode, List<List<Column>>> bucketKeysOfScan) {
+      Function<PlanNode, List<List<Column>>> bucketKeysOfScan,
+      @Nullable FunctionalDependency dependency) {
     var optimizer = new LogicalOptimizer(root, settings);
     optimizer.normalizePlan(snapshots);
     optimizer.applyRule(
@@ -70,9 +84,13 @@ public final class LogicalOptimizer {
     optimizer.definitions.registerWith(estimator);
     optimizer.applyCostBasedRules(
         new OptimizerContext(
-            optimizer.allocator, optimizer.definitions, estimator, costModel, bucketKeysOfScan));
+            optimizer.allocator, optimizer.definitions, estimator, costModel, bucketKeysOfScan),
+        dependency);
     return new OptimizedPlan(
-        PythonCallIsolator.inlineCalls(optimizer.definitions.completePlan(optimizer.plan)), tables);
+        PythonCallIsolator.inlineCalls(optimizer.definitions.completePlan(optimizer.plan)),
+        tables,
+        optimizer.check,
+        optimizer.candidates);
   }
 
   /** Returns {@code root} with its filters pushed down, and none that derives from statistics. */
@@ -105,7 +123,8 @@ public final class LogicalOptimizer {
     simplifyAndPrune();
   }
 
-  private void applyCostBasedRules(OptimizerContext context) {
+  private void applyCostBasedRules(
+      OptimizerContext context, @Nullable FunctionalDependency dependency) {
     applyRule(QuerySettings.SUBPLAN_SHARING, root -> SubplanSharer.shareSubplans(root, context));
     applyRule(
         QuerySettings.RECURSION_UNROLLING,
@@ -138,6 +157,13 @@ public final class LogicalOptimizer {
         QuerySettings.WINDOW_SPLITTING,
         root -> WindowAggregateSplitter.splitWindows(root, context));
     simplifyAndPrune();
+    if (dependency != null) {
+      check = dependency.createCheck(plan, allocator);
+      plan = optionalPushdown.pushFilters(dependency.rewritePlan(plan), List.of());
+      simplifyAndPrune();
+    } else if (settings.get(QuerySettings.DEPENDENCY_CHECKS)) {
+      candidates = FunctionalDependency.findCandidates(plan, context);
+    }
     applyRule(
         QuerySettings.JOIN_REORDERING,
         new JoinReorderer(context, settings.get(QuerySettings.AGGREGATION_PUSHDOWN))::reorderJoins);

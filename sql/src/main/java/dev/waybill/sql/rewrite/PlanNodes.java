@@ -379,4 +379,19 @@ public final class PlanNodes {
     return WindowFunctions.resolve(call.function(), Lists.map(call.arguments(), Expression::type))
         .requiresTieBreakers(call.frame());
   }
+
+  /** Returns the filter of {@code root} that is directly above {@code scan}, or else the scan. */
+  @SuppressWarnings("ReferenceEquality") // A plan can contain equal scans.
+  public static PlanNode findFilteredScan(PlanNode root, Scan scan) {
+    return root.findNodes(PlanNode.class).stream()
+        .filter(node -> node instanceof Filter filter && filter.input() == scan)
+        .findFirst()
+        .orElse(scan);
+  }
+
+  /** Returns whether {@code root} is the last operator of the check of a functional dependency. */
+  public static boolean isDependencyCheck(PlanNode root) {
+    return root instanceof Filter filter
+        && Expressions.isCall(filter.condition(), CoreFunction.REPORT_VIOLATION);
+  }
 }

@@ -103,6 +103,11 @@ final class FragmentPlanner {
         .getFirst();
   }
 
+  /** Returns the last pipeline of a check, which has no output rows. */
+  Pipeline planCheck(PlanNode check) {
+    return planNode(check, List.of()).branches().getFirst();
+  }
+
   /**
    * {@code preferredKeys} are the columns by which the consumer of {@code node} groups its rows.
    */

@@ -9,6 +9,7 @@ import dev.waybill.plan.node.PlanNode;
 import dev.waybill.plan.node.PlanStageId;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.node.With;
 import dev.waybill.plan.stage.LogicalPlan;
 import dev.waybill.plan.stage.QueryPlan;
 import dev.waybill.plan.stage.Stage;
@@ -21,6 +22,7 @@ import dev.waybill.sql.cost.Estimator;
 import dev.waybill.sql.rewrite.ColumnAllocator;
 import dev.waybill.sql.rewrite.ColumnRenamer;
 import dev.waybill.sql.rewrite.Lists;
+import dev.waybill.sql.rewrite.PlanNodes;
 import dev.waybill.sql.rewrite.PlanValidator;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +31,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Divides a logical plan into stages, initially and again when true sizes are known. */
 public final class StagePlanner {
@@ -44,10 +48,20 @@ public final class StagePlanner {
       List<Stage> startedStages,
       Set<PlanStageId> releasedStageIds,
       Map<PlanStageId, StageStatistics> sealedStages) {
-    Request(PlanNode root, StageOutput result, int partitionCount) {
-      this(root, result, partitionCount, List.of(), Set.of(), Map.of());
+    /** No stage reads the output of {@code checkStages}. */
+    Request(PlanNode root, StageOutput result, int partitionCount, List<Stage> checkStages) {
+      this(
+          root,
+          result,
+          partitionCount,
+          checkStages,
+          Set.copyOf(Lists.map(checkStages, Stage::id)),
+          Map.of());
     }
   }
+
+  /** A plan and its cost in the units of {@link CostModel}. */
+  public record PricedPlan(QueryPlan plan, double cost) {}
 
   private record Candidate(
       QueryPlan plan, Estimator estimator, double cost, boolean sharesLargeStage) {}
@@ -58,17 +72,36 @@ public final class StagePlanner {
     this.costModel = costModel;
   }
 
-  public QueryPlan planStages(
-      PlanNode root, StageOutput.Result result, BucketAssigner buckets, BucketCosts costs) {
+  /** Every stage of {@code root} awaits those of {@code check}, in all revisions. */
+  public PricedPlan planStages(
+      PlanNode root,
+      @Nullable PlanNode check,
+      StageOutput.Result result,
+      BucketAssigner buckets,
+      BucketCosts costs) {
+    List<PlanNode> checks = Stream.ofNullable(check).toList();
     // Substitutions identify nodes by identity, so no instance may occur twice.
-    PlanNode tree = ColumnRenamer.renameColumns(root, UnaryOperator.identity());
-
+    PlanNode tree =
+        ColumnRenamer.renameColumns(
+            new With(checks, Lists.map(checks, _ -> List.of()), root), UnaryOperator.identity());
     int partitionCount = choosePartitionCount(root);
     Function<PlanNode, Candidate> planner =
-        plan -> choosePlan(new Request(plan, result, alignWithBuckets(partitionCount, plan)));
-    return planner
-        .apply(buckets.assignBuckets(tree, plan -> sumStageCosts(planner.apply(plan), costs)))
-        .plan();
+        plan -> planWithChecks((With) plan, result, alignWithBuckets(partitionCount, plan));
+    Candidate best =
+        planner.apply(
+            buckets.assignBuckets(tree, plan -> sumStageCosts(planner.apply(plan), costs)));
+    return new PricedPlan(best.plan(), sumStageCosts(best, costs));
+  }
+
+  /** The stages of the check, the only definition of {@code tree}, are fixed like started ones. */
+  private Candidate planWithChecks(With tree, StageOutput.Result result, int partitionCount) {
+    List<Stage> checkStages =
+        tree.definitions().stream()
+            .map(check ->
+                new Request(check, new StageOutput.Hash(List.of(), 1), partitionCount, List.of()))
+            .flatMap(request -> choosePlan(request).plan().stages().stream())
+            .toList();
+    return choosePlan(new Request(tree.body(), result, partitionCount, checkStages));
   }
 
   /** Returns the nearest count for which each partition consists of slices of one bucket. */
@@ -134,8 +167,9 @@ public final class StagePlanner {
   }
 
   /**
-   * Returns the started stages, those that an earlier revision substituted, and their dependencies.
-   * A substituted stage no longer counts as started if a failover occurred before it was sealed.
+   * Returns the started stages, a check, those that an earlier revision substituted, and their
+   * dependencies. A substituted stage no longer counts as started if a failover occurred before it
+   * was sealed.
    */
   private static Set<PlanStageId> findFixedStageIds(
       QueryPlan plan, Set<PlanStageId> startedStageIds) {
@@ -145,6 +179,9 @@ public final class StagePlanner {
         .findNodes(ShuffleRead.class)
         .forEach(read -> stageIds.add(read.stageId()));
     for (Stage stage : plan.stages().reversed()) {
+      if (PlanNodes.isDependencyCheck(stage.root())) {
+        stageIds.add(stage.id());
+      }
       if (stageIds.contains(stage.id())) {
         stageIds.addAll(stage.getDependencyIds());
       }
@@ -206,9 +243,11 @@ public final class StagePlanner {
             request.partitionCount(),
             singleTaskRowCount,
             maxSharedRowCount);
+    var fragments = new FragmentPlanner(exchanges, estimator, costModel, allocator, settings);
     Pipeline resultPipeline =
-        new FragmentPlanner(exchanges, estimator, costModel, allocator, settings)
-            .planRoot(request.root(), ((StageOutput.Result) request.result()).table());
+        request.result() instanceof StageOutput.Result result
+            ? fragments.planRoot(request.root(), result.table())
+            : fragments.planCheck(request.root());
     PlanStageId resultStageId = graph.addStage(resultPipeline, request.result());
     boolean sharesLargeStage =
         graph.findSharedStageIds().stream()
@@ -223,12 +262,18 @@ public final class StagePlanner {
         graph.listUnstartedStages().stream()
             .mapToDouble(stage -> estimateCost(stage, estimator))
             .sum();
-    if (settings.get(QuerySettings.REPLANNING)) {
+    if (settings.get(QuerySettings.REPLANNING) && request.result() instanceof StageOutput.Result) {
       new ReplanMarker(graph, estimator, costModel, singleTaskRowCount).markStages();
     }
 
     if (settings.get(QuerySettings.SKEW_SPLITTING)) {
       SkewSplitMarker.markSplittableReads(graph, estimator);
+    }
+    for (Stage check :
+        Lists.filter(request.startedStages(), stage -> PlanNodes.isDependencyCheck(stage.root()))) {
+      graph
+          .listUnstartedStages()
+          .forEach(stage -> graph.replaceStage(stage.withAwaitedStage(check.id())));
     }
     List<Stage> stages = graph.listInDependencyOrder(resultStageId);
     StageValidator.validateStages(graph);

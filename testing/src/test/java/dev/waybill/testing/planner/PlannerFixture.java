@@ -3,6 +3,7 @@ package dev.waybill.testing.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.benchmark.reference.DuckDbReference;
+import dev.waybill.common.error.ErrorCode;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.setting.Setting;
@@ -59,6 +60,12 @@ public final class PlannerFixture implements AutoCloseable {
 
   private boolean usesTrueTables;
 
+  /** The plans that failed their check, and were replaced as a run would. */
+  int violationCount;
+
+  /** Further queries of the run, whose demands add to the offered buckets. */
+  List<String> otherQueries = List.of();
+
   public PlannerFixture(Path directory) {
     this.directory = directory;
     catalog = new FileCatalog(List.of(directory.resolve("data").toString()));
@@ -90,8 +97,17 @@ public final class PlannerFixture implements AutoCloseable {
   public List<List<Object>> runQuery(String sql, Map<String, String> overrides, long seed) {
     var settings = new QuerySettings(overrides);
     AnalyzedStatement.Query query = analyzeQuery(sql);
-    return new RandomizedPlanRunner(query, settings, SHAPE, seed)
-        .runPlan(planQuery(query, settings, seed));
+    try {
+      return new RandomizedPlanRunner(query, settings, SHAPE, seed)
+          .runPlan(planQuery(query, settings, seed));
+    } catch (WaybillException e) {
+      if (e.getCode() != ErrorCode.DEPENDENCY_VIOLATED) {
+        throw e;
+      }
+      violationCount++;
+      return runQuery(
+          sql, settings.withValue(QuerySettings.DEPENDENCY_CHECKS, "false").overrides(), seed);
+    }
   }
 
   QueryPlan planQuery(AnalyzedStatement.Query query, QuerySettings settings, long seed) {
@@ -105,7 +121,18 @@ public final class PlannerFixture implements AutoCloseable {
     QueryPlan plan = QueryPlanner.planQuery(inflatedQuery, settings, SHAPE);
     if (settings.get(QuerySettings.REUSE_BUCKETS) == QuerySettings.Policy.ALWAYS) {
       List<BucketDemand> demands =
-          QueryDemands.analyzePlan(plan, inflatedTables::get, settings, SHAPE).demands();
+          new ArrayList<>(
+              QueryDemands.analyzePlan(plan, inflatedTables::get, settings, SHAPE).demands());
+      for (String sql : otherQueries) {
+        AnalyzedStatement.Query other = analyzeQuery(sql);
+        demands.addAll(
+            QueryDemands.analyzePlan(
+                    QueryPlanner.planQuery(other, settings, SHAPE),
+                    other.tables()::get,
+                    settings,
+                    SHAPE)
+                .demands());
+      }
       plan =
           QueryPlanner.planQuery(
               inflatedQuery,
