@@ -1,5 +1,6 @@
 package dev.waybill.testing.write;
 
+import dev.waybill.common.thread.ThreadPools;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -115,7 +116,8 @@ public final class TestRestCatalog implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
-    executor.shutdownNow();
+    // A handler writes metadata files into the directory that the test deletes next.
+    ThreadPools.stopPools(executor);
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
