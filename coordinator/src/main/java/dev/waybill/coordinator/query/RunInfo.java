@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param remainingTime an estimate that the HTTP API adds to an unfinished run that has done some
  *     work
  * @param taskCount the tasks of the started stages of the running statements
+ * @param unfilledValueCount the rows times the columns of the buckets that must still be filled
  * @param refreshedTables how often each source table got a new snapshot because a file was
  *     rewritten
  * @param skippedFiles the number of temporary and uncommitted files of each source table that has
@@ -39,6 +40,7 @@ public record RunInfo(
     int runningCount,
     long taskCount,
     long completedTaskCount,
+    long unfilledValueCount,
     Map<String, Integer> refreshedTables,
     Map<String, Integer> skippedFiles,
     List<StatementInfo> statements) {
@@ -58,6 +60,7 @@ public record RunInfo(
         runningCount,
         taskCount,
         completedTaskCount,
+        unfilledValueCount,
         refreshedTables,
         skippedFiles,
         statements);

@@ -57,6 +57,30 @@ final class BucketOffers {
             .toList());
   }
 
+  /**
+   * Returns the rows times the columns of the groups that a running query or a waiting member
+   * reads, and no cache has.
+   */
+  long countUnfilledValues() {
+    long valueCount = 0;
+    for (Map.Entry<BucketLayout, List<FileGroup>> required : requiredGroups.entrySet()) {
+      BucketLayout layout = required.getKey();
+      Set<String> cachedIds =
+          Set.copyOf(context.state().getBuckets().getCachedGroupIds(layout, queries.getBuildId()));
+      Set<String> readIds = queries.getReadGroupIds().getOrDefault(layout, Set.of());
+      boolean isAwaited = pass.hasWaitingReader(layout);
+      valueCount +=
+          layout.columns().size()
+              * FileGroup.sumRowCounts(
+                  Lists.filter(
+                      required.getValue(),
+                      group ->
+                          !cachedIds.contains(group.id())
+                              && (isAwaited || readIds.contains(group.id()))));
+    }
+    return valueCount;
+  }
+
   /** Returns an offer of each layout that is planned, being read or on the workers' disks. */
   List<BucketOffer> listOffers() {
     return listOffers(

@@ -34,6 +34,7 @@ final class RunDescriptions {
       Map<String, String> parameters,
       long nowMillis,
       List<QueryInfo> runningQueries,
+      long unfilledValueCount,
       List<StatementInfo> statements) {
     RunRecord run = overview.getRun();
     int finishedCount =
@@ -60,6 +61,7 @@ final class RunDescriptions {
         runningQueries.size(),
         stages.stream().mapToLong(StageInfo::taskCount).sum(),
         stages.stream().mapToLong(StageInfo::completedTaskCount).sum(),
+        unfilledValueCount,
         new TreeMap<>(overview.getRefreshCountsByTableMap()),
         new TreeMap<>(overview.getSkippedFileCountsByTableMap()),
         statements);

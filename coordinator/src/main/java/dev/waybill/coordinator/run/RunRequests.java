@@ -96,7 +96,8 @@ public final class RunRequests {
         ? run.submissionDurable.thenApply(_ -> describeActiveRun(run, finishedCount))
         : readArchivedRun(submissionId)
             .thenApply(logged ->
-                describeRun(logged, logged.getOutcomes().size(), Map.of(), _ -> 0, finishedCount));
+                describeRun(
+                    logged, logged.getOutcomes().size(), Map.of(), _ -> 0, 0, finishedCount));
   }
 
   public CompletableFuture<String> getStatementText(SubmissionId submissionId, int statementIndex) {
@@ -182,7 +183,7 @@ public final class RunRequests {
     return new OrderedRun(
         LoggedRun.getOrderKey(overview.getRun()),
         RunDescriptions.describeRun(
-            overview, Map.of(), context.clock().millis(), List.of(), List.of()));
+            overview, Map.of(), context.clock().millis(), List.of(), 0, List.of()));
   }
 
   private static List<RunInfo> sortRuns(Stream<OrderedRun> orderedRuns) {
@@ -248,6 +249,7 @@ public final class RunRequests {
         run.getDurableOutcomeCount(),
         runningQueries,
         index -> run.statements.get(index).plannedValueCount,
+        run.planner.offers.countUnfilledValues(),
         finishedCount);
   }
 
@@ -256,6 +258,7 @@ public final class RunRequests {
       int outcomeCount,
       Map<Integer, QueryInfo> runningQueries,
       IntToLongFunction plannedValueCounts,
+      long unfilledValueCount,
       OptionalInt finishedCount) {
     RunRecord record = run.getRecord();
     Map<Integer, StatementInfo> statements =
@@ -276,6 +279,7 @@ public final class RunRequests {
         record.getParametersMap(),
         context.clock().millis(),
         List.copyOf(runningQueries.values()),
+        unfilledValueCount,
         List.copyOf(statements.values()));
   }
 

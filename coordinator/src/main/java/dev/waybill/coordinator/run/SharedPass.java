@@ -115,6 +115,13 @@ final class SharedPass {
     return members.values().stream().anyMatch(member -> member.readLayouts().contains(layout));
   }
 
+  boolean hasWaitingReader(BucketLayout layout) {
+    return members.values().stream()
+        .anyMatch(member ->
+            member.statement().phase == ActiveStatement.Phase.READY
+                && member.readLayouts().contains(layout));
+  }
+
   void addMember(Member member) {
     members.put(member.statement(), member);
   }

@@ -46,10 +46,13 @@ public final class RemainingWork {
     }
   }
 
-  /** The slot time and the output of stages by their input size. */
-  private record StageCosts(Ratio seconds, Ratio outputBytes) {
+  /**
+   * The slot time and the output of stages: a fixed part, one per table value and one per shuffled
+   * byte.
+   */
+  private record StageCosts(LinearCosts seconds, LinearCosts outputBytes) {
     StageCosts() {
-      this(new Ratio(), new Ratio());
+      this(new LinearCosts(), new LinearCosts());
     }
   }
 
@@ -60,6 +63,7 @@ public final class RemainingWork {
   private final StageCosts tableCosts = new StageCosts();
   private final Ratio secondsPerStatement = new Ratio();
   private final Ratio secondsPerValue = new Ratio();
+  private final Ratio secondsPerFilledValue = new Ratio();
   private final Ratio secondsPerBaselineSecond = new Ratio();
   private double recentSeconds;
 
@@ -85,7 +89,7 @@ public final class RemainingWork {
       return Optional.empty();
     }
     double slotCount = work.recentSeconds / (RATE_WINDOW_FRACTION * work.elapsedSeconds);
-    double slotSeconds = run.statements().stream().mapToDouble(work::estimateStatement).sum();
+    double slotSeconds = work.estimateRun();
     return Optional.of(Duration.ofMillis(Math.round(1e3 * slotSeconds / slotCount)));
   }
 
@@ -94,12 +98,19 @@ public final class RemainingWork {
     var work = new RemainingWork(run, baseline);
     return work.costsByPhase.isEmpty() && baseline == null
         ? Optional.empty()
-        : Optional.of(run.statements().stream().mapToDouble(work::estimateStatement).sum());
+        : Optional.of(work.estimateRun());
   }
 
   /** Returns the slot time of the stages that serve only {@code statement}. */
   static double sumOwnSeconds(StatementInfo statement) {
     return listOwnStages(statement).stream().mapToDouble(RemainingWork::getSeconds).sum();
+  }
+
+  private double estimateRun() {
+    double valueCount = (double) run.unfilledValueCount();
+    return run.statements().stream().mapToDouble(this::estimateStatement).sum()
+        + (secondsPerFilledValue.isKnown() ? secondsPerFilledValue : secondsPerValue)
+            .predictValue(valueCount);
   }
 
   private void addStage(StatementInfo statement, StageInfo stage) {
@@ -112,18 +123,20 @@ public final class RemainingWork {
     if (stage.completedTaskCount() == 0 || stage.phase() == null) {
       return;
     }
-    boolean readsTable = stage.plannedValueCount() > 0;
-    double size =
-        readsTable
-            ? stage.plannedValueCount() * computeProgress(stage)
-            : (double) stage.shuffleReadBytes();
+    double weight = computeWeight(endSeconds);
+    double progress = computeProgress(stage);
+    double[] sizes = {
+      progress, stage.plannedValueCount() * progress, (double) stage.shuffleReadBytes()
+    };
     StageCosts phaseCosts = costsByPhase.computeIfAbsent(stage.phase(), _ -> new StageCosts());
+    if (stage.phase() == StagePhase.FILL) {
+      secondsPerFilledValue.addSample(weight, getSeconds(stage), sizes[1]);
+      return;
+    }
     for (StageCosts costs :
-        readsTable && stage.phase() != StagePhase.FILL
-            ? List.of(phaseCosts, tableCosts)
-            : List.of(phaseCosts)) {
-      costs.seconds.addSample(computeWeight(endSeconds), getSeconds(stage), size);
-      costs.outputBytes.addSample(computeWeight(endSeconds), (double) stage.outputBytes(), size);
+        stage.plannedValueCount() > 0 ? List.of(phaseCosts, tableCosts) : List.of(phaseCosts)) {
+      costs.seconds.addSample(weight, getSeconds(stage), sizes);
+      costs.outputBytes.addSample(weight, (double) stage.outputBytes(), sizes);
     }
   }
 
@@ -191,15 +204,14 @@ public final class RemainingWork {
       boolean readsTable = stage.plannedValueCount() > 0;
       StageCosts costs =
           costsByPhase.getOrDefault(stage.phase(), readsTable ? tableCosts : new StageCosts());
-      double size =
-          readsTable
-              ? (double) stage.plannedValueCount()
-              : stage.inputStageIds().stream()
-                  .mapToDouble(stageId -> outputBytesByStageId.getOrDefault(stageId, 0.0))
-                  .sum();
+      double inputBytes =
+          stage.inputStageIds().stream()
+              .mapToDouble(stageId -> outputBytesByStageId.getOrDefault(stageId, 0.0))
+              .sum();
+      double[] sizes = {1, (double) stage.plannedValueCount(), inputBytes};
       // A stage that has exceeded its estimate is not about to end.
-      double seconds = Math.max(costs.seconds.predictValue(size) - doneSeconds, doneSeconds / 2);
-      double outputBytes = costs.outputBytes.predictValue(size);
+      double seconds = Math.max(costs.seconds.predictCost(sizes) - doneSeconds, doneSeconds / 2);
+      double outputBytes = costs.outputBytes.predictCost(sizes);
       if (stage.completedTaskCount() > 0) {
         double progress = computeProgress(stage);
         double confidence = Math.min(1, progress / CONCLUSIVE_PROGRESS);

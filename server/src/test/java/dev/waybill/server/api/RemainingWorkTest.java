@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.waybill.coordinator.query.RunInfo;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,13 +54,43 @@ class RemainingWorkTest {
             """
             {submission_time: "1970-01-01T00:00:00Z", elapsed_time: 100, statements: [{
               name: "q", state: "RUNNING", start_time: "1970-01-01T00:00:00Z", stages: [{
-                phase: "SCAN", planned_value_count: 1, task_count: 20, completed_task_count: 1,
+                phase: "SCAN", input_stage_ids: [], planned_value_count: 1, task_count: 20, completed_task_count: 1,
                 timed_attempt_count: 10, elapsed_millis: 100000, slot_seconds: {cpu: 1000}}]}]}
             """,
             RunInfo.class);
 
     assertThat(RemainingWork.estimateTime(run, null).orElseThrow().toSeconds())
         .isBetween(100L, 300L);
+  }
+
+  @Test
+  void pricesUnfilledBucketsLikeTheFilledOnes() {
+    RunInfo run =
+        ApiJson.GSON.fromJson(
+            """
+            {submission_time: "1970-01-01T00:00:00Z", elapsed_time: 100, unfilled_value_count: 3000, statements: [{
+              name: "q", state: "RUNNING", start_time: "1970-01-01T00:00:00Z", stages: [{
+                phase: "FILL", planned_value_count: 1000, task_count: 20, completed_task_count: 20,
+                elapsed_millis: 100000, slot_seconds: {cpu: 1000}}]}]}
+            """,
+            RunInfo.class);
+
+    assertThat(RemainingWork.estimateTime(run, null)).contains(Duration.ofSeconds(300));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void separatesThePricesOfValuesAndBytes(long seed) {
+    var random = new Random(seed);
+    var costs = new LinearCosts();
+    for (int index = 0; index < 100; index++) {
+      double valueCount = random.nextDouble(1e9);
+      double byteCount = random.nextBoolean() ? 0 : random.nextDouble(1e9);
+      costs.addSample(1, 5 + 2e-8 * valueCount + 1e-7 * byteCount, 1, valueCount, byteCount);
+    }
+
+    assertThat(costs.predictCost(1, 1e9, 0)).isCloseTo(25, withinPercentage(10));
+    assertThat(costs.predictCost(1, 0, 1e9)).isCloseTo(105, withinPercentage(10));
   }
 
   @Test

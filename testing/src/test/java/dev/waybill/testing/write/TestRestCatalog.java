@@ -1,6 +1,5 @@
 package dev.waybill.testing.write;
 
-import dev.waybill.common.thread.ThreadPools;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -10,6 +9,7 @@ import com.sun.net.httpserver.Filter;
 import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.waybill.common.thread.ThreadPools;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
