@@ -34,7 +34,7 @@ public interface TaskContext {
   void readShuffle(ShuffleRead read, int sliceIndex, BatchSink sink);
 
   /** Pushes one slice of the task's bucket of {@code scan} to {@code sink}. */
-  void readBucket(Scan scan, int sliceIndex, BatchSink sink);
+  void readBucket(Scan scan, int sliceIndex, LazyBatch.Sink sink);
 
   /** Writes row {@code i} of {@code batch} to the shuffle partition {@code partitionIndexes[i]}. */
   void writeShuffle(Batch batch, int[] partitionIndexes);

@@ -136,7 +136,7 @@ public final class InMemoryTaskContext implements TaskContext, AutoCloseable {
   }
 
   @Override
-  public void readBucket(Scan scan, int sliceIndex, BatchSink sink) {
+  public void readBucket(Scan scan, int sliceIndex, LazyBatch.Sink sink) {
     throw new AssertionError("The task has no buckets");
   }
 

@@ -1,5 +1,6 @@
 package dev.waybill.worker;
 
+import dev.waybill.execution.LazyBatch;
 import com.google.protobuf.ByteString;
 import dev.waybill.common.encoding.OutputSummary;
 import dev.waybill.common.error.ErrorCode;
@@ -176,7 +177,7 @@ final class TaskAttempt implements TaskContext {
   }
 
   @Override
-  public void readBucket(Scan scan, int sliceIndex, BatchSink sink) {
+  public void readBucket(Scan scan, int sliceIndex, LazyBatch.Sink sink) {
     buckets.readSlice(scan, sliceIndex, sink);
   }
 

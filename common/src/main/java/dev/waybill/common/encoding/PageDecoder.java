@@ -95,22 +95,6 @@ public final class PageDecoder {
     }
   }
 
-  /**
-   * Like {@link #appendRows}, but column {@code i} is the only column of the page at {@code
-   * pageOffsets[i]} in {@code arrays[i]}.
-   */
-  public void appendColumns(byte[][] arrays, int[] pageOffsets, int start, int count) {
-    stringBytes = 0;
-    for (int index = 0; index < columnDecoders.length; index++) {
-      byte[] data = arrays[index];
-      int pageOffset = pageOffsets[index];
-      int pageRowCount = readRowCount(data, pageOffset);
-      Objects.checkFromIndexSize(start, count, pageRowCount);
-      appendColumn(index, data, pageOffset + Integer.BYTES, pageRowCount, start, count);
-    }
-    rowCount += count;
-  }
-
   private void appendColumn(
       int index, byte[] data, int offset, int pageRowCount, int start, int count) {
     ColumnDecoder decoder = columnDecoders[index];

@@ -80,9 +80,9 @@ class StringPackingTest {
 
     var decoder = new PageDecoder(List.of(Type.VARCHAR));
     int firstCount = random.nextInt(1, rowCount);
-    byte[][] pages = {page.getArray()};
-    decoder.appendColumns(pages, new int[1], 0, firstCount);
-    decoder.appendColumns(pages, new int[1], firstCount, rowCount - firstCount);
+    
+    decoder.appendRows(page.getArray(), 0, 0, firstCount);
+    decoder.appendRows(page.getArray(), 0, firstCount, rowCount - firstCount);
     var actual = (BytesVector) decoder.takeBatch().getColumn(0);
 
     assertThat(actual.offsets()).startsWith(offsets);

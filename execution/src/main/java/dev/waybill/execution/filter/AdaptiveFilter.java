@@ -1,5 +1,6 @@
 package dev.waybill.execution.filter;
 
+import dev.waybill.execution.LazyBatch;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * first. Conjuncts that can fail run last, as one condition, which fails only for a row that no
  * conjunct rejects.
  */
-public final class AdaptiveFilter implements BatchSink {
+public final class AdaptiveFilter implements BatchSink, LazyBatch.Sink {
   private static final int BATCHES_PER_REORDERING = 8;
   private static final Comparator<FilterStep> BY_RANK =
       Comparator.comparingDouble(FilterStep::getRank);
@@ -85,7 +86,13 @@ public final class AdaptiveFilter implements BatchSink {
     emitBatch(filterBatch());
   }
 
-  /** Returns the accepted rows for {@link #emitBatch}, or null if there are none. */
+  @Override
+public void addLazyBatch(LazyBatch batch) {
+columns.startBatch(batch);
+emitBatch(filterBatch());
+}
+
+/** Returns the accepted rows for {@link #emitBatch}, or null if there are none. */
   @Nullable Batch filterScannedBatch(TableReader cursor, int rowCount) {
     columns.startBatch(cursor, rowCount);
     try {
@@ -135,14 +142,13 @@ public final class AdaptiveFilter implements BatchSink {
     steps.add(
         new FilterStep(
             new SplittingCondition(Column.getTypes(arguments), filter),
-            ColumnIndexes.findIndexes(arguments, inputs),
-            false));
+            ColumnIndexes.findIndexes(arguments, inputs), RangeCondition.isRange(condition) ? FilterStep.Kind.RANGE : FilterStep.Kind.GENERAL));
   }
 
   private void addRuntimeFilters() {
     for (int index = 0; index < keyFilters.size(); index++) {
       FilterStep.Condition filter = keyFilters.get(index).createCondition();
-      steps.add(new FilterStep(filter, new int[] {getKeyIndex(index)}, true));
+      steps.add(new FilterStep(filter, new int[] {getKeyIndex(index)}, FilterStep.Kind.OPTIONAL));
     }
   }
 

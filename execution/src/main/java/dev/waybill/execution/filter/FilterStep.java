@@ -1,5 +1,6 @@
 package dev.waybill.execution.filter;
 
+import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Batch;
 
 /** One condition of an {@link AdaptiveFilter}, with its observed cost and selectivity. */
@@ -15,25 +16,37 @@ final class FilterStep {
   private static final int SAMPLE_ROW_COUNT = 16 * Batch.MAX_ROW_COUNT;
   private static final int SUSPENDED_BATCH_COUNT = 256;
 
+/** Reading the clock twice costs as much as a simple condition on 200 rows. */
+private static final int BATCHES_PER_TIMING = 4;
+
   /** Writes the ascending indexes of the accepted rows to {@code rows} and returns their count. */
   @FunctionalInterface
   interface Condition {
     int selectRows(Batch batch, int[] rows);
   }
 
-  private final Condition condition;
+  /** When a step is not evaluated. */
+enum Kind {
+GENERAL,
+/** A {@link RangeCondition}, which is skipped if it accepts both bounds of its column. */
+RANGE,
+/** It may be skipped without changing the result of the query. */
+OPTIONAL
+}
+
+private final Condition condition;
   private final int[] columnIndexes;
-  private final boolean isOptional;
+  private final Kind kind;
   private long inputRowCount;
   private long outputRowCount;
   private long elapsedNanos;
   private int suspendedBatchCount;
+private int batchCount;
 
-  /** An optional step may be skipped without changing the result of the query. */
-  FilterStep(Condition condition, int[] columnIndexes, boolean isOptional) {
+  FilterStep(Condition condition, int[] columnIndexes, Kind kind) {
     this.condition = condition;
     this.columnIndexes = columnIndexes;
-    this.isOptional = isOptional;
+    this.kind = kind;
   }
 
   /** Returns the nanoseconds spent per removed row. */
@@ -47,10 +60,13 @@ final class FilterStep {
       suspendedBatchCount--;
       return;
     }
-    Batch input = columns.readColumns(columnIndexes);
-    long startNanos = System.nanoTime();
+    LongVector bounds = kind == Kind.RANGE ? columns.getBounds(columnIndexes[0]) : null;
+if (bounds != null && condition.selectRows(new Batch(2, bounds), scratchRows) == 2) { return; }
+Batch input = columns.readColumns(columnIndexes);
+    boolean isTimed = batchCount++ % BATCHES_PER_TIMING == 0;
+long startNanos = isTimed ? System.nanoTime() : 0;
     int selectedCount = condition.selectRows(input, scratchRows);
-    recordBatch(input.rowCount(), selectedCount, System.nanoTime() - startNanos);
+    recordBatch(input.rowCount(), selectedCount, isTimed ? BATCHES_PER_TIMING * (System.nanoTime() - startNanos) : 0);
     columns.retainRows(scratchRows, selectedCount);
   }
 
@@ -59,7 +75,7 @@ final class FilterStep {
     outputRowCount += selectedCount;
     elapsedNanos += nanos;
     if (inputRowCount >= SAMPLE_ROW_COUNT) {
-      if (isOptional && outputRowCount > MAX_OPTIONAL_SELECTIVITY * inputRowCount) {
+      if (kind == Kind.OPTIONAL && outputRowCount > MAX_OPTIONAL_SELECTIVITY * inputRowCount) {
         suspendedBatchCount = SUSPENDED_BATCH_COUNT;
       }
       // Exponential decay follows changes in the data.

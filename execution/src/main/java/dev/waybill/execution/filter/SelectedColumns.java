@@ -1,5 +1,7 @@
 package dev.waybill.execution.filter;
 
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.execution.LazyBatch;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -17,13 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of one batch under a shrinking selection. A column is decoded, or gathered, only when
- * it is read and only for the rows selected at that time.
+ * it is read and only for the rows selected at that time. All batches must have the same kind of source.
  */
 final class SelectedColumns {
   private final LazyColumn[] columns;
   private final RowSubset selectedRows = new RowSubset();
   private final Map<Integer, InvalidColumn> invalidColumns = new TreeMap<>();
   private @Nullable TableReader cursor;
+private @Nullable LazyBatch lazyBatch;
   private int rowCount;
 
   /** {@code failure} names the file, and {@code details} is its cause. */
@@ -41,12 +44,12 @@ final class SelectedColumns {
   /** Selects all rows of the current batch of {@code scanCursor}. */
   void startBatch(TableReader scanCursor, int batchRowCount) {
     cursor = scanCursor;
-    invalidColumns.clear();
-    selectAllRows(batchRowCount);
-    for (LazyColumn column : columns) {
-      column.setSource(null, false);
-    }
-  }
+    invalidColumns.clear(); selectUnreadRows(batchRowCount); }
+
+void startBatch(LazyBatch batch) { lazyBatch = batch; selectUnreadRows(batch.getRowCount()); }
+
+/** Returns {@link LazyBatch#getBounds} of the current batch, or null if it is not lazy. */
+@Nullable LongVector getBounds(int columnIndex) { return lazyBatch == null ? null : lazyBatch.getBounds(columnIndex); }
 
   void startBatch(Batch batch) {
     selectAllRows(batch.rowCount());
@@ -94,14 +97,20 @@ final class SelectedColumns {
     return result;
   }
 
-  private void selectAllRows(int batchRowCount) {
+  private void selectUnreadRows(int batchRowCount) { selectAllRows(batchRowCount); for (LazyColumn column : columns) { column.setSource(null, false); } }
+
+private void selectAllRows(int batchRowCount) {
     rowCount = batchRowCount;
     selectedRows.isComplete = true;
   }
 
   private Vector readColumn(int columnIndex) {
     LazyColumn column = columns[columnIndex];
-    if (column.source == null) {
+    if (column.source == null && lazyBatch != null) {
+column.setSource(lazyBatch.readColumn(columnIndex), false);
+column.selectedValues = selectedRows.isComplete ? column.source : null;
+}
+if (column.source == null) {
       return decodeColumn(columnIndex, Objects.requireNonNull(cursor));
     }
     if (column.selectedValues == null) {

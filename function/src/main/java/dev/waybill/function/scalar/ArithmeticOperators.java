@@ -1,5 +1,6 @@
 package dev.waybill.function.scalar;
 
+import dev.waybill.function.kernel.OffsetKernel;
 import static dev.waybill.common.type.Type.BIGINT;
 import static dev.waybill.common.type.Type.DATE;
 import static dev.waybill.common.type.Type.DOUBLE;
@@ -175,12 +176,13 @@ final class ArithmeticOperators {
   }
 
   private static Kernel createOffsetKernel(Call call, int sign) {
-    return call.arguments().get(1) instanceof Literal literal
-            && literal.getValue() instanceof Interval interval
-        ? new WordKernel(
-            call,
-            (timestamp, _) -> Timestamps.addInterval(timestamp, Intervals.multiply(interval, sign)))
-        : new RowKernel(
+    if (call.arguments().get(1) instanceof Literal literal && literal.getValue() instanceof Interval interval) {
+var checkedKernel = new WordKernel( call, (timestamp, _) -> Timestamps.addInterval(timestamp, Intervals.multiply(interval, sign)));
+// These limits keep the offset itself from overflowing.
+boolean isFixedOffset = interval.months() == 0 && Math.abs((long) interval.days()) < 1 << 24 && Math.abs(interval.micros() / 2) < 1L << 60;
+return isFixedOffset ? new OffsetKernel(sign * Timestamps.combine(interval.days(), interval.micros()), checkedKernel) : checkedKernel;
+}
+return new RowKernel(
             call,
             true,
             row ->

@@ -1,5 +1,6 @@
 package dev.waybill.testing.planner;
 
+import dev.waybill.execution.LazyBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.io.FileSplit;
@@ -308,7 +309,7 @@ final class RandomizedPlanRunner {
     }
 
     @Override
-    public void readBucket(Scan scan, int sliceIndex, BatchSink sink) {
+    public void readBucket(Scan scan, int sliceIndex, LazyBatch.Sink sink) {
       BucketLayout layout = scan.buckets().layout();
       var hasher =
           new RowHasher(

@@ -11,7 +11,7 @@ import java.util.function.IntFunction;
  *
  * <p>An entry consists of parts. A part has a frame for each slice of its first column, then those
  * of the next column. A frame is a sequence of one-column pages, which divide the rows equally in
- * all columns.
+ * all columns. A {@link PartFooter} ends the part.
  */
 public record Bucket(BucketLayout layout, int index) {
   /** Returns a function from the index of a bucket to the key of its entry of {@code group}. */
@@ -31,8 +31,9 @@ public record Bucket(BucketLayout layout, int index) {
   }
 
   int getFramesPerPart() {
-    return layout.columns().size() * layout.sliceCount();
-  }
+    return layout.columns().size() * layout.sliceCount() + 1; }
+
+int getFooterIndex(int partIndex) { return (partIndex + 1) * getFramesPerPart() - 1; }
 
   int getFrameIndex(int partIndex, int columnIndex, int sliceIndex) {
     return partIndex * getFramesPerPart() + columnIndex * layout.sliceCount() + sliceIndex;

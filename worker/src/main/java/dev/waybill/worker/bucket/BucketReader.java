@@ -4,38 +4,49 @@ import dev.waybill.common.encoding.PageDecoder;
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.LittleEndian;
 import dev.waybill.common.type.Field;
-import dev.waybill.common.vector.Batch;
-import dev.waybill.common.vector.BatchSink;
+import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.Vector;
+import dev.waybill.execution.LazyBatch;
 import dev.waybill.shuffle.page.ArrayPool;
 import dev.waybill.storage.cache.CacheReadException;
 import dev.waybill.storage.cache.EntryReader;
 import dev.waybill.storage.store.ReadCounters;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Decodes some columns of the open cache entries of a bucket. Not thread-safe. */
+/**
+ * Offers the pages of the open cache entries of a bucket. A frame is read only if one of its pages
+ * is requested. Not thread-safe.
+ */
 final class BucketReader implements AutoCloseable {
   private static final byte[] NO_DATA = {};
 
+  private record Part(FrameCache.Entry entry, int index, PartFooter footer) {}
+
+  /** Passes a {@link CacheReadException} through the consumer of a page. */
+  private static final class FrameReadException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final CacheReadException failure;
+
+    FrameReadException(CacheReadException failure) {
+      super(failure);
+      this.failure = failure;
+    }
+  }
+
   private final Bucket bucket;
   private final List<FrameCache.Entry> entries = new ArrayList<>();
-  private final int[] columnIndexes;
+  private final List<ColumnCursor> columns;
   private final ArrayPool pool;
   private final ReadCounters counters;
-  private final PageDecoder decoder;
   private final FrameCache frameCache;
-  private final List<FrameCache.Frame> pinnedFrames = new ArrayList<>();
-
-  /** For each column, the array for frames that {@link #frameCache} has no room for. */
-  private final byte[][] buffers;
-
-  private final byte[][] frames;
-  private final int[] pageOffsets;
+  private @Nullable List<Part> parts;
 
   BucketReader(
       Bucket bucket,
-      List<Field> columns,
+      List<Field> fields,
       FrameCache frameCache,
       ArrayPool pool,
       ReadCounters counters) {
@@ -43,14 +54,13 @@ final class BucketReader implements AutoCloseable {
     this.bucket = bucket;
     this.pool = pool;
     this.counters = counters;
-    columnIndexes = columns.stream().mapToInt(bucket.layout().columns()::indexOf).toArray();
-    decoder = new PageDecoder(columns.stream().map(Field::type).toList());
-    frames = new byte[columnIndexes.length][0];
-    buffers = new byte[columnIndexes.length][0];
-    pageOffsets = new int[columnIndexes.length];
+    columns =
+        fields.stream()
+            .map(field -> new ColumnCursor(field, bucket.layout().columns().indexOf(field)))
+            .toList();
   }
 
-  /** Takes ownership of {@code entry}. */
+  /** Takes ownership of {@code entry}. All entries must be added before the first read. */
   void addEntry(EntryReader entry) {
     entries.add(frameCache.new Entry(entry));
   }
@@ -59,86 +69,143 @@ final class BucketReader implements AutoCloseable {
    * Pushes the rows of the slices {@code [startSlice, endSlice)} to {@code sink}, which may throw
    * to stop early.
    */
-  void readSlices(int startSlice, int endSlice, BatchSink sink, Runnable cancellationCheck)
+  void readSlices(int startSlice, int endSlice, LazyBatch.Sink sink, Runnable cancellationCheck)
       throws CacheReadException {
-    if (decoder.getRowCount() > 0) {
-      var _ = decoder.takeBatch();
+    if (parts == null) {
+      parts = readFooters();
     }
     try {
-      for (FrameCache.Entry entry : entries) {
+      for (Part part : parts) {
         cancellationCheck.run();
-        for (int partIndex = 0;
-            partIndex < entry.getReader().getFrameCount() / bucket.getFramesPerPart();
-            partIndex++) {
-          for (int sliceIndex = startSlice; sliceIndex < endSlice; sliceIndex++) {
-            decodeFrames(loadFrames(entry, partIndex, sliceIndex), sink);
-          }
+        for (int sliceIndex = startSlice; sliceIndex < endSlice; sliceIndex++) {
+          readPages(part, sliceIndex, sink);
         }
       }
-    } finally {
-      releaseFrames();
-    }
-    if (decoder.getRowCount() > 0) {
-      sink.addBatch(decoder.takeBatch());
+    } catch (FrameReadException e) {
+      throw e.failure;
     }
   }
 
   @Override
   public void close() {
     entries.forEach(entry -> entry.getReader().close());
-    Arrays.stream(buffers).forEach(pool::releaseArray);
+    columns.forEach(column -> pool.releaseArray(column.buffer));
   }
 
-  /** Sets {@link #frames} and {@link #pageOffsets}, and returns the end of the first frame. */
-  private int loadFrames(FrameCache.Entry entry, int partIndex, int sliceIndex)
-      throws CacheReadException {
-    releaseFrames();
-    EntryReader reader = entry.getReader();
-    for (int index = 0; index < frames.length; index++) {
-      int frameIndex = bucket.getFrameIndex(partIndex, columnIndexes[index], sliceIndex);
-      FrameCache.Frame frame = entry.pinFrame(frameIndex);
+  private List<Part> readFooters() throws CacheReadException {
+    List<Part> allParts = new ArrayList<>();
+    for (FrameCache.Entry entry : entries) {
+      EntryReader reader = entry.getReader();
+      for (int index = 0; index < reader.getFrameCount() / bucket.getFramesPerPart(); index++) {
+        int frameIndex = bucket.getFooterIndex(index);
+        byte[] data = new byte[reader.getFrameLength(frameIndex)];
+        reader.readFrame(frameIndex, data);
+        allParts.add(new Part(entry, index, new PartFooter(data, bucket.layout().sliceCount())));
+      }
+    }
+    return allParts;
+  }
+
+  private void readPages(Part part, int sliceIndex, LazyBatch.Sink sink) {
+    try {
+      int remainingCount = part.footer().getRowCount(sliceIndex);
+      for (int pageIndex = 0; remainingCount > 0; pageIndex++) {
+        int rowCount = PartFooter.computePageRowCount(remainingCount);
+        sink.addLazyBatch(new Page(part, sliceIndex, pageIndex, rowCount));
+        remainingCount -= rowCount;
+      }
+    } finally {
+      columns.forEach(ColumnCursor::releaseFrame);
+    }
+  }
+
+  private final class Page implements LazyBatch {
+    private final Part part;
+    private final int sliceIndex;
+    private final int index;
+    private final int rowCount;
+
+    Page(Part part, int sliceIndex, int index, int rowCount) {
+      this.part = part;
+      this.sliceIndex = sliceIndex;
+      this.index = index;
+      this.rowCount = rowCount;
+    }
+
+    @Override
+    public int getRowCount() {
+      return rowCount;
+    }
+
+    @Override
+    public Vector readColumn(int columnIndex) {
+      try {
+        return columns.get(columnIndex).decodePage(this);
+      } catch (CacheReadException e) {
+        throw new FrameReadException(e);
+      }
+    }
+
+    @Override
+    public @Nullable LongVector getBounds(int columnIndex) {
+      return part.footer().getBounds(columns.get(columnIndex).storedIndex);
+    }
+  }
+
+  /** The position of one column in its current frame. */
+  private final class ColumnCursor {
+    private final int storedIndex;
+    private final PageDecoder decoder;
+
+    /** The array for frames that {@link #frameCache} has no room for. */
+    private byte[] buffer = NO_DATA;
+
+    private FrameCache.@Nullable Frame pinnedFrame;
+    private byte @Nullable [] frame;
+    private int pageIndex;
+    private int pageOffset;
+
+    ColumnCursor(Field field, int storedIndex) {
+      this.storedIndex = storedIndex;
+      decoder = new PageDecoder(List.of(field.type()));
+    }
+
+    Vector decodePage(Page page) throws CacheReadException {
       if (frame == null) {
-        frames[index] = readFrame(reader, frameIndex, index);
-        pageOffsets[index] = 0;
-      } else {
-        pinnedFrames.add(frame);
-        frames[index] = frame.data();
-        pageOffsets[index] = frame.offset();
+        frame = loadFrame(page);
       }
-      counters.scannedBytes().add(reader.getFrameLength(frameIndex));
+      for (; pageIndex < page.index; pageIndex++) {
+        pageOffset += Integer.BYTES + LittleEndian.getInt(frame, pageOffset + Integer.BYTES);
+      }
+      return decoder.decodePage(frame, pageOffset).getColumn(0);
     }
-    return pageOffsets[0]
-        + reader.getFrameLength(bucket.getFrameIndex(partIndex, columnIndexes[0], sliceIndex));
-  }
 
-  private byte[] readFrame(EntryReader reader, int frameIndex, int bufferIndex)
-      throws CacheReadException {
-    int length = reader.getFrameLength(frameIndex) + ByteOutput.PADDING_BYTES;
-    if (buffers[bufferIndex].length < length) {
-      pool.releaseArray(buffers[bufferIndex]);
-      buffers[bufferIndex] = pool.acquireBytes(length);
+    void releaseFrame() {
+      if (pinnedFrame != null) {
+        pinnedFrame.release();
+      }
+      pinnedFrame = null;
+      frame = null;
     }
-    reader.readFrame(frameIndex, buffers[bufferIndex]);
-    return buffers[bufferIndex];
-  }
 
-  private void releaseFrames() {
-    pinnedFrames.forEach(FrameCache.Frame::release);
-    pinnedFrames.clear();
-    Arrays.fill(frames, NO_DATA);
-  }
-
-  private void decodeFrames(int firstFrameEnd, BatchSink sink) {
-    while (pageOffsets[0] < firstFrameEnd) {
-      int rowCount = PageDecoder.readRowCount(frames[0], pageOffsets[0]);
-      if (decoder.isBatchFull() || decoder.getRowCount() + rowCount > Batch.MAX_ROW_COUNT) {
-        sink.addBatch(decoder.takeBatch());
+    private byte[] loadFrame(Page page) throws CacheReadException {
+      FrameCache.Entry entry = page.part.entry();
+      int frameIndex = bucket.getFrameIndex(page.part.index(), storedIndex, page.sliceIndex);
+      int length = entry.getReader().getFrameLength(frameIndex);
+      counters.scannedBytes().add(length);
+      pageIndex = 0;
+      pinnedFrame = entry.pinFrame(frameIndex);
+      if (pinnedFrame != null) {
+        pageOffset = pinnedFrame.offset();
+        return pinnedFrame.data();
       }
-      decoder.appendColumns(frames, pageOffsets, 0, rowCount);
-      for (int index = 0; index < frames.length; index++) {
-        pageOffsets[index] +=
-            Integer.BYTES + LittleEndian.getInt(frames[index], pageOffsets[index] + Integer.BYTES);
+      if (buffer.length < length + ByteOutput.PADDING_BYTES) {
+        pool.releaseArray(buffer);
+        buffer = pool.acquireBytes(length + ByteOutput.PADDING_BYTES);
       }
+      entry.getReader().readFrame(frameIndex, buffer);
+      pageOffset = 0;
+      return buffer;
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.waybill.worker.bucket;
 
+import dev.waybill.execution.sort.OrderStatistics;
+import dev.waybill.common.vector.LongVector;
+import java.util.Arrays;
 import dev.waybill.common.encoding.PageDecoder;
 import dev.waybill.common.encoding.PageEncoder;
 import dev.waybill.common.io.ByteOutput;
@@ -48,7 +51,8 @@ final class PartWriter {
   /** Each slice is divided into this many ranges of the hash, so that few keys share a range. */
   private int rangesPerSlice;
 
-  private int[] rangeIndexes = new int[0];
+  private int partRowCount;
+private int[] rangeIndexes = new int[0];
   private int[] rangeOffsets = new int[0];
   private int[] sortedRows = new int[0];
 
@@ -76,20 +80,39 @@ final class PartWriter {
   /** Writes to the non-null elements of {@code entries}, which has one per bucket. */
   void writePart(List<byte[]> pages, List<@Nullable EntryWriter> entries) {
     sortRows(pages, entries.size() * layout.sliceCount());
-    for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
+    @Nullable LongVector[] bounds = new LongVector[types.size()];
+for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
       Vector column = decodeColumn(pages, columnIndex);
+bounds[columnIndex] = computeBounds(column);
       for (int index = 0; index < entries.size(); index++) {
         EntryWriter entry = entries.get(index);
         if (entry != null) {
-          writeColumn(column, selectors.get(columnIndex), index * layout.sliceCount(), entry);
-        }
-      }
-    }
-  }
+          writeColumn(column, selectors.get(columnIndex), index * layout.sliceCount(), entry); } } }
+for (int index = 0; index < entries.size(); index++) {
+EntryWriter entry = entries.get(index);
+if (entry != null) { writeFooter(bounds, index * layout.sliceCount(), entry); }
+} }
+
+private @Nullable LongVector computeBounds(Vector column) {
+boolean[] nulls = column.nulls();
+return column instanceof LongVector longs && (nulls == null || !Selections.containsTrue(nulls, partRowCount))
+? new LongVector(new long[] {OrderStatistics.findMinimum(longs.values(), 0, partRowCount), OrderStatistics.findMaximum(longs.values(), 0, partRowCount)}, null) : null;
+}
+
+private void writeFooter(@Nullable LongVector[] bounds, int firstSliceIndex, EntryWriter entry) {
+int[] rowCounts = new int[layout.sliceCount()];
+Arrays.setAll(rowCounts, index -> getStartRow(firstSliceIndex + index + 1) - getStartRow(firstSliceIndex + index));
+frames.setSize(0);
+PartFooter.writeFooter(rowCounts, bounds, frames);
+entry.appendFrames(frames.getArray(), new int[] {frames.getSize()});
+}
+
+private int getStartRow(int sliceIndex) { return rangeOffsets[sliceIndex * rangesPerSlice]; }
 
   private void sortRows(List<byte[]> pages, int sliceCount) {
     int rowCount = pages.stream().mapToInt(page -> PageDecoder.readRowCount(page, 0)).sum();
-    rangesPerSlice = Math.ceilDiv(rowCount, sliceCount);
+    partRowCount = rowCount;
+rangesPerSlice = Math.ceilDiv(rowCount, sliceCount);
     int rangeCount = rangesPerSlice * sliceCount;
     if (sortedRows.length < rangeCount) {
       sortedRows = new int[rangeCount];
@@ -159,12 +182,10 @@ final class PartWriter {
     int[] endOffsets = new int[layout.sliceCount()];
     frames.setSize(0);
     for (int sliceIndex = 0; sliceIndex < endOffsets.length; sliceIndex++) {
-      int startRow = rangeOffsets[(firstSliceIndex + sliceIndex) * rangesPerSlice];
-      int endRow = rangeOffsets[(firstSliceIndex + sliceIndex + 1) * rangesPerSlice];
-      for (int row = startRow; row < endRow; row += Batch.MAX_ROW_COUNT) {
-        int rowCount = Math.min(Batch.MAX_ROW_COUNT, endRow - row);
+      int endRow = getStartRow(firstSliceIndex + sliceIndex + 1); for (int row = getStartRow(firstSliceIndex + sliceIndex); row < endRow; ) { int rowCount = PartFooter.computePageRowCount(endRow - row);
         Vector[] pageColumns = {selector.selectRows(column, sortedRows, row, rowCount)};
         encoder.encodePage(pageColumns, 0, rowCount, frames);
+row += rowCount;
       }
       endOffsets[sliceIndex] = frames.getSize();
     }

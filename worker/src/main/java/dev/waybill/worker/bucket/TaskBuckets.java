@@ -1,5 +1,6 @@
 package dev.waybill.worker.bucket;
 
+import dev.waybill.execution.LazyBatch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.plan.bucket.BucketRange;
@@ -71,7 +72,7 @@ public final class TaskBuckets implements AutoCloseable {
     copiedKeys.forEach(key -> cache.setPinned(key, false));
   }
 
-  public void readSlice(Scan scan, int sliceIndex, BatchSink sink) {
+  public void readSlice(Scan scan, int sliceIndex, LazyBatch.Sink sink) {
     int storedSliceCount = Objects.requireNonNull(scan.buckets()).layout().sliceCount();
     int width =
         input.partitionsPerSlice()

@@ -1,5 +1,6 @@
 package dev.waybill.worker.bucket;
 
+import dev.waybill.execution.LazyBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.encoding.PageEncoder;
@@ -82,8 +83,13 @@ class BucketStorageTest {
         GROUPS.forEach(group -> reader.addEntry(cache.openEntry(bucket.computeKey(group))));
         for (int index = 0; index < sliceCount; index += slicesPerRead) {
           int expectedPartition = (bucket.index() * sliceCount + index) / slicesPerRead;
-          BatchSink sink =
-              batch -> {
+          LazyBatch.Sink sink = page -> {
+var columns = new Vector[TYPES.size()];
+Arrays.setAll(columns, page::readColumn);
+var batch = new Batch(page.getRowCount(), columns);
+long[] idBounds = Objects.requireNonNull(page.getBounds(1)).values();
+assertThat(Arrays.stream(((LongVector) columns[1]).values(), 0, batch.rowCount())).allMatch(id -> idBounds[0] <= id && id <= idBounds[1]);
+assertThat(page.getBounds(3) == null || columns[3].nulls() == null).isTrue();
                 int[] partitions = new int[batch.rowCount()];
                 hasher.computePartitions(
                     new Vector[] {batch.getColumn(0)},
