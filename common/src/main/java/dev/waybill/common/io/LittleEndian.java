@@ -41,7 +41,19 @@ public final class LittleEndian {
     return wordCount;
   }
 
-  public static short getShort(byte[] data, int offset) {
+  /** Returns {@code length} bytes, at most 7, as a zero-extended little-endian word. */
+  public static long readPartialWord(byte[] data, int offset, int length) {
+    if (offset <= data.length - Long.BYTES) {
+      return getLong(data, offset) & ((1L << (length * Byte.SIZE)) - 1);
+    }
+    long word = 0;
+    for (int index = 0; index < length; index++) {
+      word |= (data[offset + index] & 0xFFL) << (index * Byte.SIZE);
+    }
+    return word;
+  }
+
+public static short getShort(byte[] data, int offset) {
     return (short) SHORTS.get(data, offset);
   }
 

@@ -22,7 +22,7 @@ public final class Hashes {
 
   public static long hashBytes(byte[] data, int start, int length) {
     if (length < Long.BYTES) {
-      return hashLong(readPartialWord(data, start, length) | (long) length << 56);
+      return hashLong(LittleEndian.readPartialWord(data, start, length) | (long) length << 56);
     }
     long hash = length * SECOND_MULTIPLIER;
     int lastOffset = start + length - Long.BYTES;
@@ -52,17 +52,5 @@ public final class Hashes {
   /** Maps the raw bits of -0.0 to those of 0.0, and of every NaN to those of one NaN. */
   public static long normalizeDouble(long bits) {
     return Double.doubleToLongBits(Double.longBitsToDouble(bits) + 0.0);
-  }
-
-  /** Returns {@code length} bytes, at most 7, as a zero-extended little-endian word. */
-  public static long readPartialWord(byte[] data, int offset, int length) {
-    if (offset <= data.length - Long.BYTES) {
-      return LittleEndian.getLong(data, offset) & ((1L << (length * Byte.SIZE)) - 1);
-    }
-    long word = 0;
-    for (int index = 0; index < length; index++) {
-      word |= (data[offset + index] & 0xFFL) << (index * Byte.SIZE);
-    }
-    return word;
   }
 }
