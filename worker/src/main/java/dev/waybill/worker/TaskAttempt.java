@@ -1,6 +1,5 @@
 package dev.waybill.worker;
 
-import dev.waybill.execution.LazyBatch;
 import com.google.protobuf.ByteString;
 import dev.waybill.common.encoding.OutputSummary;
 import dev.waybill.common.error.ErrorCode;
@@ -15,6 +14,7 @@ import dev.waybill.common.thread.TaskTimes;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
+import dev.waybill.execution.LazyBatch;
 import dev.waybill.execution.OperatorProfile;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.filter.ScanSource;

@@ -53,7 +53,7 @@ public final class LittleEndian {
     return word;
   }
 
-public static short getShort(byte[] data, int offset) {
+  public static short getShort(byte[] data, int offset) {
     return (short) SHORTS.get(data, offset);
   }
 

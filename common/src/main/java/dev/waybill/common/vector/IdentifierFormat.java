@@ -2,7 +2,6 @@ package dev.waybill.common.vector;
 
 import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.io.LittleEndian;
-
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,6 +191,8 @@ public record IdentifierFormat(
   }
 
   private static long readWord(byte[] data, int offset, int length) {
-    return length >= Long.BYTES ? LittleEndian.getLong(data, offset) : LittleEndian.readPartialWord(data, offset, Math.max(0, length));
+    return length >= Long.BYTES
+        ? LittleEndian.getLong(data, offset)
+        : LittleEndian.readPartialWord(data, offset, Math.max(0, length));
   }
 }

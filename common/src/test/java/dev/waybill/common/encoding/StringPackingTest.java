@@ -80,7 +80,7 @@ class StringPackingTest {
 
     var decoder = new PageDecoder(List.of(Type.VARCHAR));
     int firstCount = random.nextInt(1, rowCount);
-    
+
     decoder.appendRows(page.getArray(), 0, 0, firstCount);
     decoder.appendRows(page.getArray(), 0, firstCount, rowCount - firstCount);
     var actual = (BytesVector) decoder.takeBatch().getColumn(0);

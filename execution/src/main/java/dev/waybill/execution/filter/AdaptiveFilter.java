@@ -1,10 +1,10 @@
 package dev.waybill.execution.filter;
 
-import dev.waybill.execution.LazyBatch;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.ColumnIndexes;
+import dev.waybill.execution.LazyBatch;
 import dev.waybill.function.ExpressionCompiler;
 import dev.waybill.function.FunctionRegistry;
 import dev.waybill.function.RowFilter;
@@ -87,12 +87,12 @@ public final class AdaptiveFilter implements BatchSink, LazyBatch.Sink {
   }
 
   @Override
-public void addLazyBatch(LazyBatch batch) {
-columns.startBatch(batch);
-emitBatch(filterBatch());
-}
+  public void addLazyBatch(LazyBatch batch) {
+    columns.startBatch(batch);
+    emitBatch(filterBatch());
+  }
 
-/** Returns the accepted rows for {@link #emitBatch}, or null if there are none. */
+  /** Returns the accepted rows for {@link #emitBatch}, or null if there are none. */
   @Nullable Batch filterScannedBatch(TableReader cursor, int rowCount) {
     columns.startBatch(cursor, rowCount);
     try {
@@ -142,7 +142,8 @@ emitBatch(filterBatch());
     steps.add(
         new FilterStep(
             new SplittingCondition(Column.getTypes(arguments), filter),
-            ColumnIndexes.findIndexes(arguments, inputs), RangeCondition.isRange(condition) ? FilterStep.Kind.RANGE : FilterStep.Kind.GENERAL));
+            ColumnIndexes.findIndexes(arguments, inputs),
+            RangeCondition.isRange(condition) ? FilterStep.Kind.RANGE : FilterStep.Kind.GENERAL));
   }
 
   private void addRuntimeFilters() {

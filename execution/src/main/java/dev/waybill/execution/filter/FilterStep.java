@@ -1,7 +1,7 @@
 package dev.waybill.execution.filter;
 
-import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.LongVector;
 
 /** One condition of an {@link AdaptiveFilter}, with its observed cost and selectivity. */
 final class FilterStep {
@@ -16,8 +16,8 @@ final class FilterStep {
   private static final int SAMPLE_ROW_COUNT = 16 * Batch.MAX_ROW_COUNT;
   private static final int SUSPENDED_BATCH_COUNT = 256;
 
-/** Reading the clock twice costs as much as a simple condition on 200 rows. */
-private static final int BATCHES_PER_TIMING = 4;
+  /** Reading the clock twice costs as much as a simple condition on 200 rows. */
+  private static final int BATCHES_PER_TIMING = 4;
 
   /** Writes the ascending indexes of the accepted rows to {@code rows} and returns their count. */
   @FunctionalInterface
@@ -26,22 +26,22 @@ private static final int BATCHES_PER_TIMING = 4;
   }
 
   /** When a step is not evaluated. */
-enum Kind {
-GENERAL,
-/** A {@link RangeCondition}, which is skipped if it accepts both bounds of its column. */
-RANGE,
-/** It may be skipped without changing the result of the query. */
-OPTIONAL
-}
+  enum Kind {
+    GENERAL,
+    /** A {@link RangeCondition}, which is skipped if it accepts both bounds of its column. */
+    RANGE,
+    /** It may be skipped without changing the result of the query. */
+    OPTIONAL
+  }
 
-private final Condition condition;
+  private final Condition condition;
   private final int[] columnIndexes;
   private final Kind kind;
   private long inputRowCount;
   private long outputRowCount;
   private long elapsedNanos;
   private int suspendedBatchCount;
-private int batchCount;
+  private int batchCount;
 
   FilterStep(Condition condition, int[] columnIndexes, Kind kind) {
     this.condition = condition;
@@ -61,12 +61,17 @@ private int batchCount;
       return;
     }
     LongVector bounds = kind == Kind.RANGE ? columns.getBounds(columnIndexes[0]) : null;
-if (bounds != null && condition.selectRows(new Batch(2, bounds), scratchRows) == 2) { return; }
-Batch input = columns.readColumns(columnIndexes);
+    if (bounds != null && condition.selectRows(new Batch(2, bounds), scratchRows) == 2) {
+      return;
+    }
+    Batch input = columns.readColumns(columnIndexes);
     boolean isTimed = batchCount++ % BATCHES_PER_TIMING == 0;
-long startNanos = isTimed ? System.nanoTime() : 0;
+    long startNanos = isTimed ? System.nanoTime() : 0;
     int selectedCount = condition.selectRows(input, scratchRows);
-    recordBatch(input.rowCount(), selectedCount, isTimed ? BATCHES_PER_TIMING * (System.nanoTime() - startNanos) : 0);
+    recordBatch(
+        input.rowCount(),
+        selectedCount,
+        isTimed ? BATCHES_PER_TIMING * (System.nanoTime() - startNanos) : 0);
     columns.retainRows(scratchRows, selectedCount);
   }
 

@@ -1,13 +1,13 @@
 package dev.waybill.execution.filter;
 
-import dev.waybill.common.vector.LongVector;
-import dev.waybill.execution.LazyBatch;
 import dev.waybill.common.error.WaybillException;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
+import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.ViewSelector;
+import dev.waybill.execution.LazyBatch;
 import dev.waybill.storage.decoder.InvalidValuesException;
 import dev.waybill.storage.scan.TableReader;
 import java.util.Arrays;
@@ -19,14 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of one batch under a shrinking selection. A column is decoded, or gathered, only when
- * it is read and only for the rows selected at that time. All batches must have the same kind of source.
+ * it is read and only for the rows selected at that time. All batches must have the same kind of
+ * source.
  */
 final class SelectedColumns {
   private final LazyColumn[] columns;
   private final RowSubset selectedRows = new RowSubset();
   private final Map<Integer, InvalidColumn> invalidColumns = new TreeMap<>();
   private @Nullable TableReader cursor;
-private @Nullable LazyBatch lazyBatch;
+  private @Nullable LazyBatch lazyBatch;
   private int rowCount;
 
   /** {@code failure} names the file, and {@code details} is its cause. */
@@ -44,12 +45,19 @@ private @Nullable LazyBatch lazyBatch;
   /** Selects all rows of the current batch of {@code scanCursor}. */
   void startBatch(TableReader scanCursor, int batchRowCount) {
     cursor = scanCursor;
-    invalidColumns.clear(); selectUnreadRows(batchRowCount); }
+    invalidColumns.clear();
+    selectUnreadRows(batchRowCount);
+  }
 
-void startBatch(LazyBatch batch) { lazyBatch = batch; selectUnreadRows(batch.getRowCount()); }
+  void startBatch(LazyBatch batch) {
+    lazyBatch = batch;
+    selectUnreadRows(batch.getRowCount());
+  }
 
-/** Returns {@link LazyBatch#getBounds} of the current batch, or null if it is not lazy. */
-@Nullable LongVector getBounds(int columnIndex) { return lazyBatch == null ? null : lazyBatch.getBounds(columnIndex); }
+  /** Returns {@link LazyBatch#getBounds} of the current batch, or null if it is not lazy. */
+  @Nullable LongVector getBounds(int columnIndex) {
+    return lazyBatch == null ? null : lazyBatch.getBounds(columnIndex);
+  }
 
   void startBatch(Batch batch) {
     selectAllRows(batch.rowCount());
@@ -97,9 +105,14 @@ void startBatch(LazyBatch batch) { lazyBatch = batch; selectUnreadRows(batch.get
     return result;
   }
 
-  private void selectUnreadRows(int batchRowCount) { selectAllRows(batchRowCount); for (LazyColumn column : columns) { column.setSource(null, false); } }
+  private void selectUnreadRows(int batchRowCount) {
+    selectAllRows(batchRowCount);
+    for (LazyColumn column : columns) {
+      column.setSource(null, false);
+    }
+  }
 
-private void selectAllRows(int batchRowCount) {
+  private void selectAllRows(int batchRowCount) {
     rowCount = batchRowCount;
     selectedRows.isComplete = true;
   }
@@ -107,10 +120,10 @@ private void selectAllRows(int batchRowCount) {
   private Vector readColumn(int columnIndex) {
     LazyColumn column = columns[columnIndex];
     if (column.source == null && lazyBatch != null) {
-column.setSource(lazyBatch.readColumn(columnIndex), false);
-column.selectedValues = selectedRows.isComplete ? column.source : null;
-}
-if (column.source == null) {
+      column.setSource(lazyBatch.readColumn(columnIndex), false);
+      column.selectedValues = selectedRows.isComplete ? column.source : null;
+    }
+    if (column.source == null) {
       return decodeColumn(columnIndex, Objects.requireNonNull(cursor));
     }
     if (column.selectedValues == null) {

@@ -1,6 +1,5 @@
 package dev.waybill.function.scalar;
 
-import dev.waybill.function.kernel.OffsetKernel;
 import static dev.waybill.common.type.Type.BIGINT;
 import static dev.waybill.common.type.Type.DATE;
 import static dev.waybill.common.type.Type.DOUBLE;
@@ -26,6 +25,7 @@ import dev.waybill.function.kernel.ExactArithmeticKernel;
 import dev.waybill.function.kernel.FloatingPointArithmeticKernel;
 import dev.waybill.function.kernel.IntegerDivisionKernel;
 import dev.waybill.function.kernel.Kernel;
+import dev.waybill.function.kernel.OffsetKernel;
 import dev.waybill.function.kernel.RowFunction;
 import dev.waybill.function.kernel.RowKernel;
 import dev.waybill.function.kernel.TimeDifferenceKernel;
@@ -176,19 +176,30 @@ final class ArithmeticOperators {
   }
 
   private static Kernel createOffsetKernel(Call call, int sign) {
-    if (call.arguments().get(1) instanceof Literal literal && literal.getValue() instanceof Interval interval) {
-var checkedKernel = new WordKernel( call, (timestamp, _) -> Timestamps.addInterval(timestamp, Intervals.multiply(interval, sign)));
-// These limits keep the offset itself from overflowing.
-boolean isFixedOffset = interval.months() == 0 && Math.abs((long) interval.days()) < 1 << 24 && Math.abs(interval.micros() / 2) < 1L << 60;
-return isFixedOffset ? new OffsetKernel(sign * Timestamps.combine(interval.days(), interval.micros()), checkedKernel) : checkedKernel;
-}
-return new RowKernel(
-            call,
-            true,
-            row ->
-                row.setLong(
-                    Timestamps.addInterval(
-                        row.getLong(0), Intervals.multiply(row.getInterval(1), sign))));
+    if (call.arguments().get(1) instanceof Literal literal
+        && literal.getValue() instanceof Interval interval) {
+      var checkedKernel =
+          new WordKernel(
+              call,
+              (timestamp, _) ->
+                  Timestamps.addInterval(timestamp, Intervals.multiply(interval, sign)));
+      // These limits keep the offset itself from overflowing.
+      boolean isFixedOffset =
+          interval.months() == 0
+              && Math.abs((long) interval.days()) < 1 << 24
+              && Math.abs(interval.micros() / 2) < 1L << 60;
+      return isFixedOffset
+          ? new OffsetKernel(
+              sign * Timestamps.combine(interval.days(), interval.micros()), checkedKernel)
+          : checkedKernel;
+    }
+    return new RowKernel(
+        call,
+        true,
+        row ->
+            row.setLong(
+                Timestamps.addInterval(
+                    row.getLong(0), Intervals.multiply(row.getInterval(1), sign))));
   }
 
   private static void addCommuted(ScalarFunction operator, Type left, Type right) {

@@ -1,6 +1,5 @@
 package dev.waybill.testing.planner;
 
-import dev.waybill.execution.LazyBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.io.FileSplit;
@@ -13,6 +12,7 @@ import dev.waybill.common.vector.BatchSelector;
 import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
+import dev.waybill.execution.LazyBatch;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.execution.hash.RowHasher;
 import dev.waybill.execution.task.TaskExecutor;
@@ -347,7 +347,7 @@ final class RandomizedPlanRunner {
                     .filter(row -> partitions[row] == input.firstPartition() + sliceIndex)
                     .toArray();
             if (rows.length > 0) {
-              sink.addBatch(selector.selectRows(batch, rows, 0, rows.length));
+              sink.addLazyBatch(new BoundedBatch(selector.selectRows(batch, rows, 0, rows.length)));
             }
           });
     }

@@ -1,8 +1,5 @@
 package dev.waybill.testing.reuse;
 
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.coordinator.query.RunInfo;
@@ -10,8 +7,11 @@ import dev.waybill.testing.ResultFiles;
 import dev.waybill.testing.TestRuns;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** The answers and shuffled rows of runs whose queries read buckets. */
@@ -38,24 +38,39 @@ class SharedShuffleTest extends EventLakeFixture {
   }
 
   @Test
-void appliesRangeConditionsAtTheBoundsOfTheStoredValues() {
-var random = new Random(5);
-List<String> operators = List.of("<", "<=", "=", "<>", ">=", ">");
-Map<String, List<Integer>> constants = new TreeMap<>(Map.of("day", List.of(0, 1, 2, 4, 5), "id", List.of(9999, 10000, 14999, 44999, 45000), "k", List.of(-1, 0, 500, 999, 1000), "v", List.of(-1, 0, 50, 99, 100)));
-List<String> queries = new ArrayList<>();
-constants.forEach((column, values) -> {
-for (int index = 0; index < 8; index++) {
-String condition = "%s %s %d".formatted(column, operators.get(random.nextInt(6)), values.get(random.nextInt(5)));
-String second = List.of("", " AND %s IS NOT NULL", " AND %s <> 3", " OR %s = 99").get(index % 4).replace("%s", column);
-queries.add(WINDOW.replace("events", "events WHERE " + condition + second));
-}
-});
-queries.add(WINDOW.replace("events", "events WHERE k IS NOT NULL"));
+  void appliesRangeConditionsAtTheBoundsOfTheStoredValues() {
+    var random = new Random(5);
+    List<String> operators = List.of("<", "<=", "=", "<>", ">=", ">");
+    Map<String, List<Integer>> constants =
+        new TreeMap<>(
+            Map.of(
+                "day",
+                List.of(0, 1, 2, 4, 5),
+                "id",
+                List.of(9999, 10000, 14999, 44999, 45000),
+                "k",
+                List.of(-1, 0, 500, 999, 1000),
+                "v",
+                List.of(-1, 0, 50, 99, 100)));
+    List<String> queries = new ArrayList<>();
+    constants.forEach((column, values) -> {
+      for (int index = 0; index < 8; index++) {
+        String condition =
+            "%s %s %d"
+                .formatted(column, operators.get(random.nextInt(6)), values.get(random.nextInt(5)));
+        String second =
+            List.of("", " AND %s IS NOT NULL", " AND %s <> 3", " OR %s = 99")
+                .get(index % 4)
+                .replace("%s", column);
+        queries.add(WINDOW.replace("events", "events WHERE " + condition + second));
+      }
+    });
+    queries.add(WINDOW.replace("events", "events WHERE k IS NOT NULL"));
 
-assertThat(countShuffledRows(runQueries(queries.toArray(String[]::new)))).isPositive();
-}
+    assertThat(countShuffledRows(runQueries(queries.toArray(String[]::new)))).isPositive();
+  }
 
-@Test
+  @Test
   void shufflesNothingInTheNextRun() {
     runQueries(JOIN, WINDOW, AGGREGATE);
 

@@ -31,9 +31,12 @@ public record Bucket(BucketLayout layout, int index) {
   }
 
   int getFramesPerPart() {
-    return layout.columns().size() * layout.sliceCount() + 1; }
+    return layout.columns().size() * layout.sliceCount() + 1;
+  }
 
-int getFooterIndex(int partIndex) { return (partIndex + 1) * getFramesPerPart() - 1; }
+  int getFooterIndex(int partIndex) {
+    return (partIndex + 1) * getFramesPerPart() - 1;
+  }
 
   int getFrameIndex(int partIndex, int columnIndex, int sliceIndex) {
     return partIndex * getFramesPerPart() + columnIndex * layout.sliceCount() + sliceIndex;

@@ -34,8 +34,7 @@ final class PartFooter {
 
   /** Returns the rows of the next page of a frame, so that its pages have similar sizes. */
   static int computePageRowCount(int remainingRowCount) {
-    return Math.ceilDiv(
-        remainingRowCount, Math.ceilDiv(remainingRowCount, Batch.MAX_ROW_COUNT));
+    return Math.ceilDiv(remainingRowCount, Math.ceilDiv(remainingRowCount, Batch.MAX_ROW_COUNT));
   }
 
   int getRowCount(int sliceIndex) {

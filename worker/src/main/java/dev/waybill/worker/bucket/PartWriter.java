@@ -1,8 +1,5 @@
 package dev.waybill.worker.bucket;
 
-import dev.waybill.execution.sort.OrderStatistics;
-import dev.waybill.common.vector.LongVector;
-import java.util.Arrays;
 import dev.waybill.common.encoding.PageDecoder;
 import dev.waybill.common.encoding.PageEncoder;
 import dev.waybill.common.io.ByteOutput;
@@ -14,13 +11,16 @@ import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.BytesVectorBuilder;
 import dev.waybill.common.vector.DictionaryVector;
+import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.VectorSelector;
 import dev.waybill.execution.hash.AdaptiveColumnBuilder;
 import dev.waybill.execution.hash.RowHasher;
+import dev.waybill.execution.sort.OrderStatistics;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.storage.cache.EntryWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ final class PartWriter {
   private int rangesPerSlice;
 
   private int partRowCount;
-private int[] rangeIndexes = new int[0];
+  private int[] rangeIndexes = new int[0];
   private int[] rangeOffsets = new int[0];
   private int[] sortedRows = new int[0];
 
@@ -81,38 +81,55 @@ private int[] rangeIndexes = new int[0];
   void writePart(List<byte[]> pages, List<@Nullable EntryWriter> entries) {
     sortRows(pages, entries.size() * layout.sliceCount());
     @Nullable LongVector[] bounds = new LongVector[types.size()];
-for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
+    for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
       Vector column = decodeColumn(pages, columnIndex);
-bounds[columnIndex] = computeBounds(column);
+      bounds[columnIndex] = computeBounds(column);
       for (int index = 0; index < entries.size(); index++) {
         EntryWriter entry = entries.get(index);
         if (entry != null) {
-          writeColumn(column, selectors.get(columnIndex), index * layout.sliceCount(), entry); } } }
-for (int index = 0; index < entries.size(); index++) {
-EntryWriter entry = entries.get(index);
-if (entry != null) { writeFooter(bounds, index * layout.sliceCount(), entry); }
-} }
+          writeColumn(column, selectors.get(columnIndex), index * layout.sliceCount(), entry);
+        }
+      }
+    }
+    for (int index = 0; index < entries.size(); index++) {
+      EntryWriter entry = entries.get(index);
+      if (entry != null) {
+        writeFooter(bounds, index * layout.sliceCount(), entry);
+      }
+    }
+  }
 
-private @Nullable LongVector computeBounds(Vector column) {
-boolean[] nulls = column.nulls();
-return column instanceof LongVector longs && (nulls == null || !Selections.containsTrue(nulls, partRowCount))
-? new LongVector(new long[] {OrderStatistics.findMinimum(longs.values(), 0, partRowCount), OrderStatistics.findMaximum(longs.values(), 0, partRowCount)}, null) : null;
-}
+  private @Nullable LongVector computeBounds(Vector column) {
+    boolean[] nulls = column.nulls();
+    return column instanceof LongVector longs
+            && (nulls == null || !Selections.containsTrue(nulls, partRowCount))
+        ? new LongVector(
+            new long[] {
+              OrderStatistics.findMinimum(longs.values(), 0, partRowCount),
+              OrderStatistics.findMaximum(longs.values(), 0, partRowCount)
+            },
+            null)
+        : null;
+  }
 
-private void writeFooter(@Nullable LongVector[] bounds, int firstSliceIndex, EntryWriter entry) {
-int[] rowCounts = new int[layout.sliceCount()];
-Arrays.setAll(rowCounts, index -> getStartRow(firstSliceIndex + index + 1) - getStartRow(firstSliceIndex + index));
-frames.setSize(0);
-PartFooter.writeFooter(rowCounts, bounds, frames);
-entry.appendFrames(frames.getArray(), new int[] {frames.getSize()});
-}
+  private void writeFooter(@Nullable LongVector[] bounds, int firstSliceIndex, EntryWriter entry) {
+    int[] rowCounts = new int[layout.sliceCount()];
+    Arrays.setAll(
+        rowCounts,
+        index -> getStartRow(firstSliceIndex + index + 1) - getStartRow(firstSliceIndex + index));
+    frames.setSize(0);
+    PartFooter.writeFooter(rowCounts, bounds, frames);
+    entry.appendFrames(frames.getArray(), new int[] {frames.getSize()});
+  }
 
-private int getStartRow(int sliceIndex) { return rangeOffsets[sliceIndex * rangesPerSlice]; }
+  private int getStartRow(int sliceIndex) {
+    return rangeOffsets[sliceIndex * rangesPerSlice];
+  }
 
   private void sortRows(List<byte[]> pages, int sliceCount) {
     int rowCount = pages.stream().mapToInt(page -> PageDecoder.readRowCount(page, 0)).sum();
     partRowCount = rowCount;
-rangesPerSlice = Math.ceilDiv(rowCount, sliceCount);
+    rangesPerSlice = Math.ceilDiv(rowCount, sliceCount);
     int rangeCount = rangesPerSlice * sliceCount;
     if (sortedRows.length < rangeCount) {
       sortedRows = new int[rangeCount];
@@ -182,10 +199,12 @@ rangesPerSlice = Math.ceilDiv(rowCount, sliceCount);
     int[] endOffsets = new int[layout.sliceCount()];
     frames.setSize(0);
     for (int sliceIndex = 0; sliceIndex < endOffsets.length; sliceIndex++) {
-      int endRow = getStartRow(firstSliceIndex + sliceIndex + 1); for (int row = getStartRow(firstSliceIndex + sliceIndex); row < endRow; ) { int rowCount = PartFooter.computePageRowCount(endRow - row);
+      int endRow = getStartRow(firstSliceIndex + sliceIndex + 1);
+      for (int row = getStartRow(firstSliceIndex + sliceIndex); row < endRow; ) {
+        int rowCount = PartFooter.computePageRowCount(endRow - row);
         Vector[] pageColumns = {selector.selectRows(column, sortedRows, row, rowCount)};
         encoder.encodePage(pageColumns, 0, rowCount, frames);
-row += rowCount;
+        row += rowCount;
       }
       endOffsets[sliceIndex] = frames.getSize();
     }

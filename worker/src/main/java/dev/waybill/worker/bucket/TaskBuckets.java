@@ -1,7 +1,6 @@
 package dev.waybill.worker.bucket;
 
 import dev.waybill.execution.LazyBatch;
-import dev.waybill.common.vector.BatchSink;
 import dev.waybill.execution.TaskContext;
 import dev.waybill.plan.bucket.BucketRange;
 import dev.waybill.plan.bucket.FileGroup;

@@ -1,6 +1,5 @@
 package dev.waybill.worker.bucket;
 
-import dev.waybill.execution.LazyBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.encoding.PageEncoder;
@@ -8,10 +7,10 @@ import dev.waybill.common.io.ByteOutput;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
-import dev.waybill.common.vector.BatchSink;
 import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.Values;
 import dev.waybill.common.vector.Vector;
+import dev.waybill.execution.LazyBatch;
 import dev.waybill.execution.hash.RowHasher;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.FileGroup;
@@ -83,13 +82,15 @@ class BucketStorageTest {
         GROUPS.forEach(group -> reader.addEntry(cache.openEntry(bucket.computeKey(group))));
         for (int index = 0; index < sliceCount; index += slicesPerRead) {
           int expectedPartition = (bucket.index() * sliceCount + index) / slicesPerRead;
-          LazyBatch.Sink sink = page -> {
-var columns = new Vector[TYPES.size()];
-Arrays.setAll(columns, page::readColumn);
-var batch = new Batch(page.getRowCount(), columns);
-long[] idBounds = Objects.requireNonNull(page.getBounds(1)).values();
-assertThat(Arrays.stream(((LongVector) columns[1]).values(), 0, batch.rowCount())).allMatch(id -> idBounds[0] <= id && id <= idBounds[1]);
-assertThat(page.getBounds(3) == null || columns[3].nulls() == null).isTrue();
+          LazyBatch.Sink sink =
+              page -> {
+                var columns = new Vector[TYPES.size()];
+                Arrays.setAll(columns, page::readColumn);
+                var batch = new Batch(page.getRowCount(), columns);
+                long[] idBounds = Objects.requireNonNull(page.getBounds(1)).values();
+                assertThat(Arrays.stream(((LongVector) columns[1]).values(), 0, batch.rowCount()))
+                    .allMatch(id -> idBounds[0] <= id && id <= idBounds[1]);
+                assertThat(page.getBounds(3) == null || columns[3].nulls() == null).isTrue();
                 int[] partitions = new int[batch.rowCount()];
                 hasher.computePartitions(
                     new Vector[] {batch.getColumn(0)},
