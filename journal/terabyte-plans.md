@@ -51,3 +51,9 @@ whole plans' costs, so no rule needs to predict what the rewrite saves. 15 of th
 to 5, q258 from 462 to 17, q088 from 250 to 1 and q194 from 238 to 55.
 
 The first version appended the dependent column although the plan already had it under an alias, which was the join's key. The join then lost its partitioning.
+
+## Partial aggregates before a network
+
+A partial aggregate bypassed itself below 25% of absorbed rows, or 50% with a table beyond the cache. Those are the break-even points of [one host](partial-aggregation.md).
+At 1 TB a shuffled row of 10 bytes cost about 250 ns including the network, so the last aggregate of a stage now keeps its table from 6% and 15%. Workers
+do not know the number of hosts, so the coordinator resolves `shuffle.remote` for them. That setting also runs the plans of a cluster on one host.

@@ -58,6 +58,12 @@ public record QuerySettings(Map<String, String> overrides) {
   public static final Setting<Boolean> REUSE_ENABLED =
       defineSwitch(
           "reuse.enabled", "`false` turns off caches of table data and sharing between queries");
+  public static final Setting<Policy> SHUFFLE_REMOTE =
+      define(
+          "shuffle.remote",
+          "auto",
+          Policy::parsePolicy,
+          "Whether plans and partial aggregates expect shuffles to cross a network; `auto` does on several hosts");
   public static final Setting<Policy> REUSE_BUCKETS =
       define(
           "reuse.buckets",

@@ -30,6 +30,7 @@ import dev.waybill.sql.QueryPlanner;
 import dev.waybill.sql.bucket.BucketOffer;
 import dev.waybill.sql.bucket.QueryDemands;
 import dev.waybill.sql.cost.ClusterShape;
+import dev.waybill.sql.cost.CostModel;
 import dev.waybill.sql.frontend.AnalysisContext;
 import dev.waybill.sql.frontend.AnalyzedStatement;
 import dev.waybill.sql.frontend.SqlFrontend;
@@ -413,7 +414,10 @@ public final class SqlPlanner implements Planner {
     return ExecutablePlan.create(
         QueryPlanner.planQuery(query, output, settings, shape, offers),
         inputs,
-        settings,
+        // Workers do not know the shape of the cluster.
+        new CostModel(settings, shape).triesLocalReduction()
+            ? settings.withValue(QuerySettings.SHUFFLE_REMOTE, "true")
+            : settings,
         shape.slotCount());
   }
 

@@ -34,14 +34,19 @@ public final class ExpandingAggregationOperator implements Operator {
    * Creates an operator that receives the input of {@code expand}, which is that of {@code node}.
    */
   public ExpandingAggregationOperator(
-      Aggregate node, Expand expand, TaskContext context, BatchSink output) {
+      Aggregate node,
+      Expand expand,
+      TaskContext context,
+      BatchSink output,
+      boolean precedesNetwork) {
     for (List<Expression> projection : expand.projections()) {
       Operator aggregation =
           createAggregation(
               node,
               column -> projection.get(ColumnIndexes.findIndex(column, expand.outputs())),
               context,
-              output);
+              output,
+              precedesNetwork);
       aggregations.add(aggregation);
       projections.add(Projections.createSink(projection, expand.input().outputs(), aggregation));
     }
@@ -69,7 +74,11 @@ public final class ExpandingAggregationOperator implements Operator {
 
   /** Specializes {@code node} for the {@code values} of its input columns in one projection. */
   private static Operator createAggregation(
-      Aggregate node, Function<Column, Expression> values, TaskContext context, BatchSink output) {
+      Aggregate node,
+      Function<Column, Expression> values,
+      TaskContext context,
+      BatchSink output,
+      boolean precedesNetwork) {
     Map<Column, Expression> constants = new HashMap<>();
     List<Column> keys = new ArrayList<>();
     for (Column key : node.keys()) {
@@ -92,6 +101,9 @@ public final class ExpandingAggregationOperator implements Operator {
     List<Expression> outputs =
         node.outputs().stream().map(column -> constants.getOrDefault(column, column)).toList();
     return new PartialAggregationOperator(
-        specialized, context, Projections.createSink(outputs, specialized.outputs(), output));
+        specialized,
+        context,
+        Projections.createSink(outputs, specialized.outputs(), output),
+        precedesNetwork);
   }
 }

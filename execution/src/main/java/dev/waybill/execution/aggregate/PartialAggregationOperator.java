@@ -43,7 +43,13 @@ final class PartialAggregationOperator implements Operator {
    * @param marginalFraction the additional fraction that justifies doubling the table
    */
   private record BreakEven(double totalFraction, double marginalFraction) {
-    static BreakEven forTableSize(long tableBytes) {
+    /** A row that crosses a network costs about 250 ns, and a lookup 10 to 35 ns. */
+    static BreakEven forTableSize(long tableBytes, boolean precedesNetwork) {
+      if (precedesNetwork) {
+        return tableBytes <= MAX_CACHED_TABLE_BYTES
+            ? new BreakEven(0.06, 0.015)
+            : new BreakEven(0.15, 0.03);
+      }
       return tableBytes <= MAX_CACHED_TABLE_BYTES
           ? new BreakEven(0.25, 0.04)
           : new BreakEven(0.5, 0.11);
@@ -53,6 +59,7 @@ final class PartialAggregationOperator implements Operator {
   private final Aggregate node;
   private final TaskContext context;
   private final BatchSink output;
+  private final boolean precedesNetwork;
   private final MemoryReservation reservation;
   private final BypassPolicy bypassPolicy = new BypassPolicy();
   private GroupTable table;
@@ -63,8 +70,10 @@ final class PartialAggregationOperator implements Operator {
   private long inputRowCount;
   private long bypassedRowCount;
 
-  PartialAggregationOperator(Aggregate node, TaskContext context, BatchSink output) {
+  PartialAggregationOperator(
+      Aggregate node, TaskContext context, BatchSink output, boolean precedesNetwork) {
     this.node = node;
+    this.precedesNetwork = precedesNetwork;
     this.context = context;
     this.output = output;
     reservation = context.getMemoryPool().createReservation();
@@ -118,7 +127,8 @@ final class PartialAggregationOperator implements Operator {
 
   private boolean hasReducedRows() {
     double absorbedFraction = 1 - (double) table.getGroupCount() / inputRowCount;
-    return absorbedFraction >= BreakEven.forTableSize(table.getRetainedBytes()).totalFraction();
+    return absorbedFraction
+        >= BreakEven.forTableSize(table.getRetainedBytes(), precedesNetwork).totalFraction();
   }
 
   /**
@@ -131,7 +141,8 @@ final class PartialAggregationOperator implements Operator {
         && hasReducedRows()
         && table.countExistingKeys(firstBatch, SLICE_PROBE_ROW_COUNT)
             < SLICE_PROBE_ROW_COUNT
-                * BreakEven.forTableSize(table.getRetainedBytes()).marginalFraction();
+                * BreakEven.forTableSize(table.getRetainedBytes(), precedesNetwork)
+                    .marginalFraction();
   }
 
   private void bypassTable(Batch batch) {
@@ -152,7 +163,7 @@ final class PartialAggregationOperator implements Operator {
     long tableBytes = table.getRetainedBytes();
     if (mayGrow
         && completeSample.estimateDoublingGain(table.getGroupCount())
-            >= BreakEven.forTableSize(2 * tableBytes).marginalFraction()) {
+            >= BreakEven.forTableSize(2 * tableBytes, precedesNetwork).marginalFraction()) {
       groupLimit *= 2;
       return;
     }

@@ -1,5 +1,6 @@
 package dev.waybill.execution.task;
 
+import dev.waybill.common.setting.QuerySettings;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BatchSink;
@@ -240,15 +241,22 @@ final class OperatorPipeline implements AutoCloseable {
         : node.outputs();
   }
 
+  @SuppressWarnings("ReferenceEquality") // Structural equality would compare whole subtrees.
   private RowSource createAggregate(Aggregate node, BatchSink output) {
+    boolean precedesNetwork =
+        node == fragment
+            && context.getSettings().get(QuerySettings.SHUFFLE_REMOTE)
+                == QuerySettings.Policy.ALWAYS;
     if (node.input() instanceof Expand expand
         && ExpandingAggregationOperator.supportsNodes(node, expand)) {
       return connectOperator(
-          expand.input(), new ExpandingAggregationOperator(node, expand, context, output), false);
+          expand.input(),
+          new ExpandingAggregationOperator(node, expand, context, output, precedesNetwork),
+          false);
     }
     return connectOperator(
         node.input(),
-        AggregateOperators.create(node, context, output),
+        AggregateOperators.create(node, context, output, precedesNetwork),
         !node.step().producesState());
   }
 

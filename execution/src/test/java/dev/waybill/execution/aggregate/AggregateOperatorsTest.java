@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -188,6 +189,37 @@ class AggregateOperatorsTest {
   }
 
   @Test
+  void partialStepRemovesFewDuplicatesOnlyBeforeANetwork() {
+    int rowCount = 400 * Batch.MAX_ROW_COUNT;
+
+    assertThat(countPartialGroups(rowCount, false)).isGreaterThan(rowCount * 97L / 100);
+    assertThat(countPartialGroups(rowCount, true)).isLessThan(rowCount * 88L / 100);
+  }
+
+  /** 15% of the rows have one of 100 keys, and the others are unique. */
+  private long countPartialGroups(int rowCount, boolean precedesNetwork) {
+    var random = new SplittableRandom(1);
+    var outputRowCount = new AtomicLong();
+    try (var context = new InMemoryTaskContext(UNLIMITED_MEMORY, spillDirectory);
+        Operator operator =
+            AggregateOperators.create(
+                createStep(createInput(KEY), Step.PARTIAL, List.of()),
+                context,
+                batch -> outputRowCount.addAndGet(batch.rowCount()),
+                precedesNetwork)) {
+      for (long start = 0; start < rowCount; start += Batch.MAX_ROW_COUNT) {
+        long[] keys =
+            LongStream.range(start, start + Batch.MAX_ROW_COUNT)
+                .map(row -> random.nextInt(100) < 15 ? random.nextInt(100) : row)
+                .toArray();
+        operator.addBatch(new Batch(keys.length, new LongVector(keys, null)));
+      }
+      operator.finishSlice(true);
+    }
+    return outputRowCount.get();
+  }
+
+  @Test
   void partialStepFlushesGroupsThatEndWithTheirSlice() {
     List<Integer> emittedCounts = new ArrayList<>();
     try (var context = new InMemoryTaskContext(UNLIMITED_MEMORY, spillDirectory);
@@ -244,7 +276,7 @@ class AggregateOperatorsTest {
             partial,
             rows,
             (context, output) ->
-                new ExpandingAggregationOperator(partial, expand, context, output));
+                new ExpandingAggregationOperator(partial, expand, context, output, false));
 
     assertThat(runAggregate(harness, createStep(partial, Step.FINAL, partial.calls()), states))
         .isEqualTo(expected);

@@ -68,8 +68,17 @@ public final class CostModel {
   private final long broadcastLimitBytes;
   private final double maxGroupRowCount;
 
+  /** The fraction of the shuffled rows that cross a network. */
+  private final double remoteFraction;
+
   public CostModel(QuerySettings settings, ClusterShape shape) {
     this.shape = shape;
+    remoteFraction =
+        switch (settings.get(QuerySettings.SHUFFLE_REMOTE)) {
+          case NEVER -> 0;
+          case AUTO -> 1 - 1.0 / shape.hostCount();
+          case ALWAYS -> shape.hostCount() > 1 ? 1 - 1.0 / shape.hostCount() : 1;
+        };
     maxGroupRowCount = settings.get(QuerySettings.MAX_GROUP_ROWS);
     allowsBroadcast = settings.get(QuerySettings.JOIN_BROADCAST);
     long configuredLimit = settings.get(QuerySettings.JOIN_BROADCAST_LIMIT);
@@ -145,7 +154,7 @@ public final class CostModel {
    * itself.
    */
   public boolean triesLocalReduction() {
-    return shape.hostCount() > 1;
+    return remoteFraction > 0;
   }
 
   public boolean allowsBroadcast() {
@@ -192,7 +201,7 @@ public final class CostModel {
 
   /** Returns the cost of sending rows that have {@code byteCount} bytes in memory to any worker. */
   private double getNetworkCost(double byteCount) {
-    return NETWORK_BYTE_COST * byteCount * (1 - 1.0 / shape.hostCount());
+    return NETWORK_BYTE_COST * byteCount * remoteFraction;
   }
 
   /** Returns the cost of copying or decoding rows. */
