@@ -23,9 +23,11 @@ and kills a leader and a worker during a read and during a write. It passed 20 o
 One wrong guess: the response to `Interrupt` had no server session id. If it was a client's first response, the client stored the empty
 id and closed itself at the next one.
 
-In one of 20 runs of the client tests, a Python process with several sessions printed its success and then did not exit. 438 further
-processes did not reproduce that, so the cause is unknown; the tests now exit without finalizing. An earlier run hung inside the client
-while the coordinator was idle, and the tests now keep their sessions from being collected.
+Two runs of the client tests hung, one of them at exit. 438 further processes did not reproduce it, and neither did 710 that kept their
+sessions referenced. The cause is in the client. `SparkSession.__del__` closes the channel and joins a shared thread pool, and the garbage
+collector can run it in a thread that holds one of their locks. At exit, the client sends one more request per session, to clear its ML cache.
+With unreferenced sessions and a random collection threshold, 8 of 46 processes hung during a request and 6 of 112 at exit. Against
+Spark's own server, 7 of 36 and 6 of 106 did. No response can prevent it, so the tests keep their sessions referenced, and exit normally again.
 
 ## One port
 
@@ -46,6 +48,3 @@ when the SQL is written, because a later filter may still read a column that the
 ## Not built
 
 - Concurrent actions share no shuffle, unless they read a cache. They could be submitted as one run after a short delay.
-- Python functions. A child process of the worker's user can read the worker's secret files, so an environment without secrets is not
-  enough: it needs another user or a namespace. For I2, the cheapest design is to evaluate the function only in the last stage of a
-  statement that writes a session table, because each of its files comes from one attempt.

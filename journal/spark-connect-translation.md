@@ -45,18 +45,25 @@ The generator then corrected these wrong guesses:
 - A cast to a nested type does not appear in a column's name.
 - The binder dropped a `PIVOT` key that was also the sort key of the input, if an aggregate depended on the order.
 
-Now 3,957 programs are equal, 1,020 are refused by both, Spark fails on 8, and 15 differ, none in a row or a type:
+- A window is named after Spark has rewritten `3.00 > v` to `3 > v`. That explained 6 differences.
+- `SELECT *` over a view passes on the attributes of the view's DataFrame. Translating that query as a filter removed 7 more.
 
-| Count | Difference |
-|---|---|
-| 6 | In the generated name of a window, Spark rewrites `3.00 > v` to `3 > v` |
-| 7 | Spark refuses a reference that Waybill resolves, mostly because the DataFrame also occurs inside a SQL view |
-| 2 | Waybill refuses a column name with `${` in a view, and a name that `SELECT *` returned twice with one value |
+Now 3,965 programs are equal, 1,025 are refused by both, and Spark fails on 8. In 2, Spark refuses a valid reference that Waybill resolves: a
+key of a join by names after a hidden key was read, and an id of `unpivot` with the name of its value column. Those are not imitated.
 
-PySpark's doctests have 1,556 examples with an expected output or an error. 1,295 pass. 8 need the JVM or streaming, and 208 a feature that
-is refused by name, mostly sketches, `VARIANT`, XML, CSV functions and Python functions. That is 96.6% of those without a refusal, and
-83.7% if only the first 8 are excluded. One has another error, 19 have their rows in another order, and 25 print something else: random
-values, plans, estimates, nullability, the last digits of a statistic, and the empty metrics of a refused `observe`.
+PySpark's doctests have 1,550 examples with an expected output or an error. 1,329 pass. 8 need the JVM or streaming, and 191 a feature that
+is refused by name, mostly sketches, `VARIANT`, XML, CSV functions and table functions. That is 98.4% of those without a refusal.
+
+19 examples only had their rows in another order, which no SQL promises. The tests of users' jobs depend on it likewise, so operators over a
+few local rows now number their input and sort their output. 22 examples still print something else:
+
+| Count | Difference | Why it is neither imitated nor refused |
+|---|---|---|
+| 11 | The values of a seeded `rand`, `randn`, `uuid` or `sampleBy` | Spark's depend on its partitions. A refusal would stop every job that salts a join |
+| 5 | The text of `explain` | It is another engine's plan, and jobs log it |
+| 4 | The last digits of `stddev` and `regr_r2` | Spark's depend on the row order |
+| 1 | `approx_count_distinct` is exact | |
+| 1 | A nested field is reported as nullable | Types have no nullability |
 
 ## Speed
 

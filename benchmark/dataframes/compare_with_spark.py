@@ -57,7 +57,9 @@ def create_cases(spark: SparkSession, directory: Path) -> dict[str, Callable[[],
         "pandas_udf": lambda: large.agg(F.sum(compute_rate("weight"))).first()[0],
         "pandas_udf_of_range": lambda: spark.range(LARGE_ROW_COUNT).agg(F.sum(compute_rate("id"))).first()[0],
         "udf": lambda: small.agg(F.sum(count_digits("device"))).first()[0],
-        "applyInPandas": lambda: groups.applyInPandas(rank_weights, "facility int, weight double").agg(F.sum("weight")).first()[0],
+        "applyInPandas": lambda: (
+            groups.applyInPandas(rank_weights, "facility int, weight double").agg(F.sum("weight")).first()[0]
+        ),
         "toPandas": fetch_rows,
     }
 

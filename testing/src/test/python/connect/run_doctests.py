@@ -42,7 +42,10 @@ class OutcomeRecorder(doctest.DocTestRunner):
         self.record_outcome(test, example, "passed", "")
 
     def report_failure(self, out: Any, test: doctest.DocTest, example: doctest.Example, got: str) -> None:
-        if got.startswith("Traceback") or "\nTraceback" in got:
+        if test.name in self.refusals and "observation.get" in example.source:
+            # The action of the observation was refused.
+            outcome = self.refusals[test.name]
+        elif got.startswith("Traceback") or "\nTraceback" in got:
             outcome = "other_error_class"
             got = got.strip().splitlines()[-1]
         else:

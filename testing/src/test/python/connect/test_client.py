@@ -8,7 +8,6 @@ import io
 import os
 import pathlib
 import re
-import sys
 import tempfile
 import time
 import unittest
@@ -16,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pandas
 from pyspark.errors import AnalysisException, ParseException, PySparkException, UnsupportedOperationException
-from pyspark.sql import SparkSession
+from pyspark.sql import SparkSession, Window
 from pyspark.sql import functions as F
 
 VALUES_BY_TYPE = {
@@ -40,7 +39,7 @@ VALUES_BY_TYPE = {
     "void": None,
 }
 
-# The finalizer of a session waits for the client's threads, and can deadlock if the collector runs it in one of them.
+# The finalizer of a session can deadlock if the garbage collector runs it during a request, also one at exit.
 RETAINED_SESSIONS = []
 
 
@@ -66,6 +65,21 @@ class SessionTestCase(unittest.TestCase):
 
 
 class ValuesTest(SessionTestCase):
+    def test_returns_local_rows_in_the_order_of_spark(self):
+        left = self.spark.createDataFrame([("b", 2), ("a", 3), ("b", 1), ("a", 3)], "key string, size int")
+        right = self.spark.createDataFrame([("c", 9), ("b", 8)], "key string, other int")
+        rank = F.row_number().over(Window.partitionBy("key").orderBy("size"))
+        expected_keys = [
+            (left.distinct(), "bab"),
+            (right.union(left), "cbbaba"),
+            (left.join(right, "key", "left"), "baba"),
+            (left.join(right, "key", "right"), "cbb"),
+            (left.withColumn("rank", rank), "aabb"),
+        ]
+
+        for frame, keys in expected_keys:
+            self.assertEqual("".join(row.key for row in frame.collect()), keys)
+
     def test_returns_each_type_unchanged(self):
         values = VALUES_BY_TYPE
         schema = ", ".join(f"c{index} {name}" for index, name in enumerate(values))
@@ -333,7 +347,4 @@ class WriterTest(SessionTestCase):
 
 
 if __name__ == "__main__":
-    is_successful = unittest.main(exit=False).result.wasSuccessful()
-    sys.stderr.flush()
-    # The interpreter can hang while it finalizes several sessions.
-    os._exit(0 if is_successful else 1)
+    unittest.main()

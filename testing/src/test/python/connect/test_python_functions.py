@@ -225,6 +225,8 @@ class RelationTest(SessionTestCase):
             events.mapInArrow(count_rows, "row_count bigint").agg(F.sum("row_count")).first()[0], len(rows)
         )
         self.assertEqual(events.mapInPandas(lambda batches: iter([]), "a int").count(), 0)
+        self.assertRaisesRegex(PythonException, "ZeroDivisionError", events.foreach, lambda row: row.weight / 0)
+        events.foreachPartition(list)
 
 
 class IsolationTest(SessionTestCase):
@@ -311,6 +313,14 @@ class EvaluationTest(SessionTestCase):
         self.assertEqual(sorted(rows.id), list(range(100_000)))
         self.assertTrue(rows.key.is_monotonic_increasing)
         self.assertEqual(list(rows["size"]), list(rows.groupby("key").id.transform("count")))
+
+    def test_divides_a_long_series_between_tasks(self):
+        row_count = 5_000_001
+        negate = F.arrow_udf(lambda ids: pyarrow.compute.negate(ids), "bigint")
+
+        summary = self.spark.range(row_count).agg(F.count(negate("id")), F.sum(negate("id")))
+
+        self.assertEqual(collect_rows(summary), [(row_count, -sum(range(row_count)))])
 
     def test_evaluates_each_nondeterministic_call_and_each_action(self):
         create_id = F.udf(lambda: str(uuid.uuid4())).asNondeterministic()

@@ -18,17 +18,23 @@ import dev.waybill.common.vector.Vector;
 import dev.waybill.common.vector.ViewSelector;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseVariableWidthVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.BitVectorHelper;
+import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.DurationVector;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.Float4Vector;
 import org.apache.arrow.vector.IntervalMonthDayNanoVector;
 import org.apache.arrow.vector.IntervalYearVector;
 import org.apache.arrow.vector.NullVector;
+import org.apache.arrow.vector.SmallIntVector;
+import org.apache.arrow.vector.TinyIntVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.complex.ListVector;
 import org.apache.arrow.vector.complex.StructVector;
@@ -38,7 +44,8 @@ public record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
   /** Keeps a message below the default limits of gRPC clients, unless one row is larger. */
   public static final int MAX_MESSAGE_BYTES = 2 << 20;
 
-  private static final int MAX_FIXED_VALUE_BYTES = 16;
+  /** An offset and a validity bit. */
+  private static final int OFFSET_BYTES = Integer.BYTES + 1;
 
   public ArrowBatchWriter {
     allocateVectors(root);
@@ -92,7 +99,9 @@ public record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
   /** Copies rows to {@code target} from {@code targetRow} on. */
   private static void copyValues(
       Type type, Vector source, int startRow, int rowCount, FieldVector target, int targetRow) {
-    if (type.isNested()) {
+    if (rowCount == 0) {
+      return;
+    } else if (type.isNested()) {
       Vector rows =
           new ViewSelector(type).selectRows(source, Selections.getAllRows(), startRow, rowCount);
       if (type instanceof StructType struct) {
@@ -157,14 +166,25 @@ public record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
     }
   }
 
-  private static long estimateBytes(Batch batch, int startRow, int rowCount) {
-    long byteCount = (long) MAX_FIXED_VALUE_BYTES * rowCount * batch.columns().length;
-    for (Vector column : batch.columns()) {
-      if (column instanceof StringVector strings) {
-        for (int rowIndex = startRow; rowIndex < startRow + rowCount; rowIndex++) {
-          byteCount += strings.isNull(rowIndex) ? 0 : strings.getLength(rowIndex);
-        }
+  private long estimateBytes(Batch batch, int startRow, int rowCount) {
+    long byteCount = 0;
+    for (int columnIndex = 0; columnIndex < fields.size(); columnIndex++) {
+      byteCount +=
+          (long) rowCount
+              * (root.getVector(columnIndex) instanceof BaseFixedWidthVector target
+                  ? target.getTypeWidth() + 1
+                  : OFFSET_BYTES);
+      if (batch.getColumn(columnIndex) instanceof StringVector strings) {
+        byteCount += sumLengths(strings, startRow, rowCount);
       }
+    }
+    return byteCount;
+  }
+
+  private static long sumLengths(StringVector strings, int startRow, int rowCount) {
+    long byteCount = 0;
+    for (int rowIndex = startRow; rowIndex < startRow + rowCount; rowIndex++) {
+      byteCount += strings.isNull(rowIndex) ? 0 : strings.getLength(rowIndex);
     }
     return byteCount;
   }
@@ -198,15 +218,31 @@ public record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
       int rowCount,
       BaseVariableWidthVector target,
       int targetRow) {
-    for (int rowIndex = startRow; rowIndex < startRow + rowCount; rowIndex++) {
-      if (!source.isNull(rowIndex)) {
-        target.setSafe(
-            targetRow + rowIndex - startRow,
-            source.data(),
-            source.getStart(rowIndex),
-            source.getLength(rowIndex));
-      }
+    while (target.getValueCapacity() < targetRow + rowCount) {
+      target.reallocValidityAndOffsetBuffers();
     }
+    int targetStart = target.getOffsetBuffer().getInt((long) targetRow * Integer.BYTES);
+    var content = new byte[Math.toIntExact(sumLengths(source, startRow, rowCount))];
+    var ends = new int[rowCount];
+    byte[] data = source.data();
+    int length = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (!source.isNull(startRow + row)) {
+        int valueLength = source.getLength(startRow + row);
+        System.arraycopy(data, source.getStart(startRow + row), content, length, valueLength);
+        length += valueLength;
+      }
+      ends[row] = targetStart + length;
+    }
+    while (target.getByteCapacity() < targetStart + length) {
+      target.reallocDataBuffer();
+    }
+    target.getDataBuffer().setBytes(targetStart, content);
+    sliceBuffer(target.getOffsetBuffer(), Integer.BYTES, targetRow + 1, rowCount)
+        .asIntBuffer()
+        .put(ends);
+    target.setLastSet(targetRow + rowCount - 1);
+    copyValidity(source, startRow, rowCount, target, targetRow);
   }
 
   private static void copyFixedWidthValues(
@@ -220,42 +256,57 @@ public record ArrowBatchWriter(List<Field> fields, VectorSchemaRoot root) {
         source instanceof LongVector longs
             ? new Int128Vector(null, longs.values(), longs.nulls())
             : (Int128Vector) source;
+    long[] values = words.low();
+    int endRow = startRow + rowCount;
     ByteBuffer data =
-        target
-            .getDataBuffer()
-            .nioBuffer((long) targetRow * target.getTypeWidth(), rowCount * target.getTypeWidth())
-            .order(ByteOrder.LITTLE_ENDIAN);
-    int firstBit = targetRow % Byte.SIZE;
-    byte[] validityBits = new byte[Math.ceilDiv(firstBit + rowCount, Byte.SIZE)];
-    validityBits[0] = target.getValidityBuffer().getByte(targetRow / Byte.SIZE);
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      if (words.isNull(startRow + rowIndex)) {
-        continue;
-      }
-      long value = words.low()[startRow + rowIndex];
-      int offset = rowIndex * target.getTypeWidth();
-      int bit = firstBit + rowIndex;
-      validityBits[bit >> 3] |= (byte) (1 << (bit & 7));
-      switch (type.kind()) {
-        case BOOLEAN -> ((BitVector) target).set(targetRow + rowIndex, (int) value);
-        case TINYINT -> data.put(offset, (byte) value);
-        case SMALLINT -> data.putShort(offset, (short) value);
-        case INTEGER, DATE -> data.putInt(offset, (int) value);
-        case REAL -> data.putFloat(offset, (float) Double.longBitsToDouble(value));
-        case DECIMAL -> {
-          data.putLong(offset, value);
-          data.putLong(offset + Long.BYTES, words.getHigh(startRow + rowIndex));
+        sliceBuffer(target.getDataBuffer(), target.getTypeWidth(), targetRow, rowCount);
+    switch (type.kind()) {
+      case BIGINT, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ, TIMESTAMP_NS ->
+          data.asLongBuffer().put(values, startRow, rowCount);
+      case INTEGER, DATE -> {
+        for (int row = startRow; row < endRow; row++) {
+          data.putInt((int) values[row]);
         }
-        case INTERVAL ->
-            setInterval(
-                target,
-                targetRow + rowIndex,
-                Interval.fromWords(words.getHigh(startRow + rowIndex), value));
-        case BIGINT, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ, TIMESTAMP_NS ->
-            data.putLong(offset, value);
-        case VARCHAR, VARBINARY, LIST, STRUCT, MAP -> throw type.kind().createUnsupportedError();
       }
+      case BOOLEAN, TINYINT, SMALLINT, REAL, DECIMAL, INTERVAL -> {
+        for (int row = startRow; row < endRow; row++) {
+          long value = words.isNull(row) ? 0 : values[row];
+          long high = words.isNull(row) ? 0 : words.getHigh(row);
+          switch (target) {
+            case BitVector bits -> bits.set(targetRow + row - startRow, (int) value);
+            case TinyIntVector _ -> data.put((byte) value);
+            case SmallIntVector _ -> data.putShort((short) value);
+            case Float4Vector _ -> data.putFloat((float) Double.longBitsToDouble(value));
+            case DecimalVector _ -> data.putLong(value).putLong(high);
+            default ->
+                setInterval(target, targetRow + row - startRow, Interval.fromWords(high, value));
+          }
+        }
+      }
+      case VARCHAR, VARBINARY, LIST, STRUCT, MAP -> throw type.kind().createUnsupportedError();
     }
-    target.getValidityBuffer().setBytes(targetRow / Byte.SIZE, validityBits);
+    copyValidity(source, startRow, rowCount, target, targetRow);
+  }
+
+  private static void copyValidity(
+      Vector source, int startRow, int rowCount, FieldVector target, int targetRow) {
+    int firstBit = targetRow % Byte.SIZE;
+    var bits = new byte[Math.ceilDiv(firstBit + rowCount, Byte.SIZE)];
+    Arrays.fill(bits, (byte) -1);
+    bits[0] = (byte) (target.getValidityBuffer().getByte(targetRow / Byte.SIZE) | (-1 << firstBit));
+    boolean[] nulls = source.nulls();
+    for (int row = 0; nulls != null && row < rowCount; row++) {
+      int bit = firstBit + row;
+      bits[bit >> 3] &= (byte) ~((nulls[startRow + row] ? 1 : 0) << (bit & 7));
+    }
+    bits[bits.length - 1] &= (byte) (0xFF >> (-(firstBit + rowCount) & 7));
+    target.getValidityBuffer().setBytes(targetRow / Byte.SIZE, bits);
+  }
+
+  /** Returns the {@code count} values of {@code width} bytes from {@code startIndex} on. */
+  static ByteBuffer sliceBuffer(ArrowBuf buffer, int width, int startIndex, int count) {
+    return buffer
+        .nioBuffer((long) startIndex * width, count * width)
+        .order(ByteOrder.LITTLE_ENDIAN);
   }
 }

@@ -13,7 +13,6 @@ import dev.waybill.common.vector.LongVector;
 import dev.waybill.common.vector.StructWriter;
 import dev.waybill.common.vector.Vector;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
@@ -91,7 +90,8 @@ public final class ArrowColumnReader {
       boolean @Nullable [] nulls) {
     var values = new long[rowCount];
     int width = source.getTypeWidth();
-    ByteBuffer data = sliceData(source.getDataBuffer(), width, startRow, rowCount);
+    ByteBuffer data =
+        ArrowBatchWriter.sliceBuffer(source.getDataBuffer(), width, startRow, rowCount);
     if (source instanceof BitVector) {
       Arrays.setAll(values, row -> BitVectorHelper.get(source.getDataBuffer(), startRow + row));
     } else if (type.equals(Type.REAL)) {
@@ -118,7 +118,8 @@ public final class ArrowColumnReader {
     var high = new long[rowCount];
     var low = new long[rowCount];
     int width = ((BaseFixedWidthVector) source).getTypeWidth();
-    ByteBuffer data = sliceData(source.getDataBuffer(), width, startRow, rowCount);
+    ByteBuffer data =
+        ArrowBatchWriter.sliceBuffer(source.getDataBuffer(), width, startRow, rowCount);
     for (int row = 0; row < rowCount; row++) {
       if (nulls != null && nulls[row]) {
         continue;
@@ -171,13 +172,9 @@ public final class ArrowColumnReader {
 
   private static int[] readOffsets(ArrowBuf buffer, int startRow, int rowCount) {
     var offsets = new int[rowCount + 1];
-    sliceData(buffer, Integer.BYTES, startRow, offsets.length).asIntBuffer().get(offsets);
+    ArrowBatchWriter.sliceBuffer(buffer, Integer.BYTES, startRow, offsets.length)
+        .asIntBuffer()
+        .get(offsets);
     return offsets;
-  }
-
-  private static ByteBuffer sliceData(ArrowBuf buffer, int width, int startIndex, int count) {
-    return buffer
-        .nioBuffer((long) startIndex * width, count * width)
-        .order(ByteOrder.LITTLE_ENDIAN);
   }
 }

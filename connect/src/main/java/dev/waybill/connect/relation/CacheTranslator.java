@@ -81,8 +81,7 @@ public final class CacheTranslator {
     }
     block.setSavedRows(
         SqlText.quoteName(cache.get().getTableName()) + formatOrder(frame), savedNames);
-    return new Frame(
-        block, frame.attributes(), frame.hidden(), frame.inputs(), frame.role(), frame.planId());
+    return frame.withBlock(block);
   }
 
   private static String formatSavedQuery(Frame frame) {

@@ -3,12 +3,15 @@ package dev.waybill.connect.relation;
 import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 
 import dev.waybill.connect.type.DataTypes;
+import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SchemaParser;
 import dev.waybill.connect.type.SqlText;
 import dev.waybill.sql.frontend.binder.SparkVocabulary;
 import dev.waybill.sql.frontend.parser.SqlParser;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.rewrite.Lists;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -79,8 +82,12 @@ final class CallTranslator {
       case "and/2" -> formatInfix("AND", Term.Precedence.AND, operands);
       case "==/2", "=/2" -> formatInfix("=", Term.Precedence.PREDICATE, operands);
       case "!=/2" -> negate(formatInfix("=", Term.Precedence.PREDICATE, operands));
-      case "</2", "<=/2", ">/2", ">=/2", "<=>/2" ->
-          formatInfix(name, Term.Precedence.PREDICATE, operands);
+      case "</2", "<=/2", ">/2", ">=/2" ->
+          formatInfix(
+              name,
+              Term.Precedence.PREDICATE,
+              List.of(relabelBound(operands, 0), relabelBound(operands, 1)));
+      case "<=>/2" -> formatInfix(name, Term.Precedence.PREDICATE, operands);
       case "+/2", "-/2" -> formatInfix(name, Term.Precedence.ADDITIVE, operands);
       case "*/2", "//2", "%/2", "div/2" ->
           formatInfix(name, Term.Precedence.MULTIPLICATIVE, operands);
@@ -107,7 +114,8 @@ final class CallTranslator {
                   operands)
               : translateSpecialForm(operands.subList(0, 1));
       case "window/2", "window/3", "window/4", "session_window/2" ->
-          translateSpecialForm(operands).withName(name);
+          translateSpecialForm(operands).withName(name).withTrait(Term.Trait.NOT_NULL, true);
+      case "schema_of_json/2" -> throw Refusals.createUnsupported("schema_of_json with options");
       case "current_catalog/0" -> createConstantCall("spark_catalog", name);
       case "current_database/0", "current_schema/0" ->
           createConstantCall(
@@ -120,6 +128,27 @@ final class CallTranslator {
       case "isnotnull/1" -> formatNullTest(" IS NOT NULL", operands.getFirst());
       default -> translateSpecialForm(operands);
     };
+  }
+
+  /** Spark names a window after it has rounded each decimal that it compares with an integer. */
+  private Term relabelBound(List<Term> operands, int index) {
+    Term operand = operands.get(index);
+    if (!expressions.translation().isInWindow()
+        || arguments.size() != 2
+        || !arguments.get(index).getLiteral().hasDecimal()
+        || !expressions
+            .translation()
+            .describeTerm(expressions.scope(), operands.get(1 - index))
+            .getFirst()
+            .type()
+            .isInteger()) {
+      return operand;
+    }
+    boolean roundsUp = name.matches(index == 0 ? ">|<=" : "<|>=");
+    return operand.withLabel(
+        new BigDecimal(arguments.get(index).getLiteral().getDecimal().getValue())
+            .setScale(0, roundsUp ? RoundingMode.CEILING : RoundingMode.FLOOR)
+            .toPlainString());
   }
 
   private List<Term> translateArguments() {

@@ -44,7 +44,7 @@ record ColumnTranslator(Translation translation) {
         aliases.addAll(item.aliases().isEmpty() ? List.of() : attributes);
       }
     }
-    return projection.createFrame(outputs);
+    return translation.getSorter().sortByWindow(projection.createFrame(outputs));
   }
 
   Frame translateWithColumns(WithColumns withColumns) {
@@ -70,7 +70,7 @@ record ColumnTranslator(Translation translation) {
       }
       added.add(Lists.filter(outputs, output -> output.hasName(name)).getFirst());
     }
-    return projection.createFrame(outputs);
+    return translation.getSorter().sortByWindow(projection.createFrame(outputs));
   }
 
   Frame translateRenaming(WithColumnsRenamed renaming) {

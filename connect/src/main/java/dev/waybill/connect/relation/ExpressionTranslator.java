@@ -96,7 +96,9 @@ record ExpressionTranslator(Translation translation, Scope scope) {
           convertToOperand(getOnlyItem(expression));
       case CAST -> translateCast(expression.getCast());
       case SORT_ORDER -> translateSortKey(expression.getSortOrder());
-      case WINDOW -> new WindowTranslator(this).translateWindow(expression.getWindow());
+      case WINDOW ->
+          translation.translateInWindow(
+              () -> new WindowTranslator(this).translateWindow(expression.getWindow()));
       case UNRESOLVED_EXTRACT_VALUE -> translateExtraction(expression.getUnresolvedExtractValue());
       case UPDATE_FIELDS -> new StructEditor(this).translateUpdate(expression.getUpdateFields());
       case LAMBDA_FUNCTION -> translateLambda(expression.getLambdaFunction(), null);

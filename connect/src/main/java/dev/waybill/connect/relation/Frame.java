@@ -43,6 +43,10 @@ public record Frame(
     return new Frame(newBlock, newAttributes, hidden, List.of(this), Role.TRANSPARENT, -1);
   }
 
+  Frame withBlock(QueryBlock newBlock) {
+    return new Frame(newBlock, attributes, hidden, inputs, role, planId);
+  }
+
   Frame withPlanId(long newPlanId) {
     return new Frame(block, attributes, hidden, inputs, role, newPlanId);
   }

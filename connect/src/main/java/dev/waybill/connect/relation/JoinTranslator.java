@@ -21,6 +21,24 @@ record JoinTranslator(Translation translation) {
   Frame translateJoin(Join join) {
     Frame left = translation.translateRelation(join.getLeft());
     Frame right = translation.translateRelation(join.getRight());
+    FrameSorter sorter = translation.getSorter();
+    Join.JoinType type = join.getJoinType();
+    if (type == Join.JoinType.JOIN_TYPE_FULL_OUTER || !sorter.retainsOrder(left, right)) {
+      return joinInputs(join, left, right);
+    }
+    // Spark probes with the rows of the left or preserved input.
+    FrameSorter.NumberedRows leftRows = sorter.numberRows(left);
+    FrameSorter.NumberedRows rightRows = sorter.numberRows(right);
+    List<FrameSorter.Key> keys =
+        hasRightColumns(type)
+            ? List.of(leftRows.getKey(), rightRows.getKey())
+            : List.of(leftRows.getKey());
+    return sorter.sortRows(
+        joinInputs(join, leftRows.frame(), rightRows.frame()),
+        type == Join.JoinType.JOIN_TYPE_RIGHT_OUTER ? keys.reversed() : keys);
+  }
+
+  private Frame joinInputs(Join join, Frame left, Frame right) {
     if (join.getUsingColumnsCount() > 0) {
       return joinByNames(left, right, join.getJoinType(), join.getUsingColumnsList());
     }

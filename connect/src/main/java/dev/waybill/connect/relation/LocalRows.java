@@ -51,6 +51,7 @@ import org.apache.spark.connect.proto.LocalRelation;
  * once to a Parquet file of the session, which workers scan.
  */
 record LocalRows(Translation translation) {
+  private static final String ORDER_OF_UPLOAD = " ORDER BY ordinal)";
   private static final int MAX_INLINE_BYTES = 16 << 10;
   private static final int MAX_ARROW_BYTES = 64 << 20;
   private static final int ROW_GROUP_BYTES = 8 << 20;
@@ -94,7 +95,7 @@ record LocalRows(Translation translation) {
             .getSession()
             .uploadTable(IdDigests.deriveId(digests), output -> writeParquet(streams, output));
     return createFrame(
-        "(SELECT * FROM %s ORDER BY ordinal)".formatted(SqlText.quoteName(table)),
+        "(SELECT * FROM " + SqlText.quoteName(table) + ORDER_OF_UPLOAD,
         fields,
         LocalRows::getColumnName);
   }
@@ -102,7 +103,10 @@ record LocalRows(Translation translation) {
   private Frame createFrame(
       String source, List<DataType.StructField> fields, IntFunction<String> columnOfIndex) {
     QueryBlock block =
-        translation.createBlock(QueryBlock.Kind.CLOSED, source, List.of(), List.of()).markOrdered();
+        translation
+            .createBlock(QueryBlock.Kind.CLOSED, source, List.of(), List.of())
+            .markOrdered()
+            .setFewLocalRows(!source.endsWith(ORDER_OF_UPLOAD));
     List<Attribute> attributes = new ArrayList<>();
     for (DataType.StructField field : fields) {
       Attribute attribute =

@@ -7,7 +7,9 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.google.gson.Gson;
 import com.google.protobuf.Message;
+import dev.waybill.common.type.Field;
 import dev.waybill.common.type.StructType;
+import dev.waybill.common.type.Type;
 import dev.waybill.connect.session.Messages;
 import dev.waybill.connect.session.Session;
 import dev.waybill.connect.session.SessionConfig;
@@ -35,6 +37,7 @@ import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.apache.spark.connect.proto.CoGroupMap;
 import org.apache.spark.connect.proto.CommonInlineUserDefinedFunction;
+import org.apache.spark.connect.proto.DataType;
 import org.apache.spark.connect.proto.Expression;
 import org.apache.spark.connect.proto.GroupMap;
 import org.apache.spark.connect.proto.MapPartitions;
@@ -259,7 +262,8 @@ public record PythonTranslator(Translation translation) {
       CommonInlineUserDefinedFunction function,
       List<Column> arguments,
       Map<String, Object> convention) {
-    if (!(DataTypes.decodeType(getCode(function).getOutputType()) instanceof StructType type)) {
+    DataType schema = getCode(function).getOutputType();
+    if (!(decodeResultType(schema) instanceof StructType type)) {
       throw Refusals.createInvalid(
           "INVALID_SCHEMA",
           "The schema of %s must be a struct".formatted(function.getFunctionName()));
@@ -276,7 +280,9 @@ public record PythonTranslator(Translation translation) {
         .projectTerms(
             Frame.create(block, List.of(row), List.of()),
             Lists.map(
-                type.fields(),
+                schema.hasStruct() && schema.getStruct().getFieldsCount() == 0
+                    ? List.of()
+                    : type.fields(),
                 field ->
                     Scope.selectField(Term.ofAttribute(row), field.name()).withName(field.name())))
         .withRole(Frame.Role.OPAQUE);
@@ -342,8 +348,15 @@ public record PythonTranslator(Translation translation) {
         List.of(
             SqlText.quoteString(key),
             SqlText.quoteString(name),
-            SqlText.formatCast("NULL", DataTypes.decodeType(code.getOutputType())));
+            SqlText.formatCast("NULL", decodeResultType(code.getOutputType())));
     return sqlName + "(" + String.join(", ", concatenate(header, values)) + ")";
+  }
+
+  /** {@code foreach} declares a struct without fields, which SQL lacks, and returns no row. */
+  private static Type decodeResultType(DataType type) {
+    return type.hasStruct() && type.getStruct().getFieldsCount() == 0
+        ? new StructType(List.of(new Field("unused", Type.BOOLEAN)))
+        : DataTypes.decodeType(type);
   }
 
   private static String formatRow(List<String> values) {

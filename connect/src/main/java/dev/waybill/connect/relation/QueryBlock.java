@@ -57,6 +57,7 @@ final class QueryBlock {
   private String quantifier = "";
   private String clauses = "";
   private boolean isOrdered;
+  private boolean hasFewLocalRows;
 
   /** The FROM clause of a table with the rows of this block, and its names of their columns. */
   private String savedSource = "";
@@ -80,6 +81,7 @@ final class QueryBlock {
     this.inputs = inputs;
     this.passedInputs = passedInputs;
     isOrdered = inputs.size() == 1 && passedInputs.size() == 1 && inputs.getFirst().isOrdered;
+    hasFewLocalRows = !inputs.isEmpty() && inputs.stream().allMatch(input -> input.hasFewLocalRows);
   }
 
   static String joinNames(Collection<Column> columns) {
@@ -118,6 +120,17 @@ final class QueryBlock {
   @CanIgnoreReturnValue
   QueryBlock markOrdered() {
     isOrdered = true;
+    return this;
+  }
+
+  /** Returns whether all rows derive from constants that fit in a batch. */
+  boolean hasFewLocalRows() {
+    return hasFewLocalRows;
+  }
+
+  @CanIgnoreReturnValue
+  QueryBlock setFewLocalRows(boolean value) {
+    hasFewLocalRows = value;
     return this;
   }
 

@@ -6,13 +6,11 @@ import dev.waybill.connect.session.Messages;
 import dev.waybill.connect.type.Constant;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.sql.rewrite.Lists;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.spark.connect.proto.Deduplicate;
-import org.apache.spark.connect.proto.Expression;
 import org.apache.spark.connect.proto.Filter;
 import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.Sample;
@@ -140,21 +138,12 @@ record RelationTranslator(Translation translation) {
         input, createPredicateTranslator(input).translateTerm(filter.getCondition()));
   }
 
-  /** Each key becomes a column, because ORDER BY would read an integer as a position. */
   private Frame translateSort(Sort sort) {
     Frame input = translation.translateRelation(sort.getInput());
     ExpressionTranslator expressions = createPredicateTranslator(input);
-    var projection = new Projection(translation, input);
-    List<Term> keys = new ArrayList<>();
-    for (Expression.SortOrder order : sort.getOrderList()) {
-      Term key = Term.ofAttribute(projection.addTerm(expressions.translateTerm(order.getChild())));
-      keys.add(key.applyTemplate("%s" + ExpressionTranslator.formatSortOrder(order)));
-    }
-    Frame sorted =
-        translation.addClause(
-            projection.createFrame(input.attributes()), "ORDER BY " + Term.joinSql(keys), keys);
-    sorted.block().markOrdered();
-    return sorted;
+    List<FrameSorter.Key> keys =
+        Lists.map(sort.getOrderList(), order -> FrameSorter.Key.ofOrder(expressions, order));
+    return input.derive(translation.getSorter().sortRows(input, keys).block(), input.attributes());
   }
 
   private Frame translateTail(Tail tail) {
@@ -202,6 +191,18 @@ record RelationTranslator(Translation translation) {
     }
     // All columns take part, so that later operators cannot change which row of a key remains.
     Set<Column> columns = new LinkedHashSet<>(input.getColumns());
+    FrameSorter sorter = translation.getSorter();
+    if (!sorter.retainsOrder(input)) {
+      return selectDistinctRows(input, keys, columns);
+    }
+    FrameSorter.NumberedRows rows = sorter.numberRows(input);
+    columns.add(rows.ordinal().column());
+    return sorter.sortRows(
+        selectDistinctRows(sorter.sortRows(rows.frame(), List.of(rows.getKey())), keys, columns),
+        List.of(rows.getKey()));
+  }
+
+  private Frame selectDistinctRows(Frame input, Set<Column> keys, Set<Column> columns) {
     QueryBlock block =
         translation.createBlock(
             QueryBlock.Kind.CLOSED, input.block().getName(), List.of(input.block()), List.of());

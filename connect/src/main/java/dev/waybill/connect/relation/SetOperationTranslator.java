@@ -1,5 +1,7 @@
 package dev.waybill.connect.relation;
 
+import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
+
 import com.google.common.collect.Streams;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
@@ -38,15 +40,43 @@ record SetOperationTranslator(Translation translation) {
               branches, Lists.map(List.copyOf(operations), SetOperation::getAllowMissingColumns));
       branches.replaceAll(branch -> alignBranch(branch, fields));
     }
-    Frame first = branches.getFirst();
     for (Frame branch : branches) {
-      if (branch.attributes().size() != first.attributes().size()) {
+      if (branch.attributes().size() != branches.getFirst().attributes().size()) {
         throw Refusals.createInvalid(
             "NUM_COLUMNS_MISMATCH",
             "The inputs of a set operation have the columns %s and %s"
-                .formatted(first.getNames(), branch.getNames()));
+                .formatted(branches.getFirst().getNames(), branch.getNames()));
       }
     }
+    if (!isUnionAll(last)
+        || !translation.getSorter().retainsOrder(branches.toArray(Frame[]::new))) {
+      return combineBranches(last, branches);
+    }
+    Frame union =
+        combineBranches(
+            last,
+            IntStream.range(0, branches.size())
+                .mapToObj(index -> appendPosition(branches.get(index), index))
+                .toList());
+    int positionIndex = union.attributes().size() - 1;
+    return translation
+        .getSorter()
+        .sortRows(
+            Frame.create(union.block(), union.attributes().subList(0, positionIndex), List.of()),
+            List.of(new FrameSorter.Key(union.getTerms().getLast(), "")));
+  }
+
+  private Frame appendPosition(Frame branch, int branchIndex) {
+    FrameSorter.NumberedRows rows = translation.getSorter().numberRows(branch);
+    Term position =
+        Term.ofAttribute(rows.ordinal())
+            .applyTemplate("%s + " + ((long) branchIndex << Integer.SIZE) + "L");
+    return translation.projectTerms(
+        rows.frame(), concatenate(branch.getTerms(), List.of(position)));
+  }
+
+  private Frame combineBranches(SetOperation last, List<Frame> branches) {
+    Frame first = branches.getFirst();
     String operator =
         " "
             + last.getSetOpType().name().substring("SET_OP_TYPE_".length())

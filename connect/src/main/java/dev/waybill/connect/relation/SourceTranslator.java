@@ -4,6 +4,7 @@ import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
 
 import dev.waybill.common.type.Field;
 import dev.waybill.common.type.Type;
+import dev.waybill.common.vector.Batch;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SchemaParser;
 import dev.waybill.connect.type.SqlText;
@@ -50,7 +51,11 @@ record SourceTranslator(Translation translation) {
     String table =
         "range(%dL, %dL, %dL)".formatted(range.getStart(), range.getEnd(), range.getStep());
     return Frame.create(
-        translation.createSourceBlock(table, List.of(id.column()), List.of()),
+        translation
+            .createSourceBlock(table, List.of(id.column()), List.of())
+            .setFewLocalRows(
+                ((double) range.getEnd() - range.getStart()) / range.getStep()
+                    <= Batch.MAX_ROW_COUNT),
         List.of(id),
         List.of());
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.connect.type.SqlText;
 import dev.waybill.sql.frontend.parser.SqlParser.DescribeContext;
+import dev.waybill.sql.frontend.parser.SqlParser.ExpressionContext;
 import dev.waybill.sql.frontend.parser.SqlParser.FunctionCallContext;
 import dev.waybill.sql.frontend.parser.SqlParser.InlineRowsContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ModificationContext;
@@ -12,10 +13,12 @@ import dev.waybill.sql.frontend.parser.SqlParser.NamedTableContext;
 import dev.waybill.sql.frontend.parser.SqlParser.ParameterContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryContext;
 import dev.waybill.sql.frontend.parser.SqlParser.QueryStatementContext;
+import dev.waybill.sql.frontend.parser.SqlParser.SelectContext;
 import dev.waybill.sql.frontend.parser.SqlParser.StatementContext;
 import dev.waybill.sql.frontend.parser.SqlParser.TableQueryContext;
 import dev.waybill.sql.frontend.parser.Syntax;
 import dev.waybill.sql.frontend.parser.TableReferences;
+import dev.waybill.sql.rewrite.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +51,10 @@ public final class StatementTranslator {
       throw Refusals.createUnsupported(
           "A statement other than a query as the input of a DataFrame");
     }
+    Optional<Frame> viewRows = selectViewRows(statement);
+    if (viewRows.isPresent()) {
+      return viewRows.get();
+    }
     definesViewBlocks = true;
     String table = "(" + SqlText.replaceNodes(statement, this::replaceNode) + ")";
     Frame frame =
@@ -58,7 +65,56 @@ public final class StatementTranslator {
         || !Syntax.findNodes(statement, InlineRowsContext.class).isEmpty()) {
       frame.block().markOrdered();
     }
+    // The query may also read tables.
+    frame.block().setFewLocalRows(false);
     return frame;
+  }
+
+  /**
+   * Translates {@code SELECT * FROM view [WHERE condition]} as a filter. As in Spark, its columns
+   * are then those of the view's DataFrame, by which later operators can reference them.
+   */
+  private Optional<Frame> selectViewRows(QueryStatementContext statement) {
+    List<NamedTableContext> tables = Syntax.findNodes(statement, NamedTableContext.class);
+    Optional<ExpressionContext> where =
+        Syntax.findNodes(statement, SelectContext.class).stream()
+            .findFirst()
+            .map(select -> select.where);
+    if (tables.size() != 1
+        || Syntax.findNodes(statement, QueryContext.class).size() != 1
+        || !statement
+            .getText()
+            .equalsIgnoreCase(
+                "SELECT*FROM"
+                    + tables.getFirst().name().getText()
+                    + where.map(condition -> "WHERE" + condition.getText()).orElse(""))) {
+      return Optional.empty();
+    }
+    List<String> nameParts = Syntax.getNameParts(tables.getFirst().name());
+    return translation
+        .getViews()
+        .findView(nameParts)
+        .map(view -> {
+          Frame rows = view.withQualifier(nameParts);
+          if (where.isPresent()) {
+            String condition =
+                SqlText.replaceNodes(
+                    where.get(),
+                    node ->
+                        node instanceof ParameterContext ? replaceNode(node) : Optional.empty());
+            rows =
+                translation.filterRows(
+                    rows,
+                    new ExpressionTextTranslator(translation.createTranslator(rows))
+                        .translateItems(condition)
+                        .getFirst()
+                        .term());
+          }
+          return Frame.create(
+              rows.block(),
+              Lists.map(rows.attributes(), attribute -> attribute.withQualifier(List.of())),
+              List.of(rows));
+        });
   }
 
   Optional<String> replaceNode(ParserRuleContext node) {

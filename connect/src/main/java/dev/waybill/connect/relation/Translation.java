@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.spark.connect.proto.DataType;
 import org.apache.spark.connect.proto.Relation;
@@ -47,9 +48,11 @@ public final class Translation {
   private final Set<String> definitionIds = new HashSet<>();
   private final ViewResolver views;
   private final CacheTranslator caches;
+  private final FrameSorter sorter = new FrameSorter(this);
   private final boolean isAction;
   private @Nullable Scope outerScope;
   private int nameCount;
+  private int windowDepth;
 
   private Translation(StatementRunner runner, boolean isAction) {
     this.runner = runner;
@@ -81,6 +84,7 @@ public final class Translation {
   public Frame translateRelation(Relation relation) {
     int viewCount = views.getExpandedIds().size();
     Frame frame = new RelationTranslator(this).translateRelation(relation);
+    sorter.setWindowKeys(List.of());
     return relation.getCommon().hasPlanId()
         ? caches.applyCache(
             frame.withPlanId(relation.getCommon().getPlanId()),
@@ -109,6 +113,14 @@ public final class Translation {
 
   public ViewResolver getViews() {
     return views;
+  }
+
+  FrameSorter getSorter() {
+    return sorter;
+  }
+
+  boolean isInSubquery() {
+    return outerScope != null;
   }
 
   StatementRunner getRunner() {
@@ -167,6 +179,19 @@ public final class Translation {
             .matcher(name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH)))
             .replaceAll("_");
     return new Column("`" + prefix + "#" + nameCount + "`");
+  }
+
+  Term translateInWindow(Supplier<Term> translator) {
+    windowDepth++;
+    try {
+      return translator.get();
+    } finally {
+      windowDepth--;
+    }
+  }
+
+  boolean isInWindow() {
+    return windowDepth > 0;
   }
 
   /** Returns a suffix that makes a name unique, and that error messages omit. */

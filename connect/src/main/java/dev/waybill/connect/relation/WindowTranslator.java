@@ -1,5 +1,7 @@
 package dev.waybill.connect.relation;
 
+import static dev.waybill.sql.frontend.algebra.LogicalPlans.concatenate;
+
 import dev.waybill.connect.type.Constant;
 import dev.waybill.connect.type.Refusals;
 import dev.waybill.sql.rewrite.Lists;
@@ -28,6 +30,14 @@ record WindowTranslator(ExpressionTranslator expressions) {
                 .withTrait(Term.Trait.AGGREGATE, false);
     List<Term> partition = expressions.translateTerms(window.getPartitionSpecList());
     List<Term> order = Lists.map(window.getOrderSpecList(), expressions::translateSortKey);
+    expressions
+        .translation()
+        .getSorter()
+        .setWindowKeys(
+            concatenate(
+                Lists.map(partition, key -> new FrameSorter.Key(key, " ASC NULLS FIRST")),
+                Lists.map(
+                    window.getOrderSpecList(), key -> FrameSorter.Key.ofOrder(expressions, key))));
     String frame = window.hasFrameSpec() ? formatFrame(window.getFrameSpec(), false) : "";
     String frameLabel =
         window.hasFrameSpec()

@@ -1,16 +1,18 @@
 package dev.waybill.connect.result;
 
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.ByteString;
 import dev.waybill.arrow.ArrowBatchWriter;
 import dev.waybill.arrow.ArrowTypes;
 import dev.waybill.common.type.Field;
 import dev.waybill.common.vector.Batch;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
 import org.apache.spark.connect.proto.ExecutePlanResponse;
@@ -41,7 +43,7 @@ final class ArrowEncoder implements AutoCloseable {
 
   /** Encodes and removes the rows. The vectors hold no memory while {@code consumer} runs. */
   void flushRows(Consumer<ExecutePlanResponse.ArrowBatch.Builder> consumer) {
-    var output = new ByteArrayOutputStream();
+    var output = new ExactOutput();
     try (var stream = new ArrowStreamWriter(root, null, output)) {
       stream.writeBatch();
     } catch (IOException e) {
@@ -50,11 +52,38 @@ final class ArrowEncoder implements AutoCloseable {
     var batch =
         ExecutePlanResponse.ArrowBatch.newBuilder()
             .setRowCount(root.getRowCount())
-            .setData(UnsafeByteOperations.unsafeWrap(output.toByteArray()));
+            .setData(output.content);
+    int rowCount = root.getRowCount();
     root.clear();
     usedBytes = 0;
     consumer.accept(batch);
-    ArrowBatchWriter.allocateVectors(root);
+    // The next message probably has as many rows. Only these vectors allocate nothing more for
+    // them.
+    root.getFieldVectors()
+        .forEach(vector ->
+            vector.setInitialCapacity(
+                vector instanceof BaseFixedWidthVector ? Math.max(1, rowCount) : 1));
+    root.allocateNew();
+  }
+
+  /** Copies each buffer of a message once. */
+  private static final class ExactOutput implements WritableByteChannel {
+    ByteString content = ByteString.EMPTY;
+
+    @Override
+    public int write(ByteBuffer source) {
+      int byteCount = source.remaining();
+      content = content.concat(ByteString.copyFrom(source));
+      return byteCount;
+    }
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
   }
 
   @Override

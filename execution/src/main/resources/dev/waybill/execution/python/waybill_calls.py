@@ -21,7 +21,7 @@ from pyspark.sql.pandas.serializers import ArrowStreamSerializer
 from pyspark.sql.pandas.types import from_arrow_schema, to_arrow_type
 from pyspark.sql.types import DataType, StructType
 from pyspark.util import PythonEvalType, fail_on_stopiteration
-from waybill_coercion import create_coercion
+from waybill_coercion import create_array
 
 PYSPARK_VERSION = "4.1."
 MAX_OUTPUT_BYTES = 4 << 20
@@ -184,7 +184,9 @@ class Call:
 
     def evaluate_inputs(self) -> None:
         function, result_type = pickle.loads(self.command)
-        self.result_type = to_arrow_type(result_type)
+        # The worker declares one field in place of none.
+        has_no_fields = isinstance(result_type, StructType) and not result_type.fields
+        self.result_type = pa.struct([("unused", pa.bool_())]) if has_no_fields else to_arrow_type(result_type)
         first_batch = self.inputs[0]
         assert first_batch is not None
         input_types = from_arrow_schema(first_batch.schema, prefer_timestamp_ntz=True)
@@ -209,21 +211,20 @@ class Call:
             )
             for field in input_types
         ]
-        coerce = create_coercion(result_type)
 
         def call_with_keywords(*values: Any) -> Any:
             return function(*values[:positional_count], **dict(zip(keywords, values[positional_count:])))
 
         for batch in self.read_inputs():
             columns = [
-                list(map(convert, column.to_pylist())) if convert else column.to_pylist()
+                list(map(convert, list_values(column))) if convert else list_values(column)
                 for column, convert in zip(batch.columns, converters)
             ]
             if columns:
                 results = map(call_with_keywords if keywords else function, *columns)
             else:
                 results = (function() for _ in range(batch.num_rows))  # type: ignore[assignment]
-            self.emit_output(pa.array(list(map(coerce, results)), self.result_type))
+            self.emit_output(create_array(list(results), result_type, self.result_type))
 
     def read_streams(self) -> Iterator[Any]:
         """Yields the items of a BatchStream. A group arrives as one list of structs per input."""
@@ -249,12 +250,20 @@ class Call:
         return pa.record_batch(columns, names)
 
 
+def list_values(column: pa.Array) -> list[Any]:
+    """NumPy creates the objects several times faster, but would turn a NULL number into NaN."""
+    is_number = pa.types.is_integer(column.type) or pa.types.is_floating(column.type)
+    if pa.types.is_string(column.type) or (is_number and column.null_count == 0):
+        return column.to_numpy(zero_copy_only=False).tolist()
+    return column.to_pylist()
+
+
 def convert_result(values: pa.Array, result_type: pa.DataType) -> pa.Array:
-    """The worker reads exactly the declared type. The columns of a returned Arrow batch count by position."""
+    """Returns exactly the declared type. As in Spark, the first columns of an Arrow batch count, by position."""
     if values.type == result_type:
         return values
     if pa.types.is_struct(values.type) and pa.types.is_struct(result_type):
-        if values.type.num_fields != result_type.num_fields:
+        if values.type.num_fields < result_type.num_fields:
             raise TypeError(f"Expected the columns of {result_type}, but the function returned {values.type}")
         columns = [convert_result(column, field.type) for column, field in zip(values.flatten(), result_type)]
         return pa.StructArray.from_arrays(columns, fields=list(result_type), mask=values.is_null())

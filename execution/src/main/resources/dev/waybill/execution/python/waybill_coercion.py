@@ -5,17 +5,31 @@ import datetime
 import decimal
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
+import pyarrow as pa
 from pyspark.sql import types
 
 INTEGER_BITS: dict[type, int] = {types.ByteType: 8, types.ShortType: 16, types.IntegerType: 32, types.LongType: 64}
+EXACT_CLASSES = dict.fromkeys(INTEGER_BITS, int) | {
+    types.StringType: str,
+    types.DoubleType: float,
+    types.BooleanType: bool,
+}
 SEQUENCE_CLASSES = (list, tuple, array.array)
 PLAIN_CLASSES = (type(None), bool, int, float, str, bytes, bytearray, decimal.Decimal, dict, *SEQUENCE_CLASSES)
 TIME_CLASSES = (datetime.date, datetime.time, datetime.timedelta)
 DECIMAL_CONTEXT = decimal.Context(prec=100, rounding=decimal.ROUND_HALF_UP)
 
 Coercion = Callable[[Any], Any]
+
+
+def create_array(values: list[Any], data_type: types.DataType, arrow_type: pa.DataType) -> pa.Array:
+    if set(map(type, values)) <= {type(None), EXACT_CLASSES.get(type(data_type))}:
+        with suppress(OverflowError, pa.ArrowInvalid):
+            return pa.array(values, arrow_type)
+    return pa.array(list(map(create_coercion(data_type), values)), arrow_type)
 
 
 def create_coercion(data_type: types.DataType) -> Coercion:

@@ -37,6 +37,11 @@ public record Unnest(
     this(input, retained, lists, elements, ordinality, isOuter, lists.size() == 1);
   }
 
+  /** Returns whether the lists are series of numbers. */
+  public boolean generatesNumbers() {
+    return lists.stream().noneMatch(list -> list.type().isNested());
+  }
+
   public Unnest withInput(PlanNode newInput, List<Column> newRetained) {
     return new Unnest(newInput, newRetained, lists, elements, ordinality, isOuter, hasEqualLengths);
   }

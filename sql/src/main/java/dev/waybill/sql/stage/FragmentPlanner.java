@@ -65,6 +65,7 @@ final class FragmentPlanner {
   private final boolean forcesParallelism;
 
   private final boolean sharesPartitioning;
+  private boolean callsPython;
 
   FragmentPlanner(
       Exchanges exchanges,
@@ -86,6 +87,7 @@ final class FragmentPlanner {
 
   /** Returns the pipeline of the stage that writes the result. */
   Pipeline planRoot(PlanNode root, @Nullable TableOutput table) {
+    callsPython = !root.findNodes(PythonCall.class).isEmpty();
     Fragment fragment =
         planNode(new DefinitionPlanner(exchanges, this::planNode).planDefinitions(root), List.of());
     if (table != null) {
@@ -130,6 +132,8 @@ final class FragmentPlanner {
       case ConstantRows _ -> Fragment.of(node, Distribution.Basic.SINGLE);
       case ShuffleRead read -> exchanges.readStage(read);
       case PythonCall call -> planPythonCall(call, preferredKeys);
+      case Unnest unnest when callsPython && isLongSeries(unnest) ->
+          exchanges.spread(planNode(unnest.input(), List.of()), unnest.retained()).append(node);
       case Unnest unnest ->
           planNode(unnest.input(), Lists.filter(preferredKeys, unnest.retained()::contains))
               .append(node);
@@ -168,6 +172,12 @@ final class FragmentPlanner {
         .filter(Column.class::isInstance)
         .map(Column.class::cast)
         .toList();
+  }
+
+  private static boolean isLongSeries(Unnest unnest) {
+    return unnest.generatesNumbers()
+        && unnest.input() instanceof ConstantRows segments
+        && segments.rows().size() > 1;
   }
 
   /** Python costs far more per row than a shuffle, so more than a batch is worth several tasks. */

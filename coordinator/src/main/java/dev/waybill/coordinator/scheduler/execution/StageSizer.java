@@ -15,8 +15,10 @@ import dev.waybill.coordinator.scheduler.worker.BucketPlacement;
 import dev.waybill.coordinator.scheduler.worker.WorkerRegistry;
 import dev.waybill.coordinator.scheduler.worker.WorkerState;
 import dev.waybill.plan.node.PlanStageId;
+import dev.waybill.plan.node.PythonCall;
 import dev.waybill.plan.node.Scan;
 import dev.waybill.plan.node.ShuffleRead;
+import dev.waybill.plan.node.Unnest;
 import dev.waybill.plan.stage.StageOutput;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -57,7 +59,12 @@ final class StageSizer {
 
   /** Returns the tasks of {@code planned}, whose inputs are sealed. */
   StageLayout planLayout(PlannedStage planned) {
-    return planTasks(planned, 1);
+    // The size of the input says nothing about the series that a Python function receives.
+    boolean expandsInput =
+        planned.stage().findNodes(PythonCall.class).stream()
+            .anyMatch(
+                call -> call.findNodes(Unnest.class).stream().anyMatch(Unnest::generatesNumbers));
+    return planTasks(planned, expandsInput ? workers.getClusterShape().slotCount() : 1);
   }
 
   /**

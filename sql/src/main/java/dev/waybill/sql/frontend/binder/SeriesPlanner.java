@@ -24,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 /** Plans an arithmetic series as a few constant segments, whose rows a worker generates. */
 final class SeriesPlanner {
   private static final long SEGMENT_ROW_COUNT = 1L << 30;
+  private static final long MIN_SEGMENT_ROW_COUNT = 1 << 20;
+
+  /** Lets several tasks share a series that a Python function reads. */
+  private static final int TARGET_SEGMENT_COUNT = 1 << 10;
+
   private static final int MAX_SEGMENT_COUNT = 1 << 16;
 
   private record Series(Literal start, long increment, long rowCount) {}
@@ -85,7 +90,10 @@ final class SeriesPlanner {
 
   private PlanNode planSegments(Literal start, long increment, long rowCount, Column output) {
     // The offset of a row within its segment must not overflow.
-    long segmentRowCount = Math.min(SEGMENT_ROW_COUNT, Long.MAX_VALUE / Math.abs(increment));
+    long segmentRowCount =
+        Math.min(
+            Math.clamp(rowCount / TARGET_SEGMENT_COUNT, MIN_SEGMENT_ROW_COUNT, SEGMENT_ROW_COUNT),
+            Long.MAX_VALUE / Math.abs(increment));
     SqlLimits.checkLimit(
         "length of a series, in units of 2^30 rows,",
         rowCount / SEGMENT_ROW_COUNT,

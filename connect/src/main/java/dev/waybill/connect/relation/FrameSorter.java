@@ -1,0 +1,84 @@
+package dev.waybill.connect.relation;
+
+import dev.waybill.sql.rewrite.Lists;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.spark.connect.proto.Expression;
+
+/**
+ * Sorts rows. It also gives an operator over a few local rows the order that it has on Spark. No
+ * SQL promises that order, but the tests of a job rely on it, and for such rows it costs nothing.
+ */
+final class FrameSorter {
+  /** Each retained order makes the plan deeper, and a loop can add hundreds of operators. */
+  private static final int MAX_RETAINED_COUNT = 16;
+
+  /** A value, and its direction as the suffix of an ORDER BY item. */
+  record Key(Term value, String direction) {
+    static Key ofOrder(ExpressionTranslator expressions, Expression.SortOrder order) {
+      return new Key(
+          expressions.translateTerm(order.getChild()), ExpressionTranslator.formatSortOrder(order));
+    }
+  }
+
+  /** A frame whose block also has the 1-based {@code ordinal} of each row. */
+  record NumberedRows(Frame frame, Attribute ordinal) {
+    Key getKey() {
+      return new Key(Term.ofAttribute(ordinal), "");
+    }
+  }
+
+  private final Translation translation;
+  private List<Key> windowKeys = List.of();
+  private int retainedCount;
+
+  FrameSorter(Translation translation) {
+    this.translation = translation;
+  }
+
+  /** Returns whether the operator over {@code inputs} must produce Spark's order. */
+  boolean retainsOrder(Frame... inputs) {
+    return !translation.isInSubquery()
+        && Stream.of(inputs).allMatch(input -> input.block().hasFewLocalRows())
+        && retainedCount++ < MAX_RETAINED_COUNT;
+  }
+
+  NumberedRows numberRows(Frame input) {
+    Attribute ordinal = translation.createAttribute("ordinal");
+    QueryBlock block =
+        translation
+            .createBlock(QueryBlock.Kind.CLOSED, input.block())
+            .addItem(
+                new QueryBlock.Item(
+                    "row_number() OVER (ORDER BY 0)", List.of(ordinal.column()), Set.of()));
+    return new NumberedRows(input.withBlock(block), ordinal);
+  }
+
+  /** Each key becomes a column, because ORDER BY would read an integer as a position. */
+  Frame sortRows(Frame input, List<Key> keys) {
+    var projection = new Projection(translation, input);
+    List<Term> items =
+        Lists.map(
+            keys,
+            key ->
+                Term.ofAttribute(projection.addTerm(key.value()))
+                    .applyTemplate("%s" + key.direction()));
+    Frame sorted =
+        translation.addClause(
+            projection.createFrame(input.attributes()), "ORDER BY " + Term.joinSql(items), items);
+    return input.withBlock(sorted.block().markOrdered());
+  }
+
+  /** Notes the partition and sort keys of the latest window of a projection. */
+  void setWindowKeys(List<Key> keys) {
+    windowKeys = keys;
+  }
+
+  /** Returns {@code projection} in the order of its last window, if it has one. */
+  Frame sortByWindow(Frame projection) {
+    List<Key> keys = windowKeys;
+    windowKeys = List.of();
+    return keys.isEmpty() || !retainsOrder(projection) ? projection : sortRows(projection, keys);
+  }
+}
