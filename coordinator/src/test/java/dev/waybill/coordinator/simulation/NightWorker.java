@@ -8,6 +8,7 @@ import dev.waybill.metadata.FetchActivity;
 import dev.waybill.metadata.LocationTable;
 import dev.waybill.metadata.StageId;
 import dev.waybill.metadata.WorkerEntry;
+import dev.waybill.plan.PlanCodec;
 import dev.waybill.plan.bucket.BucketLayout;
 import dev.waybill.plan.bucket.BucketRange;
 import dev.waybill.plan.bucket.FileGroup;
@@ -19,6 +20,7 @@ import dev.waybill.protocol.AttemptId;
 import dev.waybill.protocol.FetchRange;
 import dev.waybill.protocol.TaskInput;
 import dev.waybill.protocol.message.DiskStatus;
+import dev.waybill.protocol.message.HeldBuckets;
 import dev.waybill.protocol.worker.PartitionTotals;
 import dev.waybill.protocol.worker.ResourceUsage;
 import dev.waybill.protocol.worker.StageContext;
@@ -28,12 +30,15 @@ import dev.waybill.protocol.worker.WorkerBackend;
 import dev.waybill.protocol.worker.WorkerProperties;
 import dev.waybill.protocol.worker.WorkerSession;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -89,6 +94,10 @@ final class NightWorker implements WorkerBackend {
   record Task(
       StageContext context, Map<PlanStageId, LocationTable> tables, TaskAssignment assignment) {}
 
+  private record Upload(double value, long byteCount, CompletableFuture<Long> result) {}
+
+  private record CachedGroup(long bucketBytes, BitSet buckets) {}
+
   private final SimulatedCluster cluster;
   private final NightPlanner planner;
   private final Records records;
@@ -103,6 +112,7 @@ final class NightWorker implements WorkerBackend {
   private final Map<StageId, Long> bytesByStage = new HashMap<>();
   private final Map<String, Long> pinnedBytesByLayout = new HashMap<>();
   private final Map<String, BitSet> cachedRowGroupsByUri = new HashMap<>();
+  private final Map<String, CachedGroup> cachedGroupsByKey = new HashMap<>();
   private final NightInputs inputs;
 
   /** The lost source of each running attempt that waits. */
@@ -111,6 +121,9 @@ final class NightWorker implements WorkerBackend {
   /** The processor time of uploads, by which the next task is delayed. */
   private long pendingUploadMillis;
 
+  private final Queue<Upload> queuedUploads =
+      new PriorityQueue<>(Comparator.comparingDouble(Upload::value).reversed());
+  private boolean isUploading;
   private SimulatedNetwork.Endpoint endpoint;
   private long shuffleBytes;
 
@@ -214,12 +227,29 @@ final class NightWorker implements WorkerBackend {
   public CompletableFuture<Long> uploadOutputs(
       StageId shuffleId, int[] mapIndexes, int[] attempts, double value) {
     long byteCount = mapIndexes.length * records.outputBytesByStage.get(shuffleId);
-    long durationMillis = UPLOAD_MILLIS_PER_OBJECT + byteCount / UPLOAD_BYTES_PER_MILLISECOND;
-    pendingUploadMillis += durationMillis;
+    var upload = new Upload(value, byteCount, new CompletableFuture<>());
+    queuedUploads.add(upload);
+    process.schedule(STORE_LATENCY_MILLIS, this::startUpload);
+    return upload.result();
+  }
+
+  private void startUpload() {
+    if (isUploading || queuedUploads.isEmpty()) {
+      return;
+    }
+    Upload upload = queuedUploads.remove();
+    long durationMillis =
+        UPLOAD_MILLIS_PER_OBJECT + upload.byteCount() / UPLOAD_BYTES_PER_MILLISECOND;
+    isUploading = true;
+    pendingUploadMillis += runningIds.isEmpty() ? 0 : durationMillis;
     records.uploadMillis += durationMillis;
-    var result = new CompletableFuture<Long>();
-    process.schedule(STORE_LATENCY_MILLIS + pendingUploadMillis, () -> result.complete(byteCount));
-    return result;
+    process.schedule(
+        durationMillis,
+        () -> {
+          isUploading = false;
+          upload.result().complete(upload.byteCount());
+          startUpload();
+        });
   }
 
   @Override
@@ -262,6 +292,24 @@ final class NightWorker implements WorkerBackend {
   public void pinLayouts(Set<String> layoutIds) {
     pinnedBytesByLayout.keySet().retainAll(layoutIds);
     layoutIds.forEach(id -> pinnedBytesByLayout.putIfAbsent(id, 0L));
+  }
+
+  /** The entries that the leader no longer relies on can be evicted. */
+  @Override
+  public void pinHeldBuckets(HeldBuckets held) {
+    BucketLayout layout = PlanCodec.decodeLayout(held.getLayout().toByteArray());
+    long byteCount = 0;
+    for (HeldBuckets.Range range : held.getRangesList()) {
+      for (String groupId : range.getGroupIdsList()) {
+        CachedGroup group = cachedGroupsByKey.get(layout.getGroupKey(groupId));
+        byteCount +=
+            group == null
+                ? 0
+                : group.bucketBytes()
+                    * group.buckets().get(range.getStart(), range.getEnd()).cardinality();
+      }
+    }
+    pinnedBytesByLayout.replace(layout.id(), byteCount);
   }
 
   private long getUsedBytes() {
@@ -446,14 +494,17 @@ final class NightWorker implements WorkerBackend {
               layout.getGroupKey(group.id()), _ -> new BitSet());
       isRepeated |= !built.get(range.start(), range.end()).isEmpty();
       built.set(range.start(), range.end());
-      pinnedBytesByLayout.merge(
-          layout.id(),
+      long bucketBytes =
           (long)
               (NightPlanner.computeRowBytes(layout)
                   * (double) group.rowCount()
-                  * range.getBucketCount()
-                  / layout.bucketCount()),
-          Long::sum);
+                  / layout.bucketCount());
+      cachedGroupsByKey
+          .computeIfAbsent(
+              layout.getGroupKey(group.id()), _ -> new CachedGroup(bucketBytes, new BitSet()))
+          .buckets()
+          .set(range.start(), range.end());
+      pinnedBytesByLayout.merge(layout.id(), bucketBytes * range.getBucketCount(), Long::sum);
     }
     return isRepeated;
   }

@@ -21,7 +21,10 @@ final class SimulatedNight {
   private static final int CONCURRENCY = 16;
   private static final long WORKER_START_MILLIS = 3000;
 
-  /** The largest stage, as a share of all disks. A query then fits beside its buckets. */
+  /**
+   * The largest stage, as a share of all disks up to their typical size. A query then fits beside
+   * its buckets.
+   */
   private static final double MAX_STAGE_DISK_SHARE = 0.08;
 
   final SimulatedCluster cluster;
@@ -51,7 +54,13 @@ final class SimulatedNight {
     diskBytes = diskFactor * (double) lake.getSizeBytes();
     slotCount = workerCount * slotsPerWorker;
     this.workerCount = workerCount;
-    planner = new NightPlanner(lake, MAX_STAGE_DISK_SHARE * diskBytes, seed);
+    planner =
+        new NightPlanner(
+            lake,
+            MAX_STAGE_DISK_SHARE
+                * Math.min(diskFactor, FullSizeNight.DISK_FACTOR)
+                * (double) lake.getSizeBytes(),
+            seed);
     cluster = new SimulatedCluster(seed, SchedulerOptions.DEFAULTS, 1);
     cluster.plannerOverride = planner;
     cluster.maxMetadataBytes = maxMetadataBytes;

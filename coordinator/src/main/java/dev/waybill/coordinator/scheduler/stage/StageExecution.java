@@ -319,7 +319,10 @@ public final class StageExecution {
         && !activeConsumers.isEmpty()
         && !outputs.isComplete()
         && !outputs.hasPublishedVersion()
-        && checkpoints.claimCheckpoint(context.getTickMillis())) {
+        && checkpoints.claimCheckpoint(
+            context.getTickMillis(),
+            success.getElapsedNanos(),
+            workers.getClusterShape().slotCount())) {
 
       getChargedConsumer().query.logStage(getChargedConsumer());
     }
