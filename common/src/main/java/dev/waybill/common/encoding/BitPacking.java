@@ -32,7 +32,7 @@ public final class BitPacking {
     packWords(values, start, count, minimum, getWidth(maximum - minimum), output);
   }
 
-  /** The same for values whose differences from {@code base} have at most {@code bitCount} bits. */
+  /** The same for the lowest {@code bitCount} bits of the differences from {@code base}. */
   static void packWords(
       long[] values, int start, int count, long base, int bitCount, ByteOutput output) {
     int width = bitCount > MAX_UNALIGNED_BITS ? Long.SIZE : bitCount;
@@ -209,12 +209,13 @@ public final class BitPacking {
       long[] values, int start, int end, long base, int width, byte[] data, int offset) {
     long pendingBits = 0;
     for (int index = start, bitIndex = 0; index < end; index++, bitIndex += width) {
-      pendingBits = storeBits(data, offset, bitIndex, pendingBits, values[index] - base, width);
+      pendingBits = storeBits(data, offset, bitIndex, pendingBits, (values[index] - base) & getMask(width), width);
     }
   }
 
   private static long combineTwo(long[] values, int index, long base, int width) {
-    return (values[index] - base) | ((values[index + 1] - base) << width);
+    long mask = getMask(width);
+ return ((values[index] - base) & mask) | (((values[index + 1] - base) & mask) << width);
   }
 
   /** Returns the bits of the last incomplete byte. */

@@ -32,11 +32,7 @@ final class PatchedBlocks {
       ByteOutput output) {
     output.writeByte(MARKER);
     output.writeShort(count);
-    long lowMask = (1L << lowWidth) - 1;
-    for (int index = 0; index < count; index++) {
-      scratch[index] = base + ((values[start + index] - base) & lowMask);
-    }
-    BitPacking.packWords(scratch, 0, count, base, lowWidth, output);
+    BitPacking.packWords(values, start, count, base, lowWidth, output);
     int bitmapOffset = output.getSize();
     int patchCount = 0;
     for (int firstIndex = 0; firstIndex < count; firstIndex += Long.SIZE) {

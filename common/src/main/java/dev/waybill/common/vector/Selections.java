@@ -71,7 +71,7 @@ public final class Selections {
     }
   }
 
-  static void gatherFlags(boolean[] source, int[] indexes, int count, boolean[] target) {
+  public static void gatherFlags(boolean[] source, int[] indexes, int count, boolean[] target) {
     for (int index = 0; index < count; index++) {
       target[index] = source[indexes[index]];
     }

@@ -15,6 +15,8 @@ abstract class ColumnBuffer {
   final ArrayPool pool;
   final int capacity;
   private boolean @Nullable [] nulls;
+  private boolean[] sortedNulls = {};
+ private boolean hasOnlyNulls;
 
   ColumnBuffer(ArrayPool pool, int capacity) {
     this.pool = pool;
@@ -35,34 +37,41 @@ abstract class ColumnBuffer {
   }
 
   /** Copies the first {@code count} rows of {@code source} to the rows from {@code rowOffset}. */
-  final void appendRows(Vector source, int count, int rowOffset) {
-    appendValues(source, count, rowOffset);
+  final void appendRows(Vector source, int count, int rowOffset, BatchClusters clusters) {
+ appendValues(source, count, rowOffset, clusters);
     boolean[] sourceNulls = source.nulls();
     if (sourceNulls != null) {
       if (nulls == null) {
         nulls = pool.acquireBooleans(capacity);
         Arrays.fill(nulls, 0, rowOffset, false);
       }
-      System.arraycopy(sourceNulls, 0, nulls, rowOffset, count);
+      clusters.copyFlags(sourceNulls, nulls);
     } else if (nulls != null) {
       Arrays.fill(nulls, rowOffset, rowOffset + count, false);
     }
   }
 
-  /**
-   * Moves row {@code i} to {@code positions[i]}, unless {@code positions} is null, and returns all
-   * rows. The next append starts a new run.
-   */
-  final Vector finishRun(int @Nullable [] positions, int rowCount) {
-    if (nulls != null && NullVectors.areAllNull(nulls, rowCount)) {
+  /** Precedes the ranges of a run of {@code rowCount} rows. The next append starts a new run. */
+  final void finishRun(int rowCount) {
+    hasOnlyNulls = nulls != null && NullVectors.areAllNull(nulls, rowCount);
+  }
+
+  /** Returns the rows of {@code range}, valid until the next call or append. */
+  final Vector sortRange(SortedRange range) {
+    if (hasOnlyNulls) {
       // Grouping sets and several DISTINCT aggregates produce such columns, whose order is
       // irrelevant.
-      return finishValues(null, rowCount, nulls);
+      return sortValues(
+          new SortedRange(new int[0], range.positions(), 0, range.rowCount(), /* isWholeRun= */ true, /* isInOrder= */ true), nulls);
+    } else if (nulls == null || range.isInOrder()) {
+      return sortValues(range, nulls);
     }
-    if (positions != null && nulls != null) {
-      nulls = scatterBooleans(nulls, positions, rowCount);
+    if (sortedNulls.length < range.rowCount()) {
+      pool.releaseArray(sortedNulls);
+      sortedNulls = pool.acquireBooleans(range.rowCount());
     }
-    return finishValues(positions, rowCount, nulls);
+    range.scatterFlags(nulls, sortedNulls);
+    return sortValues(range, sortedNulls);
   }
 
   final boolean @Nullable [] getNulls() {
@@ -76,108 +85,82 @@ abstract class ColumnBuffer {
 
   void releaseArrays() {
     pool.releaseArray(nulls);
-  }
+ pool.releaseArray(sortedNulls);
+ }
 
-  abstract void appendValues(Vector source, int count, int rowOffset);
+  abstract void appendValues(Vector source, int count, int rowOffset, BatchClusters clusters);
 
-  abstract Vector finishValues(
-      int @Nullable [] positions, int rowCount, boolean @Nullable [] sortedNulls);
-
-  final long[] scatterLongs(long[] source, int @Nullable [] positions, int rowCount) {
-    if (positions == null) {
-      return source;
-    }
-    long[] target = pool.acquireLongs(capacity);
-    // Sequential stores load the target into the processor cache faster than scattered ones do.
-    Arrays.fill(target, 0, rowCount, 0);
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      target[positions[rowIndex]] = source[rowIndex];
-    }
-    pool.releaseArray(source);
-    return target;
-  }
-
-  private boolean[] scatterBooleans(boolean[] source, int[] positions, int rowCount) {
-    boolean[] target = pool.acquireBooleans(capacity);
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      target[positions[rowIndex]] = source[rowIndex];
-    }
-    pool.releaseArray(source);
-    return target;
-  }
+  abstract Vector sortValues(SortedRange range, boolean @Nullable [] rangeNulls);
 
   private static final class LongColumnBuffer extends ColumnBuffer {
-    private long[] values;
+    private final WordBuffer values;
 
     LongColumnBuffer(ArrayPool pool, int capacity) {
       super(pool, capacity);
-      values = pool.acquireLongs(capacity);
+      values = new WordBuffer(pool, capacity);
     }
 
     @Override
-    void appendValues(Vector source, int count, int rowOffset) {
-      System.arraycopy(((LongVector) source).values(), 0, values, rowOffset, count);
+    void appendValues(Vector source, int count, int rowOffset, BatchClusters clusters) {
+      clusters.copyLongs(((LongVector) source).values(), values.getWords());
     }
 
     @Override
-    Vector finishValues(
-        int @Nullable [] positions, int rowCount, boolean @Nullable [] sortedNulls) {
-      values = scatterLongs(values, positions, rowCount);
-      return new LongVector(values, sortedNulls);
+    Vector sortValues(SortedRange range, boolean @Nullable [] rangeNulls) {
+      return new LongVector(values.sortRange(range), rangeNulls);
     }
 
     @Override
     void releaseArrays() {
       super.releaseArrays();
-      pool.releaseArray(values);
+      values.releaseArrays();
     }
   }
 
   private static final class Int128ColumnBuffer extends ColumnBuffer {
-    private long[] low;
-    private long @Nullable [] high;
+    private final WordBuffer low;
+    private @Nullable WordBuffer high;
 
     Int128ColumnBuffer(ArrayPool pool, int capacity) {
       super(pool, capacity);
-      low = pool.acquireLongs(capacity);
+      low = new WordBuffer(pool, capacity);
     }
 
     @Override
-    void appendValues(Vector source, int count, int rowOffset) {
+    void appendValues(Vector source, int count, int rowOffset, BatchClusters clusters) {
       var vector = (Int128Vector) source;
-      System.arraycopy(vector.low(), 0, low, rowOffset, count);
+      clusters.copyLongs(vector.low(), low.getWords());
       long[] sourceHigh = vector.high();
       if (sourceHigh != null) {
         if (high == null) {
-          high = pool.acquireLongs(capacity);
-          extendSigns(high, 0, rowOffset);
+          high = new WordBuffer(pool, capacity);
+          extendSigns(high.getWords(), 0, rowOffset);
         }
-        System.arraycopy(sourceHigh, 0, high, rowOffset, count);
+        clusters.copyLongs(sourceHigh, high.getWords());
       } else if (high != null) {
-        extendSigns(high, rowOffset, rowOffset + count);
+        extendSigns(high.getWords(), rowOffset, rowOffset + count);
       }
     }
 
     @Override
-    Vector finishValues(
-        int @Nullable [] positions, int rowCount, boolean @Nullable [] sortedNulls) {
-      low = scatterLongs(low, positions, rowCount);
-      if (high != null) {
-        high = scatterLongs(high, positions, rowCount);
-      }
-      return new Int128Vector(high, low, sortedNulls);
+    Vector sortValues(SortedRange range, boolean @Nullable [] rangeNulls) {
+      return new Int128Vector(
+          high == null ? null : high.sortRange(range), low.sortRange(range), rangeNulls);
     }
 
     @Override
     void releaseArrays() {
       super.releaseArrays();
-      pool.releaseArray(low);
-      pool.releaseArray(high);
+      low.releaseArrays();
+      if (high != null) {
+        high.releaseArrays();
+      }
     }
 
     private void extendSigns(long[] highWords, int start, int end) {
+      long[] lowWords = low.getWords();
       for (int rowIndex = start; rowIndex < end; rowIndex++) {
-        highWords[rowIndex] = low[rowIndex] >> 63;
+        highWords[rowIndex] = lowWords[rowIndex] >> 63;
       }
     }
   }

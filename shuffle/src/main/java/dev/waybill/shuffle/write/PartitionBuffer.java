@@ -1,5 +1,6 @@
 package dev.waybill.shuffle.write;
 
+import java.util.ArrayList;
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
 /** Buffers rows in bounded memory, and passes them on sorted by partition. Not thread-safe. */
 public final class PartitionBuffer implements AutoCloseable {
   private static final int MIN_RUN_ROWS = 256;
-  private static final int MAX_RUN_ROWS = 256 * 1024;
+  private static final int MAX_RUN_ROWS = 1024 * 1024;
 
   /** Larger blocks gain little, while a smaller buffer stays in the processor cache. */
   private static final int TARGET_BLOCK_ROWS = 512;
@@ -27,8 +28,33 @@ public final class PartitionBuffer implements AutoCloseable {
   /** String bytes occupy a buffer that grows by doubling, a sorted copy and the encoded run. */
   private static final int STRING_COPY_COUNT = 4;
 
-  /** The rows of a full buffer. They are valid only while the destination receives them. */
-  public record SortedRows(Vector[] columns, BlockSizes blocks, int rowCount, long stringBytes) {}
+  /** A smaller run, or one with fewer partitions, is scattered as fast in one step. */
+  private static final int MIN_CLUSTERED_CAPACITY = 64 * 1024;
+
+  private static final int MIN_CLUSTERED_PARTITION_COUNT = 2 * BatchClusters.CLUSTER_COUNT;
+
+  /** Adjacent clusters are sorted together until they have this many rows. */
+  private static final int MIN_RANGE_ROWS = 12 * 1024;
+
+  /** The sorted copy of a range has at most this fraction of the capacity. */
+  private static final int MAX_RANGE_DIVISOR = 4;
+
+  /** Receives the rows of the blocks {@code [blockStart, blockEnd)}, valid only during the call. */
+  @FunctionalInterface
+  public interface RangeSink {
+    void addRange(Vector[] columns, int blockStart, int blockEnd);
+  }
+
+  /**
+   * The rows of a full buffer. They are valid only while the destination receives them.
+   *
+   * @param ranges passes all blocks in ascending order to a sink, and may be called once
+   */
+  public record SortedRows(
+      Consumer<RangeSink> ranges, BlockSizes blocks, int rowCount, long stringBytes) {}
+
+  /** The blocks {@code [blockStart, blockEnd)}, which have {@code rowCount} rows. */
+  private record BlockRange(int blockStart, int blockEnd, int rowCount) {}
 
   private final List<Type> types;
   private final int partitionCount;
@@ -38,6 +64,7 @@ public final class PartitionBuffer implements AutoCloseable {
   private final long maxStringBytes;
   private final ColumnBuffer[] columns;
   private final int[] partitions;
+ private final BatchClusters clusters;
   private int rowCount;
   private boolean isClosed;
 
@@ -56,6 +83,11 @@ public final class PartitionBuffer implements AutoCloseable {
         Math.max(bufferBytes / 4, bufferBytes - capacity * getFixedRowBytes(types))
             / STRING_COPY_COUNT;
     partitions = pool.acquireInts(capacity);
+    clusters =
+        new BatchClusters(
+            capacity >= MIN_CLUSTERED_CAPACITY && partitionCount >= MIN_CLUSTERED_PARTITION_COUNT,
+            partitionCount,
+            capacity);
     columns = new ColumnBuffer[types.size()];
     for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
       columns[columnIndex] = ColumnBuffer.create(types.get(columnIndex), pool, capacity);
@@ -100,14 +132,18 @@ public final class PartitionBuffer implements AutoCloseable {
       }
       return;
     }
-    if (count > capacity - rowCount) {
+    if (count == 0) {
+      return;
+    }
+    if (count > capacity - rowCount || clusters.isFull()) {
       flushRun();
     }
-    System.arraycopy(partitionIndexes, 0, partitions, rowCount, count);
+    clusters.startBatch(partitionIndexes, count, rowCount);
+    clusters.copyInts(partitionIndexes, partitions);
     for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-      columns[columnIndex].appendRows(batch.getColumn(columnIndex), count, rowCount);
-    }
-    rowCount += count;
+      columns[columnIndex].appendRows(batch.getColumn(columnIndex), count, rowCount, clusters);
+ }
+ rowCount += count;
     if (getStringBytes() > maxStringBytes) {
       flushRun();
     }
@@ -132,16 +168,59 @@ public final class PartitionBuffer implements AutoCloseable {
     }
     BlockSizes blocks =
         PartitionSorter.computePositions(partitions, rowCount, partitionCount, pool);
-    Vector[] sortedColumns = new Vector[columns.length];
-    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-      sortedColumns[columnIndex] =
-          columns[columnIndex].finishRun(blocks.blockCount() == 1 ? null : partitions, rowCount);
+    for (ColumnBuffer column : columns) {
+      column.finishRun(rowCount);
     }
-    destination.accept(new SortedRows(sortedColumns, blocks, rowCount, getStringBytes()));
+    destination.accept(
+        new SortedRows(sink -> sortRanges(blocks, sink), blocks, rowCount, getStringBytes()));
     rowCount = 0;
+    clusters.startRun();
     pool.releaseArray(blocks.partitions());
     pool.releaseArray(blocks.rowCounts());
     pool.releaseArray(blocks.byteCounts());
+  }
+
+  private void sortRanges(BlockSizes blocks, RangeSink sink) {
+    List<BlockRange> ranges = divideBlocks(blocks);
+    boolean isWholeRun = ranges.size() == 1;
+    int firstPosition = 0;
+    for (BlockRange range : ranges) {
+      int[] pieceBounds =
+          isWholeRun
+              ? new int[] {0, rowCount}
+              : clusters.listPieces(
+                  clusters.getCluster(blocks.partitions()[range.blockStart()]),
+                  clusters.getCluster(blocks.partitions()[range.blockEnd() - 1]) + 1);
+      var rows =
+          new SortedRange(
+              pieceBounds, partitions, firstPosition, range.rowCount(), isWholeRun, /* isInOrder= */ blocks.blockCount() == 1);
+      Vector[] sortedColumns = new Vector[columns.length];
+      Arrays.setAll(sortedColumns, index -> columns[index].sortRange(rows));
+      sink.addRange(sortedColumns, range.blockStart(), range.blockEnd());
+      firstPosition += range.rowCount();
+    }
+  }
+
+  /** Returns ranges of whole clusters, or one range if a frequent key makes a cluster too large. */
+  private List<BlockRange> divideBlocks(BlockSizes blocks) {
+    List<BlockRange> ranges = new ArrayList<>();
+    int blockStart = 0;
+    int rangeRowCount = 0;
+    for (int blockEnd = 1; blockEnd <= blocks.blockCount(); blockEnd++) {
+      rangeRowCount += (int) blocks.rowCounts()[blockEnd - 1];
+      if (!clusters.isEnabled() || rangeRowCount > capacity / MAX_RANGE_DIVISOR) {
+        return List.of(new BlockRange(0, blocks.blockCount(), rowCount));
+      }
+      if (blockEnd == blocks.blockCount()
+          || (rangeRowCount >= MIN_RANGE_ROWS
+              && clusters.getCluster(blocks.partitions()[blockEnd])
+                  != clusters.getCluster(blocks.partitions()[blockEnd - 1]))) {
+        ranges.add(new BlockRange(blockStart, blockEnd, rangeRowCount));
+        blockStart = blockEnd;
+        rangeRowCount = 0;
+      }
+    }
+    return ranges;
   }
 
   private long getStringBytes() {

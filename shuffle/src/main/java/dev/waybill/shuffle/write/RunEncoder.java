@@ -21,7 +21,7 @@ final class RunEncoder {
   private static final int MAX_BLOCKS_PER_PAGE = SHARED_PAGE_ROWS;
 
   private final PageEncoder pageEncoder;
-  private final Vector[] columns;
+  private final PartitionBuffer.SortedRows rows;
   private final BlockSizes blocks;
   private final int salt;
   private final ByteOutput output;
@@ -29,7 +29,8 @@ final class RunEncoder {
   private final PageGroups groups;
   private final long[] pagePartitions = new long[MAX_BLOCKS_PER_PAGE];
   private final long[] pageRowEnds = new long[MAX_BLOCKS_PER_PAGE];
-  private int rowOffset;
+  private Vector[] columns = {};
+ private int rowOffset;
 
   RunEncoder(
       PageEncoder pageEncoder,
@@ -38,7 +39,7 @@ final class RunEncoder {
       int salt,
       ByteOutput output) {
     this.pageEncoder = pageEncoder;
-    columns = rows.columns();
+    this.rows = rows;
     blocks = rows.blocks();
     this.groups = groups.alignsRun(rows.rowCount()) ? groups : PageGroups.NONE;
     this.salt = salt;
@@ -56,13 +57,17 @@ final class RunEncoder {
         isGrouped()
             ? Math.max(1, maxPageRows - largeBlockRows)
             : Math.clamp(2 * LARGE_BLOCK_BYTES / meanRowBytes, 2, SHARED_PAGE_ROWS);
-    for (int blockIndex = 0; blockIndex < blocks.blockCount(); ) {
-      if (blocks.rowCounts()[blockIndex] >= largeBlockRows) {
-        encodeLargeBlock(blockIndex++, maxPageRows);
-      } else {
-        blockIndex += encodeSmallBlocks(blockIndex, largeBlockRows, sharedPageRows);
+    rows.ranges().accept((rangeColumns, blockStart, blockEnd) -> {
+      columns = rangeColumns;
+      rowOffset = 0;
+      for (int blockIndex = blockStart; blockIndex < blockEnd; ) {
+        if (blocks.rowCounts()[blockIndex] >= largeBlockRows) {
+          encodeLargeBlock(blockIndex++, maxPageRows);
+        } else {
+          blockIndex += encodeSmallBlocks(blockIndex, blockEnd, largeBlockRows, sharedPageRows);
+        }
       }
-    }
+    });
     blocks.encodeTo(output);
     return index.build();
   }
@@ -78,13 +83,13 @@ final class RunEncoder {
   }
 
   /** Writes one page of consecutive small blocks and returns their number. */
-  private int encodeSmallBlocks(int blockStart, int largeBlockRows, int sharedPageRows) {
+  private int encodeSmallBlocks(int blockStart, int maxBlockEnd, int largeBlockRows, int sharedPageRows) {
     int groupEnd = groups.findEnd((int) blocks.partitions()[blockStart]);
 
     long[] rowCounts = blocks.rowCounts();
     int blockEnd = blockStart;
     int rowCount = 0;
-    while (blockEnd < blocks.blockCount()
+    while (blockEnd < maxBlockEnd
         && rowCounts[blockEnd] < largeBlockRows
         && blocks.partitions()[blockEnd] < groupEnd
         && blockEnd - blockStart < MAX_BLOCKS_PER_PAGE

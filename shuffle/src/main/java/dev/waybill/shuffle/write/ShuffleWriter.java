@@ -22,14 +22,16 @@ public final class ShuffleWriter implements AutoCloseable {
   private final PartitionBuffer buffer;
   private final PageGroups groups;
   private final PageEncoder pageEncoder;
-  private int previousRunBytes;
+  private final int columnCount;
+ private int previousRunBytes;
 
   ShuffleWriter(
       List<Type> types,
       int partitionCount,
       Consumer<EncodedRun> destination,
       WriterFactory factory) {
-    groups = factory.groups();
+    columnCount = types.size();
+ groups = factory.groups();
     pageEncoder = new PageEncoder(factory.use());
     this.destination = destination;
     pool = factory.pool();
@@ -56,7 +58,7 @@ public final class ShuffleWriter implements AutoCloseable {
     int salt = ThreadLocalRandom.current().nextInt();
     var output = new ByteOutput(pool.acquireBytes(estimateRunBytes(rows)));
     long meanRowBytes =
-        1 + (long) rows.columns().length * Long.BYTES + rows.stringBytes() / rows.rowCount();
+        1 + (long) columnCount * Long.BYTES + rows.stringBytes() / rows.rowCount();
     PageIndex index =
         new RunEncoder(pageEncoder, rows, groups, salt, output).encodeRun(meanRowBytes);
     destination.accept(
@@ -68,7 +70,7 @@ public final class ShuffleWriter implements AutoCloseable {
   private int estimateRunBytes(PartitionBuffer.SortedRows rows) {
     long estimate =
         previousRunBytes == 0
-            ? (long) rows.rowCount() * rows.columns().length * Integer.BYTES + rows.stringBytes()
+            ? (long) rows.rowCount() * columnCount * Integer.BYTES + rows.stringBytes()
             : previousRunBytes;
     return Math.clamp(estimate, 1024, 1 << 29);
   }

@@ -37,9 +37,14 @@ final class StringColumnBuffer extends ColumnBuffer {
   /** Present while the rows are {@link #codes}. */
   private @Nullable IdentifierFormat format;
 
-  private long[] codes = {};
+  private @Nullable WordBuffer codes;
   private final IdentifierParser parser = new IdentifierParser();
-  private int[] ids;
+  private final int[] ids;
+  private int[] batchIds = {};
+
+  /** The ids or the offsets of a sorted range. */
+  private int[] sortedInts = {};
+
   private byte[] plainBytes = {};
   private int[] plainOffsets = {};
   private int plainByteCount;
@@ -52,19 +57,23 @@ final class StringColumnBuffer extends ColumnBuffer {
 
   StringColumnBuffer(ArrayPool pool, int capacity) {
     super(pool, capacity);
-    ids = pool.acquireInts(capacity + 1);
-  }
+    ids = pool.acquireInts(capacity);
+ }
 
-  @Override
-  void appendValues(Vector source, int count, int rowOffset) {
+ @Override
+ void appendValues(Vector source, int count, int rowOffset, BatchClusters clusters) {
 
     var strings = (StringVector) source;
     if (!isPlain && format == null) {
+      if (batchIds.length < count) {
+        batchIds = new int[Batch.getScratchLength(count)];
+      }
       boolean isEncoded =
           source instanceof DictionaryVector encoded
-              ? tryTranslateIds(encoded, count, rowOffset)
-              : tryInternValues((BytesVector) source, count, rowOffset);
+              ? tryTranslateIds(encoded, count)
+              : tryInternValues((BytesVector) source, count);
       if (isEncoded) {
+        clusters.copyInts(batchIds, ids);
         return;
       }
       idsBySourceId = new int[0];
@@ -73,31 +82,39 @@ final class StringColumnBuffer extends ColumnBuffer {
           identifiers != null
               ? identifiers.format()
               : IdentifierFormat.detectFormat(strings, 0, count);
-      if (!tryAppendCodes(createDictionaryVector(getNulls()), rowOffset, 0)) {
-        convertToPlain(createDictionaryVector(null), rowOffset);
+      if (!tryConvertToCodes(rowOffset)) {
+        convertToPlain(createDictionaryVector(ids, null), rowOffset);
       }
     }
-    if (format != null && !tryAppendCodes(strings, count, rowOffset)) {
-      convertToPlain(new IdentifierCodes(format, codes, rowOffset).toVector(null), rowOffset);
+    if (format != null && codes != null) {
+      if (parser.parseStrings(format, strings, 0, count)) {
+        clusters.copyLongs(parser.getCodes(), codes.getWords());
+        return;
+      }
+      convertToPlain(new IdentifierCodes(format, codes.getWords(), rowOffset).toVector(null), rowOffset);
     }
-    if (isPlain) {
+    int[] selectedRows = clusters.getSelectedRows();
+    if (selectedRows == null) {
       appendPlainValues(source, 0, count, rowOffset);
+    } else {
+      expandedValues.reset();
+      expandedValues.appendSelected(source, selectedRows, 0, count);
+      appendPlainValues(expandedValues.build(), 0, count, rowOffset);
     }
   }
 
-  private boolean tryAppendCodes(StringVector source, int count, int rowOffset) {
+  private boolean tryConvertToCodes(int rowCount) {
     if (format == null) {
       return false;
     }
-    if (codes.length == 0) {
-      codes = pool.acquireLongs(capacity);
-    }
-    for (int start = 0; start < count; start += Batch.MAX_ROW_COUNT) {
-      int length = Math.min(Batch.MAX_ROW_COUNT, count - start);
-      if (!parser.parseStrings(format, source, start, length)) {
+    codes = new WordBuffer(pool, capacity);
+    DictionaryVector rows = createDictionaryVector(ids, getNulls());
+    for (int start = 0; start < rowCount; start += Batch.MAX_ROW_COUNT) {
+      int length = Math.min(Batch.MAX_ROW_COUNT, rowCount - start);
+      if (!parser.parseStrings(format, rows, start, length)) {
         return false;
       }
-      System.arraycopy(parser.getCodes(), 0, codes, rowOffset + start, length);
+      System.arraycopy(parser.getCodes(), 0, codes.getWords(), start, length);
     }
     return true;
   }
@@ -110,33 +127,34 @@ final class StringColumnBuffer extends ColumnBuffer {
       appendPlainValues(rows, start, Math.min(Batch.MAX_ROW_COUNT, rowCount - start), start);
     }
     format = null;
-    pool.releaseArray(codes);
-    codes = new long[0];
+    releaseCodes();
+  }
+
+  private void releaseCodes() {
+    if (codes != null) {
+      codes.releaseArrays();
+      codes = null;
+    }
   }
 
   @Override
-  Vector finishValues(int @Nullable [] positions, int rowCount, boolean @Nullable [] sortedNulls) {
-    if (format != null) {
-      codes = scatterLongs(codes, positions, rowCount);
-      return new IdentifierCodes(format, codes, rowCount).toVector(sortedNulls);
-    }
-    if (positions == null) {
-
+  Vector sortValues(SortedRange range, boolean @Nullable [] rangeNulls) {
+    if (format != null && codes != null) {
+      return new IdentifierCodes(format, codes.sortRange(range), range.rowCount()).toVector(rangeNulls);
+    } else if (range.isInOrder()) {
       return isPlain
-          ? new BytesVector(plainBytes, plainOffsets, sortedNulls)
-          : createDictionaryVector(sortedNulls);
+          ? new BytesVector(plainBytes, plainOffsets, rangeNulls)
+          : createDictionaryVector(ids, rangeNulls);
+    }
+    if (sortedInts.length <= range.rowCount()) {
+      pool.releaseArray(sortedInts);
+      sortedInts = pool.acquireInts(range.rowCount() + 1);
     }
     if (isPlain) {
-      return scatterStrings(positions, rowCount, sortedNulls);
+      return scatterStrings(range, rangeNulls);
     }
-    int[] sortedIds = pool.acquireInts(capacity + 1);
-    Arrays.fill(sortedIds, 0, rowCount, 0);
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      sortedIds[positions[rowIndex]] = ids[rowIndex];
-    }
-    pool.releaseArray(ids);
-    ids = sortedIds;
-    return createDictionaryVector(sortedNulls);
+    range.scatterInts(ids, sortedInts);
+    return createDictionaryVector(sortedInts, rangeNulls);
   }
 
   @Override
@@ -149,7 +167,8 @@ final class StringColumnBuffer extends ColumnBuffer {
     super.releaseArrays();
     pool.releaseArray(plainBytes);
     pool.releaseArray(plainOffsets);
-    pool.releaseArray(codes);
+    releaseCodes();
+ pool.releaseArray(sortedInts);
     pool.releaseArray(sortedBytes);
     pool.releaseArray(ids);
   }
@@ -180,57 +199,47 @@ final class StringColumnBuffer extends ColumnBuffer {
     }
   }
 
-  private BytesVector scatterStrings(
-      int[] positions, int rowCount, boolean @Nullable [] sortedNulls) {
-    int[] offsets = plainOffsets;
-    if (sortedBytes.length < offsets[rowCount]) {
+  private BytesVector scatterStrings(SortedRange range, boolean @Nullable [] rangeNulls) {
+    int byteCount = computeSortedOffsets(range);
+    if (sortedBytes.length < byteCount) {
       pool.releaseArray(sortedBytes);
-      sortedBytes = pool.acquireBytes(offsets[rowCount]);
+      sortedBytes = pool.acquireBytes(byteCount);
     }
-    Arrays.fill(sortedBytes, 0, offsets[rowCount], (byte) 0);
-    if (hasEqualLengths(offsets, rowCount)) {
-      int length = offsets[1];
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+    Arrays.fill(sortedBytes, 0, byteCount, (byte) 0);
+    int[] offsets = plainOffsets;
+    int[] bounds = range.pieceBounds();
+    int[] positions = range.positions();
+    for (int piece = 0; piece < bounds.length; piece += 2) {
+      for (int row = bounds[piece], end = bounds[piece + 1]; row < end; row++) {
         copyString(
-            plainBytes, rowIndex * length, sortedBytes, positions[rowIndex] * length, length);
+            plainBytes,
+            offsets[row],
+            sortedBytes,
+            sortedInts[positions[row] - range.firstPosition()],
+            offsets[row + 1] - offsets[row]);
       }
-      return new BytesVector(sortedBytes, offsets, sortedNulls);
     }
-    int[] sortedOffsets = computeSortedOffsets(offsets, positions, rowCount);
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      copyString(
-          plainBytes,
-          offsets[rowIndex],
-          sortedBytes,
-          sortedOffsets[positions[rowIndex]],
-          offsets[rowIndex + 1] - offsets[rowIndex]);
-    }
-    return new BytesVector(sortedBytes, sortedOffsets, sortedNulls);
+    return new BytesVector(sortedBytes, sortedInts, rangeNulls);
   }
 
-  private int[] computeSortedOffsets(int[] offsets, int[] positions, int rowCount) {
-    // Plain values have no ids, so that array is free.
-    int[] sortedOffsets = ids;
-    sortedOffsets[0] = 0;
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      sortedOffsets[positions[rowIndex] + 1] = offsets[rowIndex + 1] - offsets[rowIndex];
+  /** Fills {@link #sortedInts} and returns the size of the strings. */
+  private int computeSortedOffsets(SortedRange range) {
+    int[] offsets = plainOffsets;
+    int[] bounds = range.pieceBounds();
+    int[] positions = range.positions();
+    int[] sortedOffsets = sortedInts;
+    for (int piece = 0; piece < bounds.length; piece += 2) {
+      for (int row = bounds[piece], end = bounds[piece + 1]; row < end; row++) {
+        sortedOffsets[positions[row] - range.firstPosition() + 1] = offsets[row + 1] - offsets[row];
+      }
     }
+    sortedOffsets[0] = 0;
     int byteCount = 0;
-    for (int position = 1; position <= rowCount; position++) {
+    for (int position = 1; position <= range.rowCount(); position++) {
       byteCount += sortedOffsets[position];
       sortedOffsets[position] = byteCount;
     }
-    return sortedOffsets;
-  }
-
-  private static boolean hasEqualLengths(int[] offsets, int rowCount) {
-    int length = offsets[1];
-    for (int rowIndex = 0; rowIndex <= rowCount; rowIndex++) {
-      if (offsets[rowIndex] != rowIndex * length) {
-        return false;
-      }
-    }
-    return true;
+    return byteCount;
   }
 
   /**
@@ -255,29 +264,29 @@ final class StringColumnBuffer extends ColumnBuffer {
     }
   }
 
-  private DictionaryVector createDictionaryVector(boolean @Nullable [] nulls) {
-    return new DictionaryVector(dictionary.getEntries(), dictionary.getEntryCount(), ids, nulls);
+  private DictionaryVector createDictionaryVector(int[] rowIds, boolean @Nullable [] nulls) {
+ return new DictionaryVector(dictionary.getEntries(), dictionary.getEntryCount(), rowIds, nulls);
   }
 
-  private boolean tryInternValues(BytesVector source, int count, int rowOffset) {
+  private boolean tryInternValues(BytesVector source, int count) {
     for (int rowIndex = 0; rowIndex < count; rowIndex++) {
       int id = internValue(source, rowIndex);
       if (id == StringDictionary.FULL) {
         return false;
       }
-      ids[rowOffset + rowIndex] = id;
+      batchIds[rowIndex] = id;
     }
     return true;
   }
 
-  private boolean tryTranslateIds(DictionaryVector source, int count, int rowOffset) {
+  private boolean tryTranslateIds(DictionaryVector source, int count) {
     if (sourceDictionary.replaceDictionary(source.dictionary())
         || source.entryCount() != idsBySourceId.length) {
       idsBySourceId = new int[source.entryCount()];
       Arrays.fill(idsBySourceId, -1);
     }
     int[] sourceIds = source.ids();
-    if (translateKnownIds(sourceIds, count, rowOffset)) {
+    if (translateKnownIds(sourceIds, count)) {
       return true;
     }
     for (int rowIndex = 0; rowIndex < count; rowIndex++) {
@@ -289,15 +298,15 @@ final class StringColumnBuffer extends ColumnBuffer {
         }
       }
     }
-    return translateKnownIds(sourceIds, count, rowOffset);
+    return translateKnownIds(sourceIds, count);
   }
 
   /** Returns whether every id had a translation. */
-  private boolean translateKnownIds(int[] sourceIds, int count, int rowOffset) {
+  private boolean translateKnownIds(int[] sourceIds, int count) {
     int signBits = 0;
     for (int rowIndex = 0; rowIndex < count; rowIndex++) {
       int id = idsBySourceId[sourceIds[rowIndex]];
-      ids[rowOffset + rowIndex] = id;
+      batchIds[rowIndex] = id;
       signBits |= id;
     }
     return signBits >= 0;

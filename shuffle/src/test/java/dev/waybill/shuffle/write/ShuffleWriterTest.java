@@ -1,5 +1,7 @@
 package dev.waybill.shuffle.write;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.type.Type;
@@ -47,17 +49,27 @@ class ShuffleWriterTest {
     storage = TestStorages.createMemoryStorage(directory);
   }
 
-  @Test
-  void preservesValuesWhenEncodingsChangeBetweenBatches() {
-    for (int iteration = 0; iteration < 30; iteration++) {
-      int partitionCount = new int[] {1, 3, 100}[iteration % 3];
+  /** Large buffers with many partitions sort in two steps, unless one partition is frequent. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 19, 10, 10, 0", "3, 19, 10, 10, 0", "100, 19, 10, 10, 0",
+    "700, 26, 70, 3, 0", "1024, 25, 170, 1, 0.1", "256, 26, 70, 1, 0.6"
+  })
+  void preservesValuesWhenEncodingsChangeBetweenBatches(
+      int partitionCount, int bufferBits, int batchCount, int iterationCount, double skew) {
+    for (int iteration = 0; iteration < iterationCount; iteration++) {
       List<List<List<Object>>> expectedRows =
           Stream.<List<List<Object>>>generate(ArrayList::new).limit(partitionCount).toList();
       try (ShuffleWriter writer =
-          new WriterFactory(pool, 1 << 19).createWriter(TYPES, partitionCount, this::storeRun)) {
-        for (int batchIndex = 0; batchIndex < 10; batchIndex++) {
-          Batch batch = createBatch(random.nextInt(1, Batch.MAX_ROW_COUNT + 1));
-          int[] partitions = random.ints(batch.rowCount(), 0, partitionCount).toArray();
+          new WriterFactory(pool, 1 << bufferBits).createWriter(TYPES, partitionCount, this::storeRun)) {
+        for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+          // The strings end as identifiers, stay in a dictionary, or become plain half-way.
+          Batch batch =
+              createBatch(
+                  random.nextInt(1, Batch.MAX_ROW_COUNT + 1),
+                  iteration % 3 != 1 && random.nextInt(8) == 0 ? 2000 : 20,
+                  iteration % 3 == 2 && batchIndex > batchCount / 2 ? "other text " : "s");
+          int[] partitions = random.ints(batch.rowCount(), 0, partitionCount).map(partition -> random.nextDouble() < skew ? 7 : partition).toArray();
           List<List<Object>> rows = Values.getRows(TYPES, batch);
           IntStream.range(0, rows.size())
               .forEach(index -> expectedRows.get(partitions[index]).add(rows.get(index)));
@@ -153,16 +165,16 @@ class ShuffleWriterTest {
             () -> {});
   }
 
-  private Batch createBatch(int rowCount) {
+  private Batch createBatch(int rowCount, int cardinality, String prefix) {
     int decimalBits = random.nextInt(4) == 0 ? 120 : 40;
-    int cardinality = random.nextInt(8) == 0 ? 2000 : 20;
-    Vector strings = createVector(Type.VARCHAR, rowCount, () -> "s" + random.nextInt(cardinality));
+    
+    Vector strings = createVector(Type.VARCHAR, rowCount, () -> prefix + random.nextInt(cardinality));
     if (random.nextBoolean()) {
       var entries =
           (BytesVector)
               Values.createVector(
                   Type.VARCHAR,
-                  random.ints(cardinality, 0, cardinality).mapToObj(value -> "s" + value).toList());
+                  random.ints(cardinality, 0, cardinality).mapToObj(value -> prefix + value).toList());
       strings =
           new DictionaryVector(
               entries,

@@ -1,5 +1,6 @@
 package dev.waybill.worker.bucket;
 
+import dev.waybill.common.vector.Vector;
 import dev.waybill.common.encoding.PageDecoder;
 import dev.waybill.common.encoding.PageEncoder;
 import dev.waybill.common.io.ByteOutput;
@@ -163,14 +164,18 @@ final class BucketWriter implements PageSink, AutoCloseable {
   }
 
   private void encodePages(PartitionBuffer.SortedRows rows) {
+    rows.ranges().accept((columns, blockStart, blockEnd) -> encodeBlocks(rows, columns, blockStart, blockEnd));
+  }
+
+  private void encodeBlocks(PartitionBuffer.SortedRows rows, Vector[] columns, int blockStart, int blockEnd) {
     BlockSizes blocks = rows.blocks();
     int startRow = 0;
-    for (int index = 0; index < blocks.blockCount(); index++) {
+    for (int index = blockStart; index < blockEnd; index++) {
       int groupIndex = (int) blocks.partitions()[index];
       int endRow = startRow + (int) blocks.rowCounts()[index];
       for (int row = startRow; row < endRow; row += Batch.MAX_ROW_COUNT) {
         page.setSize(0);
-        encoder.encodePage(rows.columns(), row, Math.min(Batch.MAX_ROW_COUNT, endRow - row), page);
+        encoder.encodePage(columns, row, Math.min(Batch.MAX_ROW_COUNT, endRow - row), page);
         addPage(
             groupIndex,
             new Page(copyPage(page.getArray(), 0, page.getSize()), Long.MAX_VALUE),
