@@ -61,5 +61,16 @@ Appending and scattering take over half of the writer's time. These prototypes o
 | 262,144, 8,192 | 34 | 37 | 32 | 28 | 58 | 40 |
 | 1,048,576, 8,192 | 74 | 72 | 64 | 52 | 82 | 58 |
 
-I expected the clustering to win, because it keeps each step in the L2 cache. Nothing wins enough to replace the scatter. Larger runs would
-save up to 5% of the bytes, in page headers and dictionaries, which is less than their reordering costs.
+I expected the clustering to win, because it keeps each step in the L2 cache. It lost because its pieces were 16 KB apart, and so shared a sixteenth of the cache's sets.
+Copying a range's pieces together first took 25, 28 and 30 ns for the three rows of the table, against 31, 39 and 55 for the scatter in that run. So the cost no longer
+grows with the run, and runs may now have a million rows.
+
+The first version in the product scattered straight from the pieces. On the 15 queries with the largest shuffles, beside the old build, it saved only 7% of the writer's time,
+because pieces of 1 KB are too short for the hardware's prefetching. One run that chose a variant at random for each column and range then gave these shares of the profile:
+
+| Second step | Samples, % |
+|---|---|
+| Scatter from the pieces | 1.81 |
+| Touch the pieces first | 1.35 |
+| **Also clear the target first** | **1.12** |
+| Copy the pieces together, then gather | 1.12, and 0.62 for the inverse permutation, which all columns could share |

@@ -203,7 +203,8 @@ final class TestWorker implements AutoCloseable {
     service.close();
   }
 
+  /** The suffix prevents identifier codes, with which outputs would be too small for the tests. */
   private static String getLabel(long id) {
-    return id % 11 == 0 ? null : "row-" + id;
+    return id % 11 == 0 ? null : "row-" + id + ".";
   }
 }

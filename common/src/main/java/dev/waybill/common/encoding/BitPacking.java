@@ -209,13 +209,15 @@ public final class BitPacking {
       long[] values, int start, int end, long base, int width, byte[] data, int offset) {
     long pendingBits = 0;
     for (int index = start, bitIndex = 0; index < end; index++, bitIndex += width) {
-      pendingBits = storeBits(data, offset, bitIndex, pendingBits, (values[index] - base) & getMask(width), width);
+      pendingBits =
+          storeBits(
+              data, offset, bitIndex, pendingBits, (values[index] - base) & getMask(width), width);
     }
   }
 
   private static long combineTwo(long[] values, int index, long base, int width) {
     long mask = getMask(width);
- return ((values[index] - base) & mask) | (((values[index + 1] - base) & mask) << width);
+    return ((values[index] - base) & mask) | (((values[index + 1] - base) & mask) << width);
   }
 
   /** Returns the bits of the last incomplete byte. */

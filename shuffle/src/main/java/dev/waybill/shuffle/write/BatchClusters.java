@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The first of two sorting steps. It orders each batch of a run by clusters of adjacent partitions
- * while the batch is in the processor cache. The rows of a cluster are then a few long pieces, which
- * the second step sorts within the cache too (journal/dense-pages.md).
+ * while the batch is in the processor cache. The rows of a cluster are then a few long pieces,
+ * which the second step sorts within the cache too (journal/dense-pages.md).
  */
 final class BatchClusters {
   static final int CLUSTER_COUNT = 32;

@@ -16,7 +16,7 @@ abstract class ColumnBuffer {
   final int capacity;
   private boolean @Nullable [] nulls;
   private boolean[] sortedNulls = {};
- private boolean hasOnlyNulls;
+  private boolean hasOnlyNulls;
 
   ColumnBuffer(ArrayPool pool, int capacity) {
     this.pool = pool;
@@ -38,7 +38,7 @@ abstract class ColumnBuffer {
 
   /** Copies the first {@code count} rows of {@code source} to the rows from {@code rowOffset}. */
   final void appendRows(Vector source, int count, int rowOffset, BatchClusters clusters) {
- appendValues(source, count, rowOffset, clusters);
+    appendValues(source, count, rowOffset, clusters);
     boolean[] sourceNulls = source.nulls();
     if (sourceNulls != null) {
       if (nulls == null) {
@@ -62,7 +62,14 @@ abstract class ColumnBuffer {
       // Grouping sets and several DISTINCT aggregates produce such columns, whose order is
       // irrelevant.
       return sortValues(
-          new SortedRange(new int[0], range.positions(), 0, range.rowCount(), /* isWholeRun= */ true, /* isInOrder= */ true), nulls);
+          new SortedRange(
+              new int[0],
+              range.positions(),
+              0,
+              range.rowCount(),
+              /* isWholeRun= */ true,
+              /* isInOrder= */ true),
+          nulls);
     } else if (nulls == null || range.isInOrder()) {
       return sortValues(range, nulls);
     }
@@ -85,8 +92,8 @@ abstract class ColumnBuffer {
 
   void releaseArrays() {
     pool.releaseArray(nulls);
- pool.releaseArray(sortedNulls);
- }
+    pool.releaseArray(sortedNulls);
+  }
 
   abstract void appendValues(Vector source, int count, int rowOffset, BatchClusters clusters);
 

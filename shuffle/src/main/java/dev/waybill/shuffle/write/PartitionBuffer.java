@@ -1,6 +1,5 @@
 package dev.waybill.shuffle.write;
 
-import java.util.ArrayList;
 import dev.waybill.common.type.PhysicalType;
 import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
@@ -10,6 +9,7 @@ import dev.waybill.common.vector.Selections;
 import dev.waybill.common.vector.Vector;
 import dev.waybill.shuffle.page.ArrayPool;
 import dev.waybill.shuffle.run.BlockSizes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -64,7 +64,7 @@ public final class PartitionBuffer implements AutoCloseable {
   private final long maxStringBytes;
   private final ColumnBuffer[] columns;
   private final int[] partitions;
- private final BatchClusters clusters;
+  private final BatchClusters clusters;
   private int rowCount;
   private boolean isClosed;
 
@@ -142,8 +142,8 @@ public final class PartitionBuffer implements AutoCloseable {
     clusters.copyInts(partitionIndexes, partitions);
     for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
       columns[columnIndex].appendRows(batch.getColumn(columnIndex), count, rowCount, clusters);
- }
- rowCount += count;
+    }
+    rowCount += count;
     if (getStringBytes() > maxStringBytes) {
       flushRun();
     }
@@ -193,7 +193,12 @@ public final class PartitionBuffer implements AutoCloseable {
                   clusters.getCluster(blocks.partitions()[range.blockEnd() - 1]) + 1);
       var rows =
           new SortedRange(
-              pieceBounds, partitions, firstPosition, range.rowCount(), isWholeRun, /* isInOrder= */ blocks.blockCount() == 1);
+              pieceBounds,
+              partitions,
+              firstPosition,
+              range.rowCount(),
+              isWholeRun,
+              /* isInOrder= */ blocks.blockCount() == 1);
       Vector[] sortedColumns = new Vector[columns.length];
       Arrays.setAll(sortedColumns, index -> columns[index].sortRange(rows));
       sink.addRange(sortedColumns, range.blockStart(), range.blockEnd());

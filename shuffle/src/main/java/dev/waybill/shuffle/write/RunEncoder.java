@@ -30,7 +30,7 @@ final class RunEncoder {
   private final long[] pagePartitions = new long[MAX_BLOCKS_PER_PAGE];
   private final long[] pageRowEnds = new long[MAX_BLOCKS_PER_PAGE];
   private Vector[] columns = {};
- private int rowOffset;
+  private int rowOffset;
 
   RunEncoder(
       PageEncoder pageEncoder,
@@ -57,17 +57,18 @@ final class RunEncoder {
         isGrouped()
             ? Math.max(1, maxPageRows - largeBlockRows)
             : Math.clamp(2 * LARGE_BLOCK_BYTES / meanRowBytes, 2, SHARED_PAGE_ROWS);
-    rows.ranges().accept((rangeColumns, blockStart, blockEnd) -> {
-      columns = rangeColumns;
-      rowOffset = 0;
-      for (int blockIndex = blockStart; blockIndex < blockEnd; ) {
-        if (blocks.rowCounts()[blockIndex] >= largeBlockRows) {
-          encodeLargeBlock(blockIndex++, maxPageRows);
-        } else {
-          blockIndex += encodeSmallBlocks(blockIndex, blockEnd, largeBlockRows, sharedPageRows);
-        }
-      }
-    });
+    rows.ranges()
+        .accept((rangeColumns, blockStart, blockEnd) -> {
+          columns = rangeColumns;
+          rowOffset = 0;
+          for (int blockIndex = blockStart; blockIndex < blockEnd; ) {
+            if (blocks.rowCounts()[blockIndex] >= largeBlockRows) {
+              encodeLargeBlock(blockIndex++, maxPageRows);
+            } else {
+              blockIndex += encodeSmallBlocks(blockIndex, blockEnd, largeBlockRows, sharedPageRows);
+            }
+          }
+        });
     blocks.encodeTo(output);
     return index.build();
   }
@@ -83,7 +84,8 @@ final class RunEncoder {
   }
 
   /** Writes one page of consecutive small blocks and returns their number. */
-  private int encodeSmallBlocks(int blockStart, int maxBlockEnd, int largeBlockRows, int sharedPageRows) {
+  private int encodeSmallBlocks(
+      int blockStart, int maxBlockEnd, int largeBlockRows, int sharedPageRows) {
     int groupEnd = groups.findEnd((int) blocks.partitions()[blockStart]);
 
     long[] rowCounts = blocks.rowCounts();

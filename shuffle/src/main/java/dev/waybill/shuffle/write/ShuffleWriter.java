@@ -23,7 +23,7 @@ public final class ShuffleWriter implements AutoCloseable {
   private final PageGroups groups;
   private final PageEncoder pageEncoder;
   private final int columnCount;
- private int previousRunBytes;
+  private int previousRunBytes;
 
   ShuffleWriter(
       List<Type> types,
@@ -31,7 +31,7 @@ public final class ShuffleWriter implements AutoCloseable {
       Consumer<EncodedRun> destination,
       WriterFactory factory) {
     columnCount = types.size();
- groups = factory.groups();
+    groups = factory.groups();
     pageEncoder = new PageEncoder(factory.use());
     this.destination = destination;
     pool = factory.pool();
@@ -57,8 +57,7 @@ public final class ShuffleWriter implements AutoCloseable {
   private void encodeRun(PartitionBuffer.SortedRows rows) {
     int salt = ThreadLocalRandom.current().nextInt();
     var output = new ByteOutput(pool.acquireBytes(estimateRunBytes(rows)));
-    long meanRowBytes =
-        1 + (long) columnCount * Long.BYTES + rows.stringBytes() / rows.rowCount();
+    long meanRowBytes = 1 + (long) columnCount * Long.BYTES + rows.stringBytes() / rows.rowCount();
     PageIndex index =
         new RunEncoder(pageEncoder, rows, groups, salt, output).encodeRun(meanRowBytes);
     destination.accept(

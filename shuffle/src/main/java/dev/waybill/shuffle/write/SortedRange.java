@@ -1,4 +1,5 @@
 package dev.waybill.shuffle.write;
+
 import java.util.Arrays;
 
 /**
@@ -10,15 +11,22 @@ import java.util.Arrays;
  * @param isInOrder whether it is the whole run, and no row moves
  */
 record SortedRange(
-    int[] pieceBounds, int[] positions, int firstPosition, int rowCount, boolean isWholeRun, boolean isInOrder) {
- private static final int LONGS_PER_CACHE_LINE = 8;
+    int[] pieceBounds,
+    int[] positions,
+    int firstPosition,
+    int rowCount,
+    boolean isWholeRun,
+    boolean isInOrder) {
+  private static final int LONGS_PER_CACHE_LINE = 8;
 
   void scatterLongs(long[] source, long[] target) {
     // Sequential accesses load both arrays into the processor cache faster than the scatter does.
     Arrays.fill(target, 0, rowCount, 0);
     for (int piece = 0; piece < pieceBounds.length && !isWholeRun; piece += 2) {
       long sum = 0;
-      for (int row = pieceBounds[piece], end = pieceBounds[piece + 1]; row < end; row += LONGS_PER_CACHE_LINE) {
+      for (int row = pieceBounds[piece], end = pieceBounds[piece + 1];
+          row < end;
+          row += LONGS_PER_CACHE_LINE) {
         sum += source[row];
       }
       target[0] = sum;

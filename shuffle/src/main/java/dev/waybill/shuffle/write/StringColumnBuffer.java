@@ -58,10 +58,10 @@ final class StringColumnBuffer extends ColumnBuffer {
   StringColumnBuffer(ArrayPool pool, int capacity) {
     super(pool, capacity);
     ids = pool.acquireInts(capacity);
- }
+  }
 
- @Override
- void appendValues(Vector source, int count, int rowOffset, BatchClusters clusters) {
+  @Override
+  void appendValues(Vector source, int count, int rowOffset, BatchClusters clusters) {
 
     var strings = (StringVector) source;
     if (!isPlain && format == null) {
@@ -91,7 +91,8 @@ final class StringColumnBuffer extends ColumnBuffer {
         clusters.copyLongs(parser.getCodes(), codes.getWords());
         return;
       }
-      convertToPlain(new IdentifierCodes(format, codes.getWords(), rowOffset).toVector(null), rowOffset);
+      convertToPlain(
+          new IdentifierCodes(format, codes.getWords(), rowOffset).toVector(null), rowOffset);
     }
     int[] selectedRows = clusters.getSelectedRows();
     if (selectedRows == null) {
@@ -140,7 +141,8 @@ final class StringColumnBuffer extends ColumnBuffer {
   @Override
   Vector sortValues(SortedRange range, boolean @Nullable [] rangeNulls) {
     if (format != null && codes != null) {
-      return new IdentifierCodes(format, codes.sortRange(range), range.rowCount()).toVector(rangeNulls);
+      return new IdentifierCodes(format, codes.sortRange(range), range.rowCount())
+          .toVector(rangeNulls);
     } else if (range.isInOrder()) {
       return isPlain
           ? new BytesVector(plainBytes, plainOffsets, rangeNulls)
@@ -168,7 +170,7 @@ final class StringColumnBuffer extends ColumnBuffer {
     pool.releaseArray(plainBytes);
     pool.releaseArray(plainOffsets);
     releaseCodes();
- pool.releaseArray(sortedInts);
+    pool.releaseArray(sortedInts);
     pool.releaseArray(sortedBytes);
     pool.releaseArray(ids);
   }
@@ -265,7 +267,7 @@ final class StringColumnBuffer extends ColumnBuffer {
   }
 
   private DictionaryVector createDictionaryVector(int[] rowIds, boolean @Nullable [] nulls) {
- return new DictionaryVector(dictionary.getEntries(), dictionary.getEntryCount(), rowIds, nulls);
+    return new DictionaryVector(dictionary.getEntries(), dictionary.getEntryCount(), rowIds, nulls);
   }
 
   private boolean tryInternValues(BytesVector source, int count) {

@@ -1,7 +1,6 @@
 package dev.waybill.shuffle.write;
 
 import dev.waybill.shuffle.page.ArrayPool;
-import java.util.Arrays;
 
 /** One 64-bit word for each row of a run, in pooled arrays. */
 final class WordBuffer {
@@ -27,7 +26,7 @@ final class WordBuffer {
     } else if (range.isWholeRun()) {
       // All columns share one spare array.
       long[] target = pool.acquireLongs(capacity);
-      
+
       range.scatterLongs(words, target);
       pool.releaseArray(words);
       words = target;

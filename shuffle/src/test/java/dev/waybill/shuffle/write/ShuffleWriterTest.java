@@ -1,7 +1,5 @@
 package dev.waybill.shuffle.write;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waybill.common.type.Type;
@@ -35,6 +33,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShuffleWriterTest {
   private static final List<Type> TYPES = List.of(Type.BIGINT, Type.ofDecimal(38, 0), Type.VARCHAR);
@@ -61,7 +61,8 @@ class ShuffleWriterTest {
       List<List<List<Object>>> expectedRows =
           Stream.<List<List<Object>>>generate(ArrayList::new).limit(partitionCount).toList();
       try (ShuffleWriter writer =
-          new WriterFactory(pool, 1 << bufferBits).createWriter(TYPES, partitionCount, this::storeRun)) {
+          new WriterFactory(pool, 1 << bufferBits)
+              .createWriter(TYPES, partitionCount, this::storeRun)) {
         for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
           // The strings end as identifiers, stay in a dictionary, or become plain half-way.
           Batch batch =
@@ -69,7 +70,11 @@ class ShuffleWriterTest {
                   random.nextInt(1, Batch.MAX_ROW_COUNT + 1),
                   iteration % 3 != 1 && random.nextInt(8) == 0 ? 2000 : 20,
                   iteration % 3 == 2 && batchIndex > batchCount / 2 ? "other text " : "s");
-          int[] partitions = random.ints(batch.rowCount(), 0, partitionCount).map(partition -> random.nextDouble() < skew ? 7 : partition).toArray();
+          int[] partitions =
+              random
+                  .ints(batch.rowCount(), 0, partitionCount)
+                  .map(partition -> random.nextDouble() < skew ? 7 : partition)
+                  .toArray();
           List<List<Object>> rows = Values.getRows(TYPES, batch);
           IntStream.range(0, rows.size())
               .forEach(index -> expectedRows.get(partitions[index]).add(rows.get(index)));
@@ -167,14 +172,18 @@ class ShuffleWriterTest {
 
   private Batch createBatch(int rowCount, int cardinality, String prefix) {
     int decimalBits = random.nextInt(4) == 0 ? 120 : 40;
-    
-    Vector strings = createVector(Type.VARCHAR, rowCount, () -> prefix + random.nextInt(cardinality));
+
+    Vector strings =
+        createVector(Type.VARCHAR, rowCount, () -> prefix + random.nextInt(cardinality));
     if (random.nextBoolean()) {
       var entries =
           (BytesVector)
               Values.createVector(
                   Type.VARCHAR,
-                  random.ints(cardinality, 0, cardinality).mapToObj(value -> prefix + value).toList());
+                  random
+                      .ints(cardinality, 0, cardinality)
+                      .mapToObj(value -> prefix + value)
+                      .toList());
       strings =
           new DictionaryVector(
               entries,

@@ -1,6 +1,5 @@
 package dev.waybill.worker.bucket;
 
-import dev.waybill.common.vector.Vector;
 import dev.waybill.common.encoding.PageDecoder;
 import dev.waybill.common.encoding.PageEncoder;
 import dev.waybill.common.io.ByteOutput;
@@ -9,6 +8,7 @@ import dev.waybill.common.type.Type;
 import dev.waybill.common.vector.Batch;
 import dev.waybill.common.vector.BytesVector;
 import dev.waybill.common.vector.LongVector;
+import dev.waybill.common.vector.Vector;
 import dev.waybill.execution.sort.OrderStatistics;
 import dev.waybill.plan.bucket.FileGroup;
 import dev.waybill.shuffle.page.PageSink;
@@ -164,10 +164,13 @@ final class BucketWriter implements PageSink, AutoCloseable {
   }
 
   private void encodePages(PartitionBuffer.SortedRows rows) {
-    rows.ranges().accept((columns, blockStart, blockEnd) -> encodeBlocks(rows, columns, blockStart, blockEnd));
+    rows.ranges()
+        .accept(
+            (columns, blockStart, blockEnd) -> encodeBlocks(rows, columns, blockStart, blockEnd));
   }
 
-  private void encodeBlocks(PartitionBuffer.SortedRows rows, Vector[] columns, int blockStart, int blockEnd) {
+  private void encodeBlocks(
+      PartitionBuffer.SortedRows rows, Vector[] columns, int blockStart, int blockEnd) {
     BlockSizes blocks = rows.blocks();
     int startRow = 0;
     for (int index = blockStart; index < blockEnd; index++) {
